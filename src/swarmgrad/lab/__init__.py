@@ -1,0 +1,1 @@
+"""Local swarms, the simulator, faults and attackers."""

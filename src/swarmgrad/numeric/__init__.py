@@ -1,0 +1,1 @@
+"""Arithmetic that gives the same bytes on every machine."""

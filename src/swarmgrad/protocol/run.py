@@ -1,0 +1,102 @@
+"""The run file: everything that is fixed when a run is founded. Its digest is the run's id."""
+
+from typing import Annotated, Any, Literal, NewType
+
+import msgspec
+from msgspec import Meta, Struct
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+
+FORMAT = 1
+FULL_EFFORT = 8
+"""A contribution covers `effort` eighths of a batch."""
+
+PeerId = NewType("PeerId", int)
+"""A member's place in the ledger's list of members. Never reused."""
+
+Positive = Annotated[int, Meta(ge=1)]
+Address = Annotated[str, Meta(max_length=255)]
+
+
+class Member(Struct, frozen=True, array_like=True):
+    key: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    bls_key: Annotated[bytes, Meta(min_length=96, max_length=96)]
+    bls_proof: Annotated[bytes, Meta(min_length=48, max_length=48)]
+    address: Address
+    """`host:port`, or empty for a peer that cannot be dialled."""
+
+
+class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
+    """Enough to build the same task on any machine."""
+
+    name: str
+    options: dict[str, Any] = {}
+    shards: tuple[bytes, ...] = ()
+    """Digests of the files that the task reads. Peers fetch them from each other."""
+    code_digest: bytes = b""
+
+
+class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
+    """What the founder measured on the task."""
+
+    floats: Positive
+    trainable: Positive
+    """The first `trainable` floats belong to the optimizer. The rest are model buffers."""
+    initial_digest: bytes
+    radius: float
+    """For the whole vector. A slice's radius is this over the square root of the number of columns."""
+    radius_floor: float
+    radius_cap: float
+    suspend_gap: float
+    ban_gap: float
+    reference: bytes = b""
+    """A sample of one gradient, against which a newcomer tests its machine."""
+
+
+class Rules(Struct, frozen=True, forbid_unknown_fields=True):
+    admission: Literal["invitation", "open"] = "invitation"
+    min_peers: Positive = 1
+    """Training waits until this many members have seats."""
+    audit_rate: Annotated[float, Meta(gt=0, le=1)] = 0.115
+    layout_blocks: Annotated[int, Meta(ge=4)] = 48
+    absence_blocks: Annotated[int, Meta(ge=16)] = 64
+    checkpoint_steps: Positive = 32
+    mesh_peers: Positive = 100
+    """Up to this size every pair of peers is linked. Larger swarms relay along rows and columns."""
+
+
+class Run(Struct, frozen=True, forbid_unknown_fields=True):
+    format: int
+    name: str
+    seed: int
+    steps: Positive
+    task: TaskSpec
+    calibration: Calibration
+    optimizer: OptimizerSpec
+    precision: Precision
+    rules: Rules
+    inviter: bytes
+    """The key that signs invitations."""
+    founders: tuple[Member, ...]
+
+    def batch_seed(self, step: int, peer: int) -> bytes:
+        return derive("batch", self.seed, step, peer)
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+
+class _Versioned(Struct):
+    format: int
+
+
+def decode_run(data: bytes) -> Run:
+    try:
+        found = msgspec.msgpack.decode(data, type=_Versioned).format
+        if found != FORMAT:
+            raise UserError(f"this run has format {found} and this swarmgrad reads {FORMAT}: upgrade it")
+        return msgspec.msgpack.decode(data, type=Run)
+    except msgspec.DecodeError as error:
+        raise UserError(f"the run file is damaged ({error}): copy it from another peer") from error

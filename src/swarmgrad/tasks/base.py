@@ -1,0 +1,53 @@
+"""What the swarm needs from the thing that it trains."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+Vector = NDArray[np.float32]
+
+
+@dataclass(frozen=True)
+class Machine:
+    """What one volunteer offers a task. None of it may change a gradient by more than rounding error."""
+
+    shard: Callable[[bytes], Path]
+    """Returns the verified file with this digest, and blocks while it is being fetched."""
+    threads: int = 1
+    device: str = "cpu"
+
+
+class Task(ABC):
+    """A model as one flat vector. A peer calls one method at a time."""
+
+    @abstractmethod
+    def initial(self) -> Vector:
+        """The parameters before the first step. A peer that gets other bytes fetches the founder's."""
+
+    @abstractmethod
+    def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
+        """The mean gradient on `share` of the batch that `seed` fixes. Auditors repeat this call.
+
+        The result may be a buffer that the next call overwrites.
+        """
+
+    @abstractmethod
+    def loss(self, parameters: Vector) -> float:
+        """The loss on held-out data."""
+
+    @property
+    def buffer_floats(self) -> int:
+        """How many floats at the vector's end bypass the optimizer: a step subtracts their aggregate."""
+        return 0
+
+    def tensors(self, parameters: Vector) -> dict[str, Vector]:
+        """The parameters by name, for `swarmgrad export`."""
+        return {"parameters": parameters}
+
+    def sample(self, parameters: Vector) -> str | None:
+        """Something to show a person, such as generated text."""
+        return None
