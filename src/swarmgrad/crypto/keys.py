@@ -1,0 +1,142 @@
+"""A peer's keys: Ed25519 for its messages, and BLS12-381 for votes, which aggregate.
+
+BLS follows the IETF proof-of-possession scheme with signatures in G1 (48 bytes) and keys in G2
+(96 bytes): a peer adds up keys that it has already parsed, but parses every signature anew.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property, lru_cache
+
+from blake3 import blake3
+from nacl.exceptions import CryptoError
+from nacl.signing import SigningKey, VerifyKey
+from pyblst import BlstP1Element, BlstP2Element, final_verify, miller_loop
+
+from swarmgrad.crypto.hashing import derive
+
+SIGNATURE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+POSSESSION_TAG = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+
+_GROUP_ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
+_GENERATOR = BlstP2Element.uncompress(
+    bytes.fromhex(
+        "93e02b6052719f607dacd3a088274f65596bd0d09920b61ab5da61bbdc7f5049334cf11213945d57e5ac7d055d042b7e"
+        "024aa2b2f08f0a91260805272dc51051c6e47ad4fa403b02b4510b647ae3d1770bac0326a805bbefd48056c8c121bdb8"
+    )
+)
+_INFINITY_FLAG = 0x40
+_CACHED_KEYS = 16384
+_LARGE_GROUP = 64
+"""From this many signers on, correcting the previous sum of keys beats adding them all again."""
+
+
+class Identity:
+    """Both key pairs of one peer, derived from a secret seed of 32 bytes."""
+
+    def __init__(self, seed: bytes) -> None:
+        self.seed = seed
+        self._signer = SigningKey(seed)
+        self.key = bytes(self._signer.verify_key)
+
+    @cached_property
+    def bls_key(self) -> bytes:
+        return bytes(_GENERATOR.scalar_mul(self._bls_secret).compress())
+
+    @cached_property
+    def bls_proof(self) -> bytes:
+        return self._bls_sign(self.bls_key, POSSESSION_TAG)
+
+    def sign(self, message: bytes) -> bytes:
+        return self._signer.sign(message).signature
+
+    def bls_sign(self, message: bytes) -> bytes:
+        return self._bls_sign(message, SIGNATURE_TAG)
+
+    @cached_property
+    def _bls_secret(self) -> int:
+        # Twice the bits of the group's order, so that the reduction has no usable bias.
+        wide = blake3(derive("bls secret", self.seed)).digest(64)
+        return 1 + int.from_bytes(wide) % (_GROUP_ORDER - 1)
+
+    def _bls_sign(self, message: bytes, tag: bytes) -> bytes:
+        return bytes(BlstP1Element.hash_to_group(message, tag).scalar_mul(self._bls_secret).compress())
+
+
+class Verifier:
+    """Checks signatures. Any bytes at all may be passed: garbage is false, never an exception."""
+
+    _last_group: tuple[frozenset[bytes], BlstP2Element] = (frozenset(), BlstP2Element())
+
+    def verify(self, key: bytes, message: bytes, signature: bytes) -> bool:
+        try:
+            VerifyKey(key).verify(message, signature)
+        except CryptoError:
+            return False
+        return True
+
+    def verify_possession(self, bls_key: bytes, proof: bytes) -> bool:
+        """Anyone can copy a key together with its proof, so admit each BLS key only once."""
+        try:
+            return _pairs(_parse_key(bls_key), bls_key, POSSESSION_TAG, _parse_signature(proof))
+        except ValueError:
+            return False
+
+    def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
+        """Whether all of `bls_keys`, whose possession was proved, signed `message`.
+
+        A key listed twice is refused: anyone can double a signature.
+        """
+        signers = frozenset(bls_keys)
+        if not signers or len(signers) != len(bls_keys):
+            return False
+        try:
+            return _pairs(self._sum_of(signers), message, SIGNATURE_TAG, _parse_signature(signature))
+        except ValueError:
+            return False
+
+    def bls_combine(self, signatures: Sequence[bytes]) -> bytes | None:
+        """The aggregate of `signatures`, or None if there are none or one is malformed."""
+        if not signatures:
+            return None
+        try:
+            return bytes(sum(map(_parse_signature, signatures), BlstP1Element()).compress())
+        except ValueError:
+            return None
+
+    def _sum_of(self, signers: frozenset[bytes]) -> BlstP2Element:
+        if len(signers) < _LARGE_GROUP:
+            return _add_keys(signers)
+        previous, total = self._last_group
+        joined, left = signers - previous, previous - signers
+        if len(joined) + len(left) < len(signers):
+            total = total + _add_keys(joined) + -_add_keys(left)
+        else:
+            total = _add_keys(signers)
+        self._last_group = signers, total
+        return total
+
+
+def _add_keys(bls_keys: frozenset[bytes]) -> BlstP2Element:
+    return sum(map(_parse_key, bls_keys), BlstP2Element())
+
+
+def _check_encoding(point: bytes, size: int) -> None:
+    """Refuse the point at infinity, which as key and signature would verify every message."""
+    if len(point) != size or point[0] & _INFINITY_FLAG:
+        raise ValueError("not a finite compressed point")
+
+
+@lru_cache(_CACHED_KEYS)
+def _parse_key(bls_key: bytes) -> BlstP2Element:
+    _check_encoding(bls_key, 96)
+    return BlstP2Element.uncompress(bls_key)
+
+
+def _parse_signature(signature: bytes) -> BlstP1Element:
+    _check_encoding(signature, 48)
+    return BlstP1Element.uncompress(signature)
+
+
+def _pairs(key: BlstP2Element, message: bytes, tag: bytes, signature: BlstP1Element) -> bool:
+    hashed = BlstP1Element.hash_to_group(message, tag)
+    return bool(final_verify(miller_loop(hashed, key), miller_loop(signature, _GENERATOR)))
