@@ -1,1 +1,6 @@
-"""What a swarm can train."""
+"""What the swarm trains. These names are all that a custom task needs, and none of them imports torch."""
+
+from swarmgrad.tasks.base import Machine, Task, Vector
+from swarmgrad.tasks.factory import Setup, task_factory
+
+__all__ = ["Machine", "Setup", "Task", "Vector", "task_factory"]

@@ -8,6 +8,8 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmgrad.errors import UserError
+
 Vector = NDArray[np.float32]
 
 
@@ -23,6 +25,9 @@ class Machine:
 
 class Task(ABC):
     """A model as one flat vector. A peer calls one method at a time."""
+
+    bit_reproducible: bool = False
+    """True promises the same gradient bytes on every machine, so that audits tolerate no difference."""
 
     @abstractmethod
     def initial(self) -> Vector:
@@ -51,3 +56,7 @@ class Task(ABC):
     def sample(self, parameters: Vector) -> str | None:
         """Something to show a person, such as generated text."""
         return None
+
+    def export(self, parameters: Vector, folder: Path) -> None:
+        """Write the model as a folder that its own library loads."""
+        raise UserError("this task has no model folder to write: export to a .safetensors file instead")

@@ -1,0 +1,62 @@
+"""How a task is built from a run file."""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from swarmgrad.errors import UserError
+from swarmgrad.tasks.base import Machine, Task
+from swarmgrad.tasks.shards import whole_files
+
+Options = TypeVar("Options", bound=msgspec.Struct)
+Sharder = Callable[[Sequence[Path]], Iterable[bytes]]
+
+
+@dataclass(frozen=True)
+class Setup:
+    """All that a factory may build on. Only `machine` differs between peers."""
+
+    options: dict[str, Any]
+    seed: int
+    shards: tuple[bytes, ...]
+    machine: Machine
+
+    def shard(self, index: int) -> bytes:
+        """The content of one shard. Blocks while it is being fetched."""
+        return self.machine.shard(self.shards[index]).read_bytes()
+
+
+class TaskFactory:
+    """A function that a run file may name, and the way its data is cut into shards."""
+
+    def __init__(self, build: Callable[[Setup], Task]) -> None:
+        self._build = build
+        self.cut: Sharder = whole_files
+
+    def __call__(self, setup: Setup) -> Task:
+        return self._build(setup)
+
+    def sharder(self, cut: Sharder) -> Sharder:
+        """Mark the function that turns the founder's data files into shards. By default each file is one."""
+        self.cut = cut
+        return cut
+
+
+def task_factory(build: Callable[[Setup], Task]) -> TaskFactory:
+    """Mark a top-level function as one that a stranger's run file may call."""
+    return TaskFactory(build)
+
+
+def read_options(options: dict[str, Any], kind: type[Options]) -> Options:
+    """Check `options` against the fields of `kind`, and fill in its defaults."""
+    known = kind.__struct_fields__
+    for key in options:
+        if key not in known:
+            raise UserError(f"the task has no option {key!r}: choose from {', '.join(known)}")
+    try:
+        return msgspec.convert(options, kind)
+    except msgspec.ValidationError as error:
+        raise UserError(f"fix the task's options: {error}".replace("`$.", "`")) from error

@@ -1,0 +1,63 @@
+"""From a task's name to the task: the founder prepares a spec, and every peer loads it."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.protocol.run import TaskSpec
+from swarmgrad.tasks.base import Machine, Task
+from swarmgrad.tasks.custom import code_digest, import_factory
+from swarmgrad.tasks.factory import Setup, read_options
+from swarmgrad.tasks.shards import data_files, write_shards
+from swarmgrad.tasks.synthetic import SyntheticOptions, SyntheticTask, synthetic_optimizer
+
+SEED = "seed"
+"""The key under which a spec's options carry the run's seed."""
+
+
+def prepare_task(
+    name: str, options: dict[str, Any], data: Sequence[Path], shard_dir: Path, seed: int
+) -> TaskSpec:
+    """Check the options, cut `data` into shards in `shard_dir`, and describe the task for other peers."""
+    if SEED in options:
+        raise UserError("the task has no option 'seed': set the run's seed instead")
+    code = b""
+    shards: tuple[bytes, ...] = ()
+    try:
+        files = data_files(data)
+        shard_dir.mkdir(parents=True, exist_ok=True)
+        if name == "synthetic":
+            if files:
+                raise UserError("the synthetic task reads no data: leave it out, or choose the text task")
+            options = msgspec.to_builtins(read_options(options, SyntheticOptions))
+        else:
+            code = code_digest(name)
+            shards = write_shards(import_factory(name, code).cut(files), shard_dir)
+    except OSError as error:
+        raise UserError(f"cannot prepare the task's data: {error}") from error
+    return TaskSpec(name, {**options, SEED: seed}, shards, code)
+
+
+def load_task(spec: TaskSpec, machine: Machine) -> Task:
+    options = dict(spec.options)
+    seed = options.pop(SEED, 0)
+    if not isinstance(seed, int):
+        raise UserError("the task's seed is not an integer: get the run file again")
+    setup = Setup(options, seed, spec.shards, machine)
+    if spec.name == "synthetic":
+        return SyntheticTask(read_options(options, SyntheticOptions), seed)
+    task = import_factory(spec.name, spec.code_digest)(setup)
+    if not isinstance(task, Task):
+        raise UserError(f"{spec.name} returned a {type(task).__name__}: return a swarmgrad.tasks.Task")
+    return task
+
+
+def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
+    """Settings that suit a built-in task, and cautious ones for any other."""
+    if spec.name == "synthetic":
+        return synthetic_optimizer(steps)
+    return OptimizerSpec(warmup_steps=steps // 20, decay_steps=steps)
