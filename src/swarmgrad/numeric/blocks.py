@@ -22,7 +22,8 @@ def scale_values(codes: NDArray[np.integer]) -> Floats:
 def scale_codes(peaks: Floats) -> NDArray[np.int32]:
     """The smallest codes whose values reach `peaks`."""
     codes = (peaks.view(np.int32) - (_LOWEST_SCALE - (1 << _DROPPED_BITS) + 1)) >> _DROPPED_BITS
-    return np.maximum(codes, peaks > 0)
+    nonzero: NDArray[np.int32] = np.maximum(codes, peaks > 0)
+    return nonzero
 
 
 def top_level(bits: int) -> np.float32:
@@ -47,7 +48,8 @@ def dither(values: Floats, scales: Floats, bits: int, uniform: Floats) -> Floats
     """Values in units of one level, plus noise. The floor of this is the packed integer."""
     top = top_level(bits)
     levels = values * (top / np.where(scales > 0, scales, np.float32(1)))[:, None]
-    return np.minimum(np.maximum(levels, -top), top) + uniform.reshape(values.shape)
+    dithered: Floats = np.minimum(np.maximum(levels, -top), top) + uniform.reshape(values.shape)
+    return dithered
 
 
 def pack(values: Floats, bits: int, uniform: Floats) -> bytes:

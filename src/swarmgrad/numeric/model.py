@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from swarmgrad.crypto.hashing import Buffer, digest
-from swarmgrad.numeric.codec import Codec, Floats
+from swarmgrad.numeric.blocks import Floats
+from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import OptimizerSpec
 
 
@@ -20,7 +21,7 @@ class Model:
         self.spec = spec
         self.trainable = trainable
         self.step = step
-        self.parameters: Floats = np.require(parameters, np.float32, "CAW")
+        self.parameters: Floats = np.require(parameters, np.float32, ["C", "A", "W"])
         self._moments = [np.zeros(trainable, np.float32) for _ in range(2 if spec.name == "adamw" else 1)]
 
     @property
