@@ -1,0 +1,197 @@
+"""Pack files: many blobs under one fsync.
+
+    magic and format | blobs | (digest, size) of each | count | checksum of the list
+
+A pack carries its own index, so saving one needs no database commit. It gets its final name only
+once it is complete, and that name holds its checksum, so writing it again replaces it.
+"""
+
+import errno
+import os
+import re
+import struct
+import tempfile
+import threading
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from swarmgrad.crypto.hashing import Blob, derive
+from swarmgrad.errors import Invalid
+
+_MAGIC = b"SGPACK\x00\x01"
+_ENTRY = struct.Struct("<32sQ")
+_TRAILER = struct.Struct("<Q32s")
+_KIND = re.compile(r"[\w-]+", re.ASCII)
+_SYNCED, _UNSYNCED, _UNFINISHED = ".pack", ".unsynced", ".unfinished"
+_NAME = re.compile(rf"({_KIND.pattern})\.(-?\d+)\.[0-9a-f]+(\{_SYNCED}|\{_UNSYNCED})", re.ASCII)
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class _Pack:
+    path: Path
+    kind: str
+    number: int
+    size: int
+    extents: dict[bytes, tuple[int, int]]
+    """Offset and size by digest, in the order written."""
+
+    def read(self, digest: bytes) -> Blob | None:
+        offset, size = self.extents[digest]
+        try:
+            with self.path.open("rb") as file:
+                file.seek(offset)
+                blob = Blob.of(file.read(size))
+        except OSError as error:
+            # Any other error, such as too many open files, says nothing about this copy.
+            if error.errno in (errno.ENOENT, errno.EIO):
+                return None
+            raise
+        return blob if blob.digest == digest else None
+
+
+class Packs:
+    """The packs in one directory, with their indexes in memory. No I/O happens under the lock."""
+
+    def __init__(self, directory: Path, readonly: bool) -> None:
+        self._directory = directory
+        self._lock = threading.Lock()
+        self._packs: dict[Path, _Pack] = {}
+        self._holders: dict[bytes, list[_Pack]] = {}
+        for path in sorted(directory.glob("*")):
+            if path.suffix not in (_SYNCED, _UNSYNCED, _UNFINISHED):
+                continue
+            try:
+                self._add(_load(path))
+            except (Invalid, FileNotFoundError):
+                if not readonly:
+                    path.unlink(missing_ok=True)
+        if not readonly:
+            # The last process may have died between naming a pack and syncing the name.
+            sync_directory(directory)
+
+    def write(self, kind: str, number: int, blobs: Iterable[Blob], durable: bool) -> None:
+        if not _KIND.fullmatch(kind):
+            raise ValueError(f"{kind!r} cannot be part of a file name")
+        descriptor, unfinished = tempfile.mkstemp(_UNFINISHED, dir=self._directory)
+        try:
+            with open(descriptor, "wb") as file:
+                file.write(_MAGIC)
+                sizes: dict[bytes, int] = {}
+                for blob in blobs:
+                    if blob.digest not in sizes:
+                        sizes[blob.digest] = file.write(blob.data)
+                index = b"".join(_ENTRY.pack(*entry) for entry in sizes.items())
+                checksum = derive("pack", kind.encode(), number, index)
+                file.write(index + _TRAILER.pack(len(sizes), checksum))
+                file.flush()
+                if durable:
+                    os.fsync(descriptor)
+                size = file.tell()
+            # The suffixes differ so that an unsynced pack never replaces a synced one.
+            suffix = _SYNCED if durable else _UNSYNCED
+            path = self._directory / f"{kind}.{number}.{checksum[:12].hex()}{suffix}"
+            os.replace(unfinished, path)
+        except BaseException:
+            with suppress(OSError):
+                os.unlink(unfinished)
+            raise
+        if durable:
+            sync_directory(self._directory)
+        self._add(_Pack(path, kind, number, size, _extents(index)))
+
+    def read(self, digest: bytes) -> Blob | None:
+        with self._lock:
+            holders = self._holders.get(digest, [])[::-1]
+        for pack in holders:
+            if blob := pack.read(digest):
+                return blob
+            with self._lock:
+                self._release(pack, [digest])
+        return None
+
+    def has(self, digest: bytes) -> bool:
+        with self._lock:
+            return digest in self._holders
+
+    def sizes(self, kind: str) -> list[tuple[int, int]]:
+        totals: dict[int, int] = {}
+        for pack in self._of_kind(kind):
+            totals[pack.number] = totals.get(pack.number, 0) + pack.size
+        return sorted(totals.items())
+
+    def digests(self, kind: str, number: int) -> list[bytes]:
+        packs = (pack for pack in self._of_kind(kind) if pack.number == number)
+        return list(dict.fromkeys(digest for pack in packs for digest in pack.extents))
+
+    def delete(self, kind: str, below: int) -> None:
+        for pack in self._of_kind(kind):
+            if pack.number < below:
+                with self._lock:
+                    self._forget(pack.path)
+                pack.path.unlink(missing_ok=True)
+
+    def size(self) -> int:
+        with self._lock:
+            return sum(pack.size for pack in self._packs.values())
+
+    def _of_kind(self, kind: str) -> list[_Pack]:
+        with self._lock:
+            return [pack for pack in self._packs.values() if pack.kind == kind]
+
+    def _add(self, pack: _Pack) -> None:
+        with self._lock:
+            self._forget(pack.path)
+            self._packs[pack.path] = pack
+            for digest in pack.extents:
+                self._holders.setdefault(digest, []).append(pack)
+
+    def _forget(self, path: Path) -> None:
+        if pack := self._packs.pop(path, None):
+            self._release(pack, pack.extents)
+
+    def _release(self, pack: _Pack, digests: Iterable[bytes]) -> None:
+        for digest in digests:
+            if others := [other for other in self._holders.pop(digest, ()) if other is not pack]:
+                self._holders[digest] = others
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _load(path: Path) -> _Pack:
+    name = _NAME.fullmatch(path.name)
+    size = path.stat().st_size
+    room = size - len(_MAGIC) - _TRAILER.size
+    if not name or room < 0:
+        raise Invalid(f"{path} is unfinished")
+    kind, number = name[1], int(name[2])
+    with path.open("rb") as file:
+        magic = file.read(len(_MAGIC))
+        file.seek(size - _TRAILER.size)
+        count, checksum = _TRAILER.unpack(file.read(_TRAILER.size))
+        if magic != _MAGIC or count * _ENTRY.size > room:
+            raise Invalid(f"{path} is damaged")
+        file.seek(size - _TRAILER.size - count * _ENTRY.size)
+        index = file.read(count * _ENTRY.size)
+    if checksum != derive("pack", kind.encode(), number, index):
+        raise Invalid(f"{path} has a damaged index")
+    pack = _Pack(path, kind, number, size, _extents(index))
+    # Without an fsync, a power cut can keep the index and lose the data before it.
+    if path.suffix == _UNSYNCED and not all(map(pack.read, pack.extents)):
+        raise Invalid(f"{path} is torn")
+    return pack
+
+
+def _extents(index: bytes) -> dict[bytes, tuple[int, int]]:
+    extents, offset = {}, len(_MAGIC)
+    for digest, size in _ENTRY.iter_unpack(index):
+        extents[digest] = offset, size
+        offset += size
+    return extents

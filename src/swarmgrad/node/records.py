@@ -1,0 +1,188 @@
+"""The SQLite half of a peer's store: the ledger by height, and small records by name."""
+
+import errno
+import sqlite3
+import threading
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import Invalid, UserError
+
+FORMAT = 1
+
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE ledger (height INTEGER PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL);
+CREATE TABLE named (name BLOB PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL) WITHOUT ROWID;
+PRAGMA user_version = {FORMAT};
+COMMIT;
+"""
+_WRITER_SETTINGS = """
+PRAGMA synchronous = FULL;
+PRAGMA fullfsync = ON;
+PRAGMA journal_mode = WAL;
+PRAGMA wal_autocheckpoint = 256;
+PRAGMA journal_size_limit = 2097152;
+"""
+_CACHE_KIB = 256
+_MAX_INTEGER = 2**63 - 1
+_ERRNO_OF = {
+    sqlite3.SQLITE_FULL: errno.ENOSPC,
+    sqlite3.SQLITE_IOERR: errno.EIO,
+    sqlite3.SQLITE_CANTOPEN: errno.EIO,
+    sqlite3.SQLITE_PROTOCOL: errno.EBUSY,
+    sqlite3.SQLITE_BUSY: errno.EBUSY,
+    sqlite3.SQLITE_READONLY: errno.EROFS,
+    sqlite3.SQLITE_PERM: errno.EACCES,
+}
+
+
+class Records:
+    """Raises `Invalid` for damage, and `OSError` for trouble that may pass, such as a full disk."""
+
+    def __init__(self, path: Path, readonly: bool) -> None:
+        self._path = path
+        options = _untouching_options(path) if readonly else "mode=rwc"
+        # Two connections, so that a read never waits for a write's fsync.
+        with self._plain_errors():
+            self._writer, self._reader = _connect(path, options), _connect(path, options)
+        self._write_lock, self._read_lock = threading.Lock(), threading.Lock()
+        try:
+            with self._plain_errors():
+                self.created = self._prepare(readonly)
+        except BaseException:
+            self.close()
+            raise
+
+    def append_many(self, first_height: int, records: Iterable[bytes]) -> None:
+        with self._writing() as database:
+            last = _height(database)
+            if not 1 <= first_height <= last + 1:
+                raise ValueError(f"record {first_height} cannot follow record {last}")
+            rows = (_row(height, record) for height, record in enumerate(records, first_height))
+            database.executemany("INSERT OR REPLACE INTO ledger VALUES (?, ?, ?)", rows)
+
+    def height(self) -> int:
+        with self._reading() as database:
+            return _height(database)
+
+    def records(self, start: int, limit: int) -> list[bytes]:
+        start = min(max(start, 1), _MAX_INTEGER)
+        with self._reading() as database:
+            heights = range(start, min(start + max(limit, 0), _height(database) + 1))
+            query = "SELECT checksum, value FROM ledger WHERE height >= ? ORDER BY height LIMIT ?"
+            rows = database.execute(query, (start, len(heights))).fetchall()
+        if len(rows) != len(heights):
+            raise Invalid(f"{self._path} has lost records after {start}")
+        return [self._checked(height, *row) for height, row in zip(heights, rows, strict=True)]
+
+    def truncate(self, from_height: int) -> None:
+        with self._writing() as database:
+            database.execute("DELETE FROM ledger WHERE height >= ?", (from_height,))
+
+    def put(self, name: str, value: bytes) -> None:
+        with self._writing() as database:
+            database.execute("INSERT OR REPLACE INTO named VALUES (?, ?, ?)", _row(name.encode(), value))
+
+    def get(self, name: str) -> bytes | None:
+        key = name.encode()
+        with self._reading() as database:
+            rows = database.execute("SELECT checksum, value FROM named WHERE name = ?", (key,)).fetchall()
+        return self._checked(key, *rows[0]) if rows else None
+
+    def close(self) -> None:
+        with self._write_lock, self._read_lock:
+            self._reader.close()
+            self._writer.close()
+
+    def _prepare(self, readonly: bool) -> bool:
+        """Check the database, or lay it out if it is empty. Returns whether it was."""
+        for connection in (self._writer, self._reader):
+            if readonly and not _beside(self._path, "-shm").exists():
+                connection.execute("PRAGMA locking_mode = EXCLUSIVE")
+            connection.execute(f"PRAGMA cache_size = -{_CACHE_KIB}")
+        database = self._writer
+        (found,) = database.execute("PRAGMA user_version").fetchone()
+        if found not in (0, FORMAT):
+            raise UserError(
+                f"{self._path} has format {found} and this swarmgrad reads {FORMAT}: "
+                "upgrade swarmgrad or choose another directory"
+            )
+        created = found == 0 and not readonly
+        if not readonly:
+            database.executescript(_WRITER_SETTINGS + (_SCHEMA if created else ""))
+        if database.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)]:
+            raise Invalid(f"{self._path} is damaged")
+        database.execute("SELECT height, checksum, value FROM ledger LIMIT 1").fetchall()
+        # Damage to a name would make a saved vote look as if it had never been cast.
+        for row in database.execute("SELECT name, checksum, value FROM named").fetchall():
+            self._checked(*row)
+        return created
+
+    def _checked(self, key: object, checksum: object, value: object) -> bytes:
+        if isinstance(key, int | bytes) and isinstance(value, bytes) and _row(key, value)[1] == checksum:
+            return value
+        raise Invalid(f"record {key!r:.40} in {self._path} is damaged")
+
+    @contextmanager
+    def _reading(self) -> Iterator[sqlite3.Connection]:
+        with self._read_lock, self._plain_errors(), self._reader:
+            self._reader.execute("BEGIN")
+            yield self._reader
+
+    @contextmanager
+    def _writing(self) -> Iterator[sqlite3.Connection]:
+        with self._write_lock, self._plain_errors(), self._writer:
+            self._writer.execute("BEGIN IMMEDIATE")
+            yield self._writer
+
+    @contextmanager
+    def _plain_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.ProgrammingError:
+            raise
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            if primary_code in _ERRNO_OF:
+                raise OSError(_ERRNO_OF[primary_code], str(error), str(self._path)) from error
+            raise Invalid(f"{self._path} is damaged ({str(error)!r:.80})") from error
+
+
+def move_aside(path: Path) -> None:
+    """Keep a damaged database and its log under another name."""
+    number = 1
+    while _beside(path, f".damaged{number}").exists():
+        number += 1
+    # The database goes first. Left behind without its log, it could pass for a sound, older one.
+    for suffix in ("", "-wal", "-shm"):
+        if _beside(path, suffix).exists():
+            _beside(path, suffix).rename(_beside(path, f".damaged{number}{suffix}"))
+
+
+def _beside(path: Path, suffix: str) -> Path:
+    return path.with_name(path.name + suffix)
+
+
+def _untouching_options(path: Path) -> str:
+    """Even with `mode=ro`, SQLite creates and writes a log's index file unless told otherwise."""
+    if not _beside(path, "-wal").exists():
+        return "mode=ro&immutable=1"
+    if _beside(path, "-shm").exists():
+        return "mode=ro&readonly_shm=1"
+    return "mode=ro&vfs=unix-none"
+
+
+def _connect(path: Path, options: str) -> sqlite3.Connection:
+    uri = f"{path.resolve().as_uri()}?{options}"
+    return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+
+
+def _height(database: sqlite3.Connection) -> int:
+    return database.execute("SELECT max(height) FROM ledger").fetchone()[0] or 0
+
+
+def _row(key: int | bytes, value: bytes) -> tuple[int | bytes, bytes, bytes]:
+    return key, derive("stored record", key, value), value

@@ -1,0 +1,292 @@
+import errno
+import os
+import resource
+import shutil
+import signal
+import sqlite3
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.store import Store
+
+BLOBS = [Blob.of(bytes([index]) * size) for index, size in enumerate([0, 1, 300, 70])]
+DIGESTS = [blob.digest for blob in BLOBS]
+RECORDS = [b"record %03d " % height * 20 for height in range(1, 41)]
+
+
+def fill(store):
+    store.append_many(1, RECORDS)
+    store.put("vote", b"for the first block")
+    store.write_pack("step", 1, BLOBS)
+
+
+def contents(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def spoil(path, text):
+    data = path.read_bytes()
+    assert text in data
+    path.write_bytes(data.replace(text, b"?" + text[1:]))
+
+
+@pytest.fixture
+def store(tmp_path):
+    with closing(Store(tmp_path)) as opened:
+        yield opened
+
+
+@pytest.fixture
+def filled(tmp_path):
+    with closing(Store(tmp_path)) as opened:
+        fill(opened)
+    return tmp_path
+
+
+def test_everything_survives_reopening(filled):
+    with closing(Store(filled)) as store:
+        assert not store.created
+        assert store.records(1, 1000) == RECORDS
+        assert (store.get("vote"), store.get("other")) == (b"for the first block", None)
+        assert store.pack_digests("step", 1) == DIGESTS
+        assert [store.read(digest).data for digest in DIGESTS] == [blob.data for blob in BLOBS]
+        assert store.size() == sum(map(len, contents(filled).values()))
+
+
+def test_ledger_has_no_gaps_and_appends_repeat(store):
+    assert store.created
+    assert (store.height(), store.records(1, 5)) == (0, [])
+    for height in (1, 2, 2, 3, 1):
+        store.append(height, RECORDS[height - 1])
+    for height in (0, 5):
+        with pytest.raises(ValueError, match="cannot follow"):
+            store.append(height, b"")
+    assert store.records(2, 2**70) == RECORDS[1:3]
+    assert store.records(2**70, 1) == store.records(1, -1) == []
+    store.truncate(2)
+    assert store.records(1, 5) == RECORDS[:1]
+
+
+def test_packs_share_numbers_and_digests(store):
+    store.write_pack("step", 10, BLOBS[:2])
+    store.write_pack("step", 10, BLOBS[1:3] * 2, durable=False)
+    store.write_pack("step", 9, iter(BLOBS[3:]))
+    store.write_pack("checkpoint", 1, BLOBS[2:3])
+    assert [number for number, _ in store.packs("step")] == [9, 10]
+    assert store.pack_digests("step", 10) == DIGESTS[:3]
+    store.delete_packs("step", below=10)
+    assert [store.has(digest) for digest in DIGESTS] == [True, True, True, False]
+    store.delete_packs("step", below=11)
+    assert [store.read(digest) for digest in DIGESTS] == [None, None, BLOBS[2], None]
+
+
+def test_rewriting_heals_a_damaged_pack(filled):
+    (path,) = (filled / "packs").iterdir()
+    spoil(path, BLOBS[2].data)
+    with closing(Store(filled)) as store:
+        assert store.read(DIGESTS[2]) is None
+        assert not store.has(DIGESTS[2])
+        store.write_pack("step", 1, BLOBS)
+        assert store.read(DIGESTS[2]) == BLOBS[2]
+        assert store.packs("step") == [(1, path.stat().st_size)]
+
+
+def test_unfinished_and_torn_packs_are_swept(tmp_path):
+    with closing(Store(tmp_path)) as store:
+        store.write_pack("step", 1, BLOBS, durable=False)
+    spoil(next((tmp_path / "packs").iterdir()), BLOBS[2].data)
+    (tmp_path / "packs" / "abc.unfinished").write_bytes(b"half a pack")
+    with closing(Store(tmp_path)) as store:
+        assert not any(map(store.has, DIGESTS))
+    assert not list((tmp_path / "packs").iterdir())
+
+
+def test_a_pack_is_synced_whole_before_it_is_named(store, tmp_path, monkeypatch):
+    synced = []
+
+    def record(descriptor):
+        (path,) = (tmp_path / "packs").iterdir()
+        synced.append((os.fstat(descriptor).st_ino, path.suffix, path.stat().st_size))
+
+    monkeypatch.setattr(os, "fsync", record)
+    store.write_pack("step", 1, BLOBS)
+    file = next((tmp_path / "packs").iterdir()).stat()
+    directory = (tmp_path / "packs").stat()
+    assert synced == [(file.st_ino, ".unfinished", file.st_size), (directory.st_ino, ".pack", file.st_size)]
+
+
+def test_a_damaged_record_raises_and_can_be_written_again(filled):
+    spoil(filled / "ledger.sqlite", RECORDS[6])
+    with closing(Store(filled)) as store:
+        assert store.records(1, 6) == RECORDS[:6]
+        with pytest.raises(Invalid, match="record 7"):
+            store.records(1, 7)
+        store.append(7, RECORDS[6])
+        assert store.records(1, 100) == RECORDS
+
+
+@pytest.mark.parametrize("text", [b"SQLite format", b"vote", b"for the first"])
+def test_a_damaged_database_is_moved_aside(filled, text):
+    spoil(filled / "ledger.sqlite", text)
+    before = contents(filled)
+    with pytest.raises(Invalid):
+        Store(filled, readonly=True)
+    assert contents(filled) == before
+    with closing(Store(filled)) as store:
+        assert store.created
+        assert store.height() == 0
+        assert store.read(DIGESTS[2]) == BLOBS[2]
+    assert (filled / "ledger.sqlite.damaged1").read_bytes() == before[filled / "ledger.sqlite"]
+
+
+def test_mistakes_get_a_user_error(filled):
+    with pytest.raises(UserError, match="no ledger"):
+        Store(filled / "elsewhere", readonly=True)
+    with closing(Store(filled)), pytest.raises(UserError, match="another peer"):
+        Store(filled)
+    with closing(sqlite3.connect(filled / "ledger.sqlite")) as database:
+        database.execute("PRAGMA user_version = 2")
+    with pytest.raises(UserError, match="format 2"):
+        Store(filled)
+
+
+WRITER = """
+import itertools, pathlib, sys
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.node.store import Store
+store = Store(pathlib.Path(sys.argv[1]))
+for height in itertools.count(1):
+    store.write_pack("step", height, [Blob.of(b"%d" % height * 1000)])
+    store.append(height, b"%d" % height)
+    print(height, flush=True)
+"""
+
+
+@pytest.mark.parametrize("keep_log_index", [True, False])
+def test_a_killed_writer_loses_nothing_and_readers_change_nothing(tmp_path, keep_log_index):
+    with subprocess.Popen([sys.executable, "-c", WRITER, tmp_path], stdout=subprocess.PIPE) as writer:
+        try:
+            for _ in range(5):
+                confirmed = int(writer.stdout.readline())
+                with closing(Store(tmp_path, readonly=True)) as live:
+                    assert live.records(confirmed, 1) == [b"%d" % confirmed]
+        finally:
+            writer.kill()
+        confirmed = max([confirmed, *map(int, writer.stdout)])
+    if not keep_log_index:
+        (tmp_path / "ledger.sqlite-shm").unlink()
+    before = contents(tmp_path)
+    for readonly in (True, False):
+        assert contents(tmp_path) == before
+        with closing(Store(tmp_path, readonly)) as store:
+            assert store.records(1, confirmed) == [b"%d" % height for height in range(1, confirmed + 1)]
+            assert all(store.read(Blob.of(record * 1000).digest) for record in store.records(1, confirmed))
+
+
+def test_a_read_only_store_refuses_writes(filled):
+    before = contents(filled)
+    with closing(Store(filled, readonly=True)) as store:
+        assert store.records(1, 100) == RECORDS
+        with pytest.raises(PermissionError):
+            store.delete_packs("step", 2)
+    assert contents(filled) == before
+
+
+@contextmanager
+def files_cannot_outgrow(size):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    handler = signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        signal.signal(signal.SIGXFSZ, handler)
+
+
+def test_a_full_disk_raises_and_the_store_recovers(store, tmp_path):
+    fill(store)
+    large = Blob.of(bytes(3_000_000))
+    writes = [
+        lambda: store.write_pack("step", 2, [large]),
+        lambda: store.append(41, large.data),
+        lambda: store.put("vote", large.data),
+    ]
+    with files_cannot_outgrow(1_000_000):
+        for write in writes:
+            with pytest.raises(OSError) as raised:
+                write()
+            assert raised.value.errno in (errno.EFBIG, errno.EIO)
+        assert (store.height(), store.get("vote")) == (40, b"for the first block")
+        assert not store.has(large.digest)
+        assert len(list((tmp_path / "packs").iterdir())) == 1
+    for write in writes:
+        write()
+    assert store.records(41, 1)[0] == store.get("vote") == store.read(large.digest).data == large.data
+
+
+def test_other_calls_proceed_during_a_pack_write(store):
+    fill(store)
+    started, resume = threading.Event(), threading.Event()
+    late = Blob.of(b"late")
+
+    def slow_blobs():
+        yield late
+        started.set()
+        resume.wait()
+
+    with ThreadPoolExecutor(1) as pool:
+        writing = pool.submit(store.write_pack, "checkpoint", 1, slow_blobs())
+        started.wait()
+        try:
+            store.append(41, b"next")
+            assert store.read(DIGESTS[2]) == BLOBS[2]
+            assert not store.has(late.digest)
+        finally:
+            resume.set()
+        writing.result()
+    assert store.has(late.digest)
+
+
+def test_the_log_stays_small(store, tmp_path):
+    for height in range(1, 41):
+        store.append(height, bytes(200_000))
+        store.records(height, 1)
+    assert (tmp_path / "ledger.sqlite-wal").stat().st_size <= 2**21
+
+
+@pytest.fixture(scope="module")
+def original(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("original")
+    with closing(Store(directory)) as store:
+        fill(store)
+    return directory
+
+
+@settings(deadline=None)
+@given(data=st.data(), pattern=st.sampled_from(["ledger.sqlite", "packs/*"]), cut=st.booleans())
+def test_damage_anywhere_never_yields_wrong_bytes(original, data, pattern, cut):
+    directory = original.with_name("damaged")
+    shutil.rmtree(directory, ignore_errors=True)
+    shutil.copytree(original, directory)
+    (path,) = directory.glob(pattern)
+    raw = path.read_bytes()
+    page_heads = [page + offset for page in range(0, len(raw), 4096) for offset in range(110)]
+    offset = data.draw(st.integers(0, len(raw) - 1) | st.sampled_from(page_heads))
+    noise = data.draw(st.binary(min_size=1, max_size=8))
+    path.write_bytes(raw[:offset] + (b"" if cut else noise + raw[offset + len(noise) :]))
+    with suppress(Invalid, UserError), closing(Store(directory, readonly=True)) as store:
+        for blob in BLOBS:
+            found = store.read(blob.digest)
+            assert found is None or found.data == blob.data
+        assert store.get("vote") == b"for the first block"
+        assert store.records(1, 100) == RECORDS
