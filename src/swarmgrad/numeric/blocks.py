@@ -41,7 +41,8 @@ def noise(seed: bytes, column: int, count: int) -> Floats:
     state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
     state ^= state >> np.uint64(31)
-    return state.astype("<u8", copy=False).view("<u2") * np.float32(2.0**-16)
+    uniform: Floats = state.astype("<u8", copy=False).view("<u2") * np.float32(2.0**-16)
+    return uniform
 
 
 def dither(values: Floats, scales: Floats, bits: int, uniform: Floats) -> Floats:
