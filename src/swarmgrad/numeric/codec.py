@@ -72,11 +72,13 @@ class Codec:
         dithered = blocks.dither(own, scales, bits, blocks.noise(seed, column, own.size))
         outside = np.maximum(np.maximum(levels - dithered, dithered - levels - 1), 0).astype(np.float64)
         outside *= (scales / blocks.top_level(bits))[:, None]
-        # A wrong scale widens every interval in its block, so it counts once for each float.
+        # A wrong scale counts as if the whole block had been stretched to fit it.
         peaks = np.abs(own).max(axis=1)
         below = blocks.scale_values(codes.astype(np.int32) - 1)
         wrong_scale = np.maximum(np.maximum(peaks - scales, below - peaks), 0).astype(np.float64)
-        distance = math.sqrt(_square(outside) + self._width * _square(wrong_scale))
+        shapes = np.divide(own, np.maximum(peaks, np.float32(1e-45))[:, None], dtype=np.float64)
+        wrong_scale *= np.sqrt(np.maximum(clipping.ordered_sum(np.square(shapes).T), 1))
+        distance = math.sqrt(_square(outside) + _square(wrong_scale))
         length = math.sqrt(_square(own.astype(np.float64)))
         return distance and distance / max(length, distance / LARGEST_GAP)
 

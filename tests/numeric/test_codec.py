@@ -1,0 +1,142 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from numpy.linalg import norm
+
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.specs import Precision
+
+FINE = Precision(8, 8, 8)
+NO_LIMIT = 1e30
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+
+def normal(floats, seed=0):
+    return np.random.default_rng(seed).standard_normal(floats, dtype=np.float32)
+
+
+def pack_all(codec, vectors):
+    return [codec.encode(vector, b"%d" % index)[0] for index, vector in enumerate(vectors)]
+
+
+@pytest.mark.parametrize("floats", [1, 2, 7, 100, 127, 128, 129, 1000, 70_001])
+@pytest.mark.parametrize("columns", [1, 2, 6, 33])
+def test_a_lone_gradient_survives_a_whole_step(floats, columns):
+    codec, gradient = Codec(floats, columns, FINE), normal(floats)
+    inputs = codec.encode(gradient, b"input")
+    tiles = [codec.tile(j, [inputs[j]], NO_LIMIT, b"tile").data for j in range(columns)]
+    slices = [codec.slice(j, [tiles[j]], [1], NO_LIMIT, b"slice").data for j in range(columns)]
+    for stage, packed in (("input", inputs), ("tile", tiles), ("slice", slices)):
+        assert {len(item) for item in packed} == {codec.size(stage)}
+    result = codec.aggregate(slices, NO_LIMIT)
+    assert result.shape == (floats,) and result.dtype == np.float32
+    assert norm(result - gradient) < 0.03 * norm(gradient)
+
+
+def test_columns_share_out_every_coordinate_once():
+    codec, vector = Codec(5000, 7, Precision()), np.arange(1, 5001, dtype=np.float32)
+    taken = np.concatenate([codec.take(j, vector) for j in range(7)])
+    assert np.array_equal(np.sort(taken[taken > 0]), vector)
+
+
+@pytest.mark.parametrize("columns", [4, 33])
+def test_a_short_vector_is_still_spread_over_the_columns(columns):
+    codec, vector = Codec(1000, columns, Precision()), np.ones(1000, np.float32)
+    assert max(codec.take(j, vector).sum() for j in range(columns)) <= 1.1 * 1000 / columns
+
+
+def test_rounding_is_unbiased():
+    codec, gradient = Codec(512, 1, Precision()), normal(512) ** 3
+    errors = np.array(
+        [codec.decode("input", 0, item) - gradient for item in pack_all(codec, [gradient] * 900)]
+    )
+    assert norm(errors.mean(axis=0)) < 1.3 * norm(errors, axis=1).mean() / 30
+
+
+def test_values_that_are_not_finite_count_as_zero():
+    codec, dirty, clean = Codec(300, 2, Precision()), normal(300), normal(300)
+    dirty[[0, 150, 299]], clean[[0, 150, 299]] = [np.nan, np.inf, -np.inf], 0
+    assert list(map(bytes, codec.encode(dirty, b"s"))) == list(map(bytes, codec.encode(clean, b"s")))
+
+
+def test_zero_stays_zero():
+    codec = Codec(300, 1, Precision())
+    tile = codec.tile(0, pack_all(codec, [np.zeros(300, np.float32)] * 3), 1.0, b"")
+    assert (tile.spread, tile.norm) == (0, 0)
+    assert not codec.decode("tile", 0, tile.data).any()
+
+
+def test_spread_and_norm_describe_the_result():
+    codec = Codec(4096, 1, FINE)
+    inputs = pack_all(codec, [normal(4096) + normal(4096, seed) * seed for seed in range(1, 8)])
+    tile = codec.tile(0, inputs, NO_LIMIT, b"")
+    result = codec.decode("tile", 0, tile.data)
+    distances = [norm(codec.decode("input", 0, item) - result) for item in inputs]
+    assert tile.norm == pytest.approx(norm(result), rel=0.005)
+    assert tile.spread == pytest.approx(np.median(distances), rel=0.005)
+
+
+def test_a_weight_counts_like_that_many_copies():
+    codec = Codec(1024, 1, FINE)
+    a, b, c = pack_all(codec, [normal(1024, seed) * (seed + 1) for seed in range(3)])
+    weighted = codec.slice(0, [a, b, c], [3, 1, 2], 100.0, b"")
+    copied = codec.slice(0, [a, a, a, b, c, c], [1] * 6, 100.0, b"")
+    assert (weighted.spread, weighted.norm) == pytest.approx((copied.spread, copied.norm), rel=1e-5)
+
+
+def test_a_huge_input_pulls_no_further_than_a_large_one():
+    codec = Codec(4096, 1, FINE)
+    honest = [normal(4096) + normal(4096, seed) for seed in range(1, 7)]
+    large, huge = (
+        codec.tile(0, pack_all(codec, [*honest, np.sign(normal(4096, 9)) * np.float32(size)]), 200.0, b"")
+        for size in (1e4, 1e30)
+    )
+    assert norm(codec.decode("tile", 0, large.data) - codec.decode("tile", 0, huge.data)) < 0.03 * large.norm
+
+
+def test_the_aggregate_stays_within_half_the_radius():
+    codec, gradient = Codec(2048, 2, FINE), normal(2048)
+    slices = [codec.encode(gradient * scale, b"")[j] for j, scale in enumerate((1e9, 0.01))]
+    result = codec.aggregate(slices, 10.0)
+    assert 4.99 < norm(codec.take(0, result)) <= 5.0 * (1 + 1e-6)
+    assert np.array_equal(codec.take(1, result), codec.decode("slice", 1, slices[1]))
+
+
+@settings(deadline=None)
+@given(st.data(), st.integers(1, 600), st.sampled_from([0.0, 1e-30, 1.0, 1e300]))
+def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
+    codec = Codec(floats, 2, Precision())
+
+    def hostile(stage):
+        size = codec.size(stage)
+        repeated = st.binary(min_size=1, max_size=2).map(lambda pattern: (pattern * size)[:size])
+        return [data.draw(repeated | st.binary(min_size=size, max_size=size)) for _ in range(2)]
+
+    inputs = hostile("input")
+    tile = codec.tile(1, inputs, radius, b"")
+    final = codec.slice(1, [tile.data, *hostile("tile")], [1, 2, 3], radius, b"")
+    assert np.isfinite([tile.spread, tile.norm, final.spread, final.norm]).all()
+    assert np.isfinite(codec.gap(1, normal(floats), inputs[0], b""))
+    assert np.isfinite(codec.aggregate(hostile("slice"), radius) ** 2).all()
+
+
+@pytest.mark.parametrize(
+    "misuse",
+    [
+        lambda codec: codec.encode(normal(99), b""),
+        lambda codec: codec.tile(0, [], 1.0, b""),
+        lambda codec: codec.tile(0, [bytes(codec.size("input") + 1)], 1.0, b""),
+        lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [0], 1.0, b""),
+        lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [1, 1], 1.0, b""),
+        lambda codec: codec.gap(0, normal(100), b"", b""),
+        lambda codec: codec.decode("slice", 0, bytes(codec.size("slice") - 1)),
+        lambda codec: codec.aggregate([bytes(codec.size("slice"))], 1.0),
+        lambda codec: Codec(100, 2, Precision(input_bits=9)),
+        lambda codec: Codec(0, 2, Precision()),
+    ],
+)
+def test_wrong_sizes_are_refused(misuse):
+    with pytest.raises(ValueError):
+        misuse(Codec(100, 2, Precision()))

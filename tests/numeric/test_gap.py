@@ -1,0 +1,58 @@
+import numpy as np
+import pytest
+
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.specs import Precision
+
+FLOATS = 200_000
+SEED = b"seed"
+CODEC = Codec(FLOATS, 2, Precision())
+
+
+def normal(seed, floats=FLOATS):
+    return np.random.default_rng(seed).standard_normal(floats, dtype=np.float32)
+
+
+def gap(own, claimed):
+    return CODEC.gap(1, own, CODEC.encode(claimed, SEED)[1], SEED)
+
+
+@pytest.mark.parametrize("scale", [0, 1e-42, 1e-25, 1e-9, 1, 1e14, 1e33])
+@pytest.mark.parametrize("floats", [1, 100, 5000])
+def test_the_same_gradient_has_no_gap(scale, floats):
+    codec, gradient = Codec(floats, 3, Precision()), normal(0, floats) ** 3 * np.float32(scale)
+    for column, packed in enumerate(codec.encode(gradient, SEED)):
+        assert codec.gap(column, gradient, packed, SEED) == 0.0
+
+
+@pytest.mark.parametrize("error", [1e-7, 1e-6, 1e-5, 1e-4])
+def test_machine_error_leaves_a_gap_smaller_than_itself(error):
+    gradient = normal(0) ** 3
+    assert gap(gradient, gradient * (1 + np.float32(error) * normal(1))) < error
+    assert gap(gradient, gradient * np.float32(1 + error)) < 2 * error
+
+
+def test_a_faint_bias_stands_far_above_machine_error():
+    gradient = normal(0)
+    assert gap(gradient, gradient + 0.01 * normal(1)) > 50 * gap(gradient, gradient + 1e-4 * normal(1))
+
+
+@pytest.mark.parametrize("factor", [0, -1, 0.5, 2, -1000])
+def test_a_scaled_gradient_has_a_wide_gap(factor):
+    assert gap(normal(0), normal(0) * np.float32(factor)) > 0.4
+
+
+def test_another_seed_has_a_gap():
+    """Otherwise a liar could try seeds until the rounding suited it."""
+    assert CODEC.gap(1, normal(0), CODEC.encode(normal(0), b"other")[1], SEED) > 0.05
+
+
+def test_anything_but_zero_is_far_from_a_zero_gradient():
+    assert 1 < gap(np.zeros(FLOATS, np.float32), normal(0) * np.float32(1e-9)) < np.inf
+
+
+def test_a_huge_scale_does_not_hide_a_withheld_gradient():
+    forged = bytearray(CODEC.size("input"))
+    scales = 2 * len(CODEC.take(1, normal(0))) // 128
+    forged[:scales] = b"\xff" * scales
+    assert CODEC.gap(1, normal(0), forged, SEED) > 1

@@ -1,0 +1,95 @@
+import numpy as np
+import pytest
+from blake3 import blake3
+
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.model import Model, learning_rate
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+
+FLOATS = 70_001
+RADIUS = 200.0
+CODEC = Codec(FLOATS, 3, Precision(8, 8, 8))
+SPECS = [
+    OptimizerSpec(name, learning_rate=0.01, weight_decay=0.1, warmup_steps=3, decay_steps=12)
+    for name in ("adamw", "sgd")
+]
+
+
+def normal(seed):
+    return np.random.default_rng(seed).standard_normal(FLOATS, dtype=np.float32)
+
+
+def slices(step):
+    """Every other step is long enough to be projected."""
+    return CODEC.encode(normal(100 + step) * np.float32(0.1 + step % 2), b"")
+
+
+@pytest.mark.parametrize("spec", SPECS)
+def test_steps_agree_with_torch(spec):
+    torch = pytest.importorskip("torch")
+    model, weights = Model(spec, FLOATS, normal(0)), torch.tensor(normal(0))
+    if spec.name == "adamw":
+        optimizer = torch.optim.AdamW([weights], betas=(spec.momentum, spec.beta2), eps=spec.epsilon)
+    else:
+        optimizer = torch.optim.SGD([weights], momentum=spec.momentum)
+    for step in range(15):
+        optimizer.param_groups[0].update(lr=learning_rate(spec, step), weight_decay=spec.weight_decay)
+        weights.grad = torch.tensor(CODEC.aggregate(slices(step), RADIUS))
+        optimizer.step()
+        model.apply(CODEC, slices(step), RADIUS)
+    assert model.step == 15
+    np.testing.assert_allclose(model.parameters, weights.numpy(), atol=1e-5)
+
+
+def test_the_rate_warms_up_and_decays():
+    spec = OptimizerSpec(learning_rate=1.0, warmup_steps=2, decay_steps=6, final_rate_share=0.2)
+    assert [learning_rate(spec, step) for step in range(8)] == pytest.approx(
+        [0.5, 1, 1, 0.8, 0.6, 0.4, 0.2, 0.2]
+    )
+    assert learning_rate(OptimizerSpec(learning_rate=1.0), 10**9) == 1.0
+    assert learning_rate(OptimizerSpec(learning_rate=1.0, warmup_steps=5, decay_steps=5), 5) == pytest.approx(
+        0.1
+    )
+
+
+@pytest.mark.parametrize("trainable", [0, 1, 40_003, FLOATS - 1])
+def test_buffers_bypass_the_optimizer(trainable):
+    model, whole = Model(SPECS[0], trainable, normal(0)), Model(SPECS[0], FLOATS, normal(0))
+    model.apply(CODEC, slices(1), RADIUS)
+    whole.apply(CODEC, slices(1), RADIUS)
+    assert np.array_equal(model.parameters[:trainable], whole.parameters[:trainable])
+    assert np.array_equal(
+        model.parameters[trainable:], (normal(0) - CODEC.aggregate(slices(1), RADIUS))[trainable:]
+    )
+
+
+@pytest.mark.parametrize("spec", SPECS)
+def test_the_arrays_are_the_complete_state(spec):
+    first = Model(spec, FLOATS - 5, normal(0))
+    first.apply(CODEC, slices(0), RADIUS)
+    second = Model(spec, FLOATS - 5, np.zeros(FLOATS, np.float32), step=first.step)
+    for target, source in zip(second.arrays, first.arrays, strict=True):
+        target[:] = source
+    assert first.apply(CODEC, slices(1), RADIUS) == second.apply(CODEC, slices(1), RADIUS)
+
+
+def test_the_state_hash_covers_the_parameters():
+    model = Model(SPECS[0], FLOATS - 5, normal(0))
+    returned = model.apply(CODEC, slices(0), RADIUS)
+    assert returned == model.state_hash() == blake3(model.parameters.astype("<f4").tobytes()).digest()
+
+
+def test_a_refused_step_changes_nothing():
+    model = Model(SPECS[0], FLOATS, normal(0))
+    with pytest.raises(ValueError):
+        model.apply(CODEC, [*slices(0)[:2], b""], RADIUS)
+    assert model.step == 0 and np.array_equal(model.parameters, normal(0))
+
+
+@pytest.mark.parametrize("spec", SPECS)
+@pytest.mark.parametrize("byte", [0x00, 0x7F, 0x80, 0xFF])
+def test_hostile_slices_leave_the_state_finite(spec, byte):
+    model = Model(spec, FLOATS - 5, normal(0))
+    for _ in range(20):
+        model.apply(CODEC, [bytes([byte]) * CODEC.size("slice")] * 3, 1e300)
+    assert all(np.isfinite(array).all() for array in model.arrays)
