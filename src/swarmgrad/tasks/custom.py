@@ -12,6 +12,7 @@ from pathlib import Path
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
+from swarmgrad.tasks.extras import missing_module
 from swarmgrad.tasks.factory import TaskFactory, task_factory
 
 
@@ -38,7 +39,7 @@ def import_factory(name: str, expected_digest: bytes) -> TaskFactory:
     try:
         factory = getattr(importlib.import_module(module), function, None)
     except ModuleNotFoundError as error:
-        raise UserError(f"{name} needs the module {error.name}: install it") from error
+        raise missing_module(str(error.name)) from error
     if not isinstance(factory, TaskFactory):
         raise UserError(f"{name} is not a task factory: mark it with swarmgrad.tasks.task_factory")
     return factory

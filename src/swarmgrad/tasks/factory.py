@@ -6,12 +6,14 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
+from msgspec import Struct
 
 from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.shards import whole_files
 
-Options = TypeVar("Options", bound=msgspec.Struct)
+Options = TypeVar("Options", bound=Struct)
 Sharder = Callable[[Sequence[Path]], Iterable[bytes]]
 
 
@@ -43,6 +45,17 @@ class TaskFactory:
         """Mark the function that turns the founder's data files into shards. By default each file is one."""
         self.cut = cut
         return cut
+
+
+@dataclass(frozen=True)
+class BuiltIn:
+    """A task that ships with swarmgrad. Its module imports torch only inside these functions."""
+
+    prepare: Callable[[dict[str, Any], Sequence[Path]], tuple[Struct, Iterable[bytes]]]
+    """From the founder's options and files to the run's options and shards."""
+    load: Callable[[Setup], Task]
+    optimizer: Callable[[dict[str, Any], int], OptimizerSpec]
+    """From the run's options and its number of steps."""
 
 
 def task_factory(build: Callable[[Setup], Task]) -> TaskFactory:

@@ -11,10 +11,13 @@ from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.run import TaskSpec
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.custom import code_digest, import_factory
-from swarmgrad.tasks.factory import Setup, read_options
+from swarmgrad.tasks.factory import Setup
+from swarmgrad.tasks.hf import HF
 from swarmgrad.tasks.shards import data_files, write_shards
-from swarmgrad.tasks.synthetic import SyntheticOptions, SyntheticTask, synthetic_optimizer
+from swarmgrad.tasks.synthetic import SYNTHETIC
+from swarmgrad.tasks.text import TEXT
 
+BUILT_IN = {"synthetic": SYNTHETIC, "text": TEXT, "hf": HF}
 SEED = "seed"
 """The key under which a spec's options carry the run's seed."""
 
@@ -26,30 +29,25 @@ def prepare_task(
     if SEED in options:
         raise UserError("the task has no option 'seed': set the run's seed instead")
     code = b""
-    shards: tuple[bytes, ...] = ()
     try:
         files = data_files(data)
-        shard_dir.mkdir(parents=True, exist_ok=True)
-        if name == "synthetic":
-            if files:
-                raise UserError("the synthetic task reads no data: leave it out, or choose the text task")
-            options = msgspec.to_builtins(read_options(options, SyntheticOptions))
+        if name in BUILT_IN:
+            checked, contents = BUILT_IN[name].prepare(options, files)
+            options = msgspec.json.decode(msgspec.json.encode(checked))
         else:
             code = code_digest(name)
-            shards = write_shards(import_factory(name, code).cut(files), shard_dir)
+            contents = import_factory(name, code).cut(files)
+        shard_dir.mkdir(parents=True, exist_ok=True)
+        shards = write_shards(contents, shard_dir)
     except OSError as error:
         raise UserError(f"cannot prepare the task's data: {error}") from error
     return TaskSpec(name, {**options, SEED: seed}, shards, code)
 
 
 def load_task(spec: TaskSpec, machine: Machine) -> Task:
-    options = dict(spec.options)
-    seed = options.pop(SEED, 0)
-    if not isinstance(seed, int):
-        raise UserError("the task's seed is not an integer: get the run file again")
-    setup = Setup(options, seed, spec.shards, machine)
-    if spec.name == "synthetic":
-        return SyntheticTask(read_options(options, SyntheticOptions), seed)
+    setup = Setup(_own_options(spec), _seed(spec), spec.shards, machine)
+    if spec.name in BUILT_IN:
+        return BUILT_IN[spec.name].load(setup)
     task = import_factory(spec.name, spec.code_digest)(setup)
     if not isinstance(task, Task):
         raise UserError(f"{spec.name} returned a {type(task).__name__}: return a swarmgrad.tasks.Task")
@@ -58,6 +56,16 @@ def load_task(spec: TaskSpec, machine: Machine) -> Task:
 
 def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
     """Settings that suit a built-in task, and cautious ones for any other."""
-    if spec.name == "synthetic":
-        return synthetic_optimizer(steps)
+    if spec.name in BUILT_IN:
+        return BUILT_IN[spec.name].optimizer(_own_options(spec), steps)
     return OptimizerSpec(warmup_steps=steps // 20, decay_steps=steps)
+
+
+def _own_options(spec: TaskSpec) -> dict[str, Any]:
+    return {key: value for key, value in spec.options.items() if key != SEED}
+
+
+def _seed(spec: TaskSpec) -> int:
+    if not isinstance(seed := spec.options.get(SEED, 0), int):
+        raise UserError("the task's seed is not an integer: get the run file again")
+    return seed

@@ -2,11 +2,16 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import TypeVar
 
-from swarmgrad.crypto.hashing import digest
+import msgspec
+
+from swarmgrad.crypto.hashing import Buffer, digest
 from swarmgrad.errors import UserError
 
 MAX_SHARD_BYTES = 4_000_000
+
+Record = TypeVar("Record", bound=msgspec.Struct)
 
 
 def data_files(paths: Sequence[Path]) -> list[Path]:
@@ -39,6 +44,25 @@ def whole_files(files: Sequence[Path]) -> Iterator[bytes]:
                 "use other files, or give the task factory a sharder"
             )
         yield path.read_bytes()
+
+
+def even_pieces(stream: Iterable[Buffer], size: int) -> Iterator[bytes]:
+    """The same bytes in pieces of `size`, and then whatever is left."""
+    pending = bytearray()
+    for part in stream:
+        pending += part
+        while len(pending) >= size:
+            yield bytes(pending[:size])
+            del pending[:size]
+    if pending:
+        yield bytes(pending)
+
+
+def decode_shard(content: bytes, kind: type[Record]) -> Record:
+    try:
+        return msgspec.msgpack.decode(content, type=kind)
+    except msgspec.DecodeError as error:
+        raise UserError("this run's data has a format that this swarmgrad cannot read: upgrade it") from error
 
 
 def write_shards(contents: Iterable[bytes], folder: Path) -> tuple[bytes, ...]:

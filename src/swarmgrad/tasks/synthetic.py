@@ -6,18 +6,21 @@ Every operation is a single IEEE add or multiply, so all machines get the same b
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cache, cached_property
-from typing import Annotated
+from pathlib import Path
+from typing import Annotated, Any
 
 import numpy as np
 from msgspec import Meta, Struct
 
+from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.draws import draw_integers
+from swarmgrad.tasks.factory import BuiltIn, Setup, read_options
 
-CHUNK = 1 << 14
+CHUNK = 1 << 15
 """Small enough that a chunk stays in the processor's cache from one operation to the next."""
 WINDOWS = 1 << 16
 BUSY_ONE_IN = 2048
@@ -29,10 +32,6 @@ class SyntheticOptions(Struct, frozen=True):
     floats: Annotated[int, Meta(ge=1, le=1 << 34)] = 100_000
     noise: Annotated[float, Meta(ge=0, le=1e6)] = 1.0
     """The typical size of a batch's noise, relative to the true gradient at the start."""
-
-
-def synthetic_optimizer(steps: int) -> OptimizerSpec:
-    return OptimizerSpec(learning_rate=0.05, weight_decay=0.0, decay_steps=steps)
 
 
 @cache
@@ -102,3 +101,20 @@ class SyntheticTask(Task):
         for start, i, j in zip(starts, self._optimum_at, self._steepness_at, strict=True):
             size = min(CHUNK, self._floats - start)
             yield slice(start, start + size), bell[i : i + size], steepness[j : j + size]
+
+
+def _prepare(options: dict[str, Any], files: Sequence[Path]) -> tuple[Struct, Iterable[bytes]]:
+    if files:
+        raise UserError("the synthetic task reads no data: leave it out, or choose the text task")
+    return read_options(options, SyntheticOptions), ()
+
+
+def _load(setup: Setup) -> Task:
+    return SyntheticTask(read_options(setup.options, SyntheticOptions), setup.seed)
+
+
+def _optimizer(options: dict[str, Any], steps: int) -> OptimizerSpec:
+    return OptimizerSpec(learning_rate=0.05, weight_decay=0.0, decay_steps=steps)
+
+
+SYNTHETIC = BuiltIn(_prepare, _load, _optimizer)

@@ -1,0 +1,20 @@
+"""The large libraries that only some tasks need."""
+
+from importlib.util import find_spec
+
+from swarmgrad.errors import UserError
+
+EXTRA_THAT_INSTALLS = {"torch": "torch", "transformers": "hf", "pyarrow": "hf"}
+
+
+def require(*modules: str) -> None:
+    """Fail with the install command unless `modules` are installed. Imports nothing, so it is quick."""
+    for module in modules:
+        if find_spec(module) is None:
+            raise missing_module(module)
+
+
+def missing_module(module: str) -> UserError:
+    extra = EXTRA_THAT_INSTALLS.get(module)
+    remedy = f"run pip install 'swarmgrad[{extra}]'" if extra else "install it"
+    return UserError(f"this task needs the module {module}: {remedy}")

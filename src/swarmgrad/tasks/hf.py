@@ -1,0 +1,62 @@
+"""The `hf` task: fine-tunes a Hugging Face causal language model.
+
+Only the founder reads the hub or a model folder. The weights, the tokenizer and the tokenized data all
+become shards, so volunteers need neither, and cannot disagree about a revision or a tokenizer's version.
+"""
+
+from collections.abc import Iterable, Sequence
+from itertools import chain
+from pathlib import Path
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct, structs
+
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.tasks.base import Task
+from swarmgrad.tasks.corpus import check_length, cut_corpus
+from swarmgrad.tasks.documents import read_passages
+from swarmgrad.tasks.extras import require
+from swarmgrad.tasks.factory import BuiltIn, Setup, read_options
+
+
+class HfOptions(Struct, frozen=True):
+    model: Annotated[str, Meta(min_length=1)]
+    """A name on the hub or a folder. In the run file it is only a label."""
+    context: Annotated[int, Meta(ge=2, le=32768)] = 128
+    batch: Annotated[int, Meta(ge=1, le=4096)] = 4
+    freeze: tuple[str, ...] = ()
+    """Shell patterns for the names of parameters that are not trained."""
+    field: str = "text"
+
+
+def _prepare(given: dict[str, Any], files: Sequence[Path]) -> tuple[Struct, Iterable[bytes]]:
+    options = read_options(given, HfOptions)
+    if not files:
+        raise UserError("the hf task needs text to train on: give it data files")
+    require("transformers", "torch")
+    # A pass over the bytes finds bad data in seconds, before a model is downloaded. No token is shorter.
+    window = options.context + 1
+    check_length(sum(len(text.encode()) + 1 for text, _ in read_passages(files, options.field)), window)
+    from swarmgrad.tasks.hf_source import Pretrained
+
+    source = Pretrained(options)
+    corpus = cut_corpus(source.tokenize(read_passages(files, options.field)), source.token_type, window)
+    folder = Path(options.model).expanduser()
+    label = folder.resolve().name if folder.is_dir() else options.model
+    return structs.replace(options, model=label), chain(source.shards(), corpus)
+
+
+def _load(setup: Setup) -> Task:
+    options = read_options(setup.options, HfOptions)
+    require("transformers", "torch")
+    from swarmgrad.tasks.hf_model import HfTask
+
+    return HfTask(setup, options)
+
+
+def _optimizer(options: dict[str, Any], steps: int) -> OptimizerSpec:
+    return OptimizerSpec(learning_rate=1e-4, warmup_steps=min(steps // 10, 200), decay_steps=steps)
+
+
+HF = BuiltIn(_prepare, _load, _optimizer)

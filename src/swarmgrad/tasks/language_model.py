@@ -1,0 +1,59 @@
+"""Next-token prediction on a corpus, whichever model does the predicting."""
+
+from abc import abstractmethod
+from collections.abc import Callable
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.corpus import Corpus, Windows
+from swarmgrad.tasks.factory import Setup
+from swarmgrad.tasks.torch_task import Batch, Model, TorchTask
+
+HELD_OUT_BATCHES = 8
+TEMPERATURE = 0.6
+
+
+class LanguageModelTask(TorchTask[Model]):
+    def __init__(self, setup: Setup, build: Callable[[], Model], corpus: Corpus, rows: int) -> None:
+        self._corpus = corpus
+        self._rows = rows
+        super().__init__(setup, build, self._loss_on_batch, self._loss_on_held_out)
+
+    @abstractmethod
+    def logits(self, model: Model, tokens: Tensor) -> Tensor:
+        """Scores for the token after each of `tokens`."""
+
+    def continue_held_out(self, parameters: Vector, count: int) -> list[int]:
+        """`count` tokens that the model writes after a window of held-out text."""
+        tokens: list[int] = self._corpus.held_out(1)[0, 1:].tolist()
+        context = len(tokens)
+        generator = torch.Generator().manual_seed(0)
+        with self.model_at(parameters) as model:
+            for _ in range(count):
+                scores = self.logits(model, torch.tensor([tokens[-context:]], device=self.device))[0, -1]
+                # A model that has diverged should show nonsense, not crash its peer.
+                chances = (scores.cpu() / TEMPERATURE).nan_to_num().softmax(0)
+                tokens.append(int(torch.multinomial(chances, 1, generator=generator)))
+        return tokens[context:]
+
+    def _loss_on_batch(self, model: Model, batch: Batch) -> Tensor:
+        return self._row_losses(model, self._corpus.batch(batch.seed, batch.size(self._rows))).mean()
+
+    def _loss_on_held_out(self, model: Model) -> Tensor:
+        windows = self._corpus.held_out(HELD_OUT_BATCHES * self._rows)
+        batches = (windows[start : start + self._rows] for start in range(0, len(windows), self._rows))
+        return torch.cat([self._row_losses(model, batch) for batch in batches]).mean()
+
+    def _row_losses(self, model: Model, windows: Windows) -> Tensor:
+        tokens = torch.from_numpy(windows).to(self.device)
+        scores = self.logits(model, tokens[:, :-1]).flatten(0, 1)
+        losses = functional.cross_entropy(scores, tokens[:, 1:].flatten(), reduction="none")
+        return losses.view(len(tokens), -1).mean(1)
+
+
+def printable(text: str) -> str:
+    """Strangers shaped the model, so what it writes must not be able to drive a terminal."""
+    return "".join(character if character.isprintable() or character == "\n" else " " for character in text)
