@@ -1,0 +1,129 @@
+"""How much held-out loss does each precision cost, against the plain mean in fp32 on the same batches?
+
+    python benchmarks/precision.py TEXT --peers 16 --bits 444 334 --seeds 3 --jobs 8
+
+The peers are simulated in one process for each run. They use the real codec, optimizer and `text` task.
+"""
+
+import argparse
+import json
+import math
+import statistics
+import tempfile
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import asdict, dataclass
+from itertools import product
+from pathlib import Path
+
+import numpy as np
+from precision_rivals import make_codec
+
+from swarmgrad.crypto.hashing import Buffer, derive
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.model import Model, learning_rate
+from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.tasks import Machine, Task, Vector
+from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
+
+COLUMNS = {8: 2, 16: 2, 32: 4, 64: 4}
+RADIUS_CHANGE = 1.25
+
+
+@dataclass(frozen=True)
+class Case:
+    text: str
+    options: str
+    steps: int
+    seed: int
+    peers: int
+    bits: str
+
+
+def train(case: Case) -> float:
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        spec = prepare_task("text", json.loads(case.options), [Path(case.text)], folder, case.seed)
+        task = load_task(spec, Machine(lambda digest: folder / digest.hex()))
+        trainer = train_in_fp32 if case.bits == "fp32" else train_in_swarm
+        return task.loss(trainer(case, task, default_optimizer(spec, case.steps)))
+
+
+def gradients(case: Case, task: Task, parameters: Vector, step: int) -> list[Vector]:
+    seeds = (derive("batch", case.seed, step, peer) for peer in range(case.peers))
+    return [task.gradient(parameters, seed, 1.0).copy() for seed in seeds]
+
+
+def train_in_fp32(case: Case, task: Task, spec: OptimizerSpec) -> Vector:
+    import torch
+
+    weights = torch.tensor(task.initial())
+    betas = spec.momentum, spec.beta2
+    optimizer = torch.optim.AdamW([weights], betas=betas, eps=spec.epsilon, weight_decay=spec.weight_decay)
+    for step in range(case.steps):
+        weights.grad = torch.from_numpy(np.mean(gradients(case, task, weights.numpy(), step), axis=0))
+        optimizer.param_groups[0]["lr"] = learning_rate(spec, step)
+        optimizer.step()
+    return weights.numpy()
+
+
+def train_in_swarm(case: Case, task: Task, spec: OptimizerSpec) -> Vector:
+    initial = task.initial().copy()
+    model = Model(spec, len(initial), initial)
+    codec = make_codec(len(initial), COLUMNS[case.peers], case.bits)
+    radius = 0.0
+    for step in range(case.steps):
+        vectors = gradients(case, task, model.parameters, step)
+        inputs = [codec.encode(vector, derive("input", step, peer)) for peer, vector in enumerate(vectors)]
+        radius = radius or exchange(codec, inputs, math.inf, step)[1]
+        slices, wanted = exchange(codec, inputs, radius, step)
+        model.apply(codec, slices, radius)
+        radius = min(max(wanted, radius / RADIUS_CHANGE), radius * RADIUS_CHANGE)
+    return model.parameters
+
+
+def exchange(
+    codec: Codec, inputs: Sequence[list[Buffer]], radius: float, step: int
+) -> tuple[list[Buffer], float]:
+    """The step's slices, and the radius that they ask for."""
+    rows = [inputs[start : start + codec.columns] for start in range(0, len(inputs), codec.columns)]
+    slices, wanted = [], 0.0
+    for column in range(codec.columns):
+        tiles = [
+            codec.tile(column, [packed[column] for packed in row], radius, derive("tile", step, index))
+            for index, row in enumerate(rows)
+        ]
+        weights = [len(row) for row in rows]
+        final = codec.slice(column, [tile.data for tile in tiles], weights, radius, derive("slice", step))
+        slices.append(final.data)
+        wanted = max(wanted, 2 * statistics.median(tile.spread for tile in tiles), 2.5 * final.norm)
+    return slices, wanted
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("text")
+    parser.add_argument("--peers", type=int, nargs="+", default=[16], choices=COLUMNS)
+    parser.add_argument("--bits", nargs="+", default=["444"], help="input, tile and slice bits")
+    parser.add_argument("--options", default="{}", help="the text task's options, as JSON")
+    parser.add_argument("--steps", type=int, default=300)
+    parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--jobs", type=int, default=4)
+    args = parser.parse_args()
+    cases = [
+        Case(args.text, args.options, args.steps, *varied)
+        for varied in product(range(args.seeds), args.peers, ["fp32", *args.bits])
+    ]
+    losses = {}
+    with ProcessPoolExecutor(args.jobs) as pool:
+        for case, loss in zip(cases, pool.map(train, cases), strict=True):
+            losses[case.peers, case.bits, case.seed] = loss
+            print(json.dumps({**asdict(case), "loss": round(loss, 4)}), flush=True)
+    for peers, bits in product(args.peers, args.bits):
+        excess = [losses[peers, bits, seed] / losses[peers, "fp32", seed] - 1 for seed in range(args.seeds)]
+        each = " ".join(f"{value:+.2%}" for value in excess)
+        print(f"{peers} peers, {bits} bits: {statistics.mean(excess):+.2%} (seeds: {each})")
+
+
+if __name__ == "__main__":
+    main()
