@@ -1,0 +1,80 @@
+"""Exhaustive Spin searches of the agreement and membership rules, and of broken versions of them.
+
+The switches are explained at the top of each model. journal/model-checking.md has the larger searches.
+"""
+
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+pytestmark = pytest.mark.skipif(not shutil.which("spin"), reason="spin is not installed")
+
+FORK = "committed[0]&&committed[1]"
+LIVE_MEMBER_EVICTED = "leaving&live"
+
+
+def search(model, switches, folder, optimization):
+    """Return the assertion that some run breaks, or None if a complete search finds no such run."""
+    source = shutil.copy(Path(__file__).with_name(f"{model}.pml"), folder)
+    subprocess.run(["spin", *(f"-D{s}" for s in switches.split()), "-a", source], cwd=folder, check=True)
+    subprocess.run(["gcc", optimization, "-DSAFETY", "-DNOREDUCE", "-opan", "pan.c"], cwd=folder, check=True)
+    report = subprocess.run(["./pan", "-n", "-m100000"], cwd=folder, capture_output=True, text=True).stdout
+    if broken := re.search(r"assertion violated (.*) \(at depth", report):
+        assert "invalid array index" not in broken[1]
+        return broken[1]
+    assert "errors: 0" in report, report
+    assert not re.search("too small|not completed|out of memory", report), report
+    return None
+
+
+@pytest.mark.parametrize(
+    ("model", "switches"),
+    [
+        ("agreement", ""),
+        ("agreement", "CRASHES"),
+        ("agreement", "HOSTILE=0 LOSSES=1 ROUNDS=2"),
+        ("handover", "HEIGHTS=3"),
+        ("eviction", ""),
+    ],
+)
+def test_the_rules_are_safe(model, switches, tmp_path):
+    assert search(model, switches, tmp_path, "-O1") is None
+
+
+@pytest.mark.parametrize(
+    ("model", "switches", "broken"),
+    [
+        ("agreement", "QUORUM=2", FORK),
+        ("agreement", "NO_LOCK", FORK),
+        ("agreement", "STALE_JUSTIFICATION", FORK),
+        ("agreement", "LATE_PRECOMMIT", FORK),
+        ("agreement", "CRASHES VOTE_BEFORE_DISK", FORK),
+        ("handover", "HEIGHTS=1 OWN_VOTERS", FORK),
+        ("handover", "HEIGHTS=2 OWN_CLOCK", FORK),
+        ("eviction", "LAST_BLOCK_ONLY", LIVE_MEMBER_EVICTED),
+        ("eviction", "NO_GRACE", LIVE_MEMBER_EVICTED),
+        ("eviction", "INCOMPLETE_BLOCK", LIVE_MEMBER_EVICTED),
+        ("eviction", "NO_CAP", "<=1"),
+    ],
+)
+def test_each_mutant_is_caught(model, switches, broken, tmp_path):
+    assert broken in search(model, switches, tmp_path, "-O0")
+
+
+def test_asking_once_after_a_lost_disk_can_fork_when_hostile_voters_are_at_their_limit(tmp_path):
+    assert FORK in search("agreement", "LOSSES=1 ROUNDS=2", tmp_path, "-O0")
+
+
+@pytest.mark.parametrize(
+    ("model", "switches", "reached"),
+    [
+        ("agreement", "HOSTILE=0 LOSSES=1 ROUNDS=2 WITNESS", "me>=losses"),
+        ("handover", "HEIGHTS=3 WITNESS", "voters[peer]"),
+        ("eviction", "WITNESS", "leaving==0"),
+    ],
+)
+def test_the_models_are_not_safe_merely_by_standing_still(model, switches, reached, tmp_path):
+    assert reached in search(model, switches, tmp_path, "-O0")
