@@ -100,7 +100,7 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         special = {
             role: text for role, text in self._manifest.special_tokens.items() if role in SPECIAL_TOKENS
         }
-        tokenizer = PreTrainedTokenizerFast(
+        tokenizer = PreTrainedTokenizerFast(  # type: ignore[no-untyped-call]
             tokenizer_object=self._tokenizer, chat_template=self._manifest.chat_template, **special
         )
         try:
@@ -121,7 +121,7 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         try:
             config = AutoConfig.for_model(**without_code(self._manifest.config))
             # Fused attention draws its own dropout masks, which differ between devices.
-            model: PreTrainedModel = AutoModelForCausalLM.from_config(
+            model: PreTrainedModel = AutoModelForCausalLM.from_config(  # type: ignore[no-untyped-call]
                 config, dtype=torch.float32, attn_implementation="eager", trust_remote_code=False
             )
         except (TypeError, ValueError) as error:

@@ -1,0 +1,162 @@
+"""What the founder measures on a task before a run, and how a newcomer checks its machine against that."""
+
+import math
+import statistics
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from swarmgrad.crypto.hashing import derive, digest
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.run import FULL_EFFORT, Calibration
+from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.tasks.sketch import Sketch, length, sketch
+from swarmgrad.tasks.thresholds import EXACT, measure_thresholds
+
+BATCHES = 4
+BATCHES_FOR_FEW_FLOATS = 32
+"""Distances between long vectors hardly vary, but between short ones they do."""
+FEW_FLOATS = 1000
+RADIUS_FLOOR, RADIUS_CAP = 1e-4, 1e2
+"""As multiples of the first radius."""
+REPEAT_TOLERANCE = 1e-5
+"""A GPU adds in no fixed order, so even one machine need not repeat itself exactly."""
+REFERENCE_FLOATS = 512
+
+
+class _Gradient(NamedTuple):
+    sketch: Sketch
+    digest: bytes
+    """Empty unless the task is bit-reproducible."""
+
+    def repeats(self, other: "_Gradient") -> bool:
+        close = length(self.sketch - other.sketch) <= REPEAT_TOLERANCE * length(other.sketch)
+        return close and self.digest == other.digest
+
+    def reference(self) -> bytes:
+        return self.digest or self.sketch.reshape(-1, REFERENCE_FLOATS).sum(axis=0).astype("<f4").tobytes()
+
+
+def calibrate(
+    task: Task,
+    precision: Precision,
+    seed: int,
+    *,
+    initial: Vector | None = None,
+    rebuild: Callable[[], Task] | None = None,
+) -> Calibration:
+    """Measure the first radius and the audit thresholds, or refuse a task that auditors could not repeat.
+
+    `initial` saves a call of `task.initial()`. `rebuild` loads the same task afresh, which exposes
+    randomness in the factory and tells it apart from state kept between calls.
+    """
+    del precision  # The thresholds bound distances before rounding, and no precision's gap is much larger.
+    initial = _checked(task.initial() if initial is None else initial, "initial()")
+    trainable = len(initial) - task.buffer_floats
+    if not 0 < trainable <= len(initial):
+        raise UserError("the task has no trainable parameters: check its initial() and buffer_floats")
+    if not np.isfinite(sketch(initial)).all():
+        raise UserError("the task's initial parameters are not all finite: fix its initial()")
+    initial_digest = digest(initial.data.cast("B"))
+
+    batches = BATCHES if len(initial) > FEW_FLOATS else BATCHES_FOR_FEW_FLOATS
+    gradients = [_finite_gradient(task, initial, _batch(seed, number)) for number in range(batches)]
+    _finite_gradient(task, initial, _batch(seed, batches), 1 / FULL_EFFORT)
+    if not math.isfinite(task.loss(initial)):
+        raise UserError("the task's held-out loss is not finite at the start: check its data and loss")
+    if digest(initial.data.cast("B")) != initial_digest:
+        raise UserError("the task writes to the parameters that it is given: make it work on a copy")
+    _check_repeats(task, initial, _batch(seed, 0), gradients[0], rebuild)
+
+    radius = _radius([gradient.sketch for gradient in gradients])
+    thresholds = EXACT
+    if not task.bit_reproducible:
+        thresholds = measure_thresholds(
+            lambda at: _gradient(task, at, _batch(seed, 0)).sketch, initial, trainable
+        )
+    return Calibration(
+        floats=len(initial),
+        trainable=trainable,
+        initial_digest=initial_digest,
+        radius=radius,
+        radius_floor=radius * RADIUS_FLOOR,
+        radius_cap=radius * RADIUS_CAP,
+        suspend_gap=thresholds.suspend_gap,
+        ban_gap=thresholds.ban_gap,
+        reference=gradients[0].reference(),
+    )
+
+
+def self_test(task: Task, initial_parameters: Vector, calibration: Calibration, seed: int) -> None:
+    """Refuse to take part from a machine whose honest gradients would fail an audit."""
+    remedy = "use the founder's library versions, and the cpu device if another one fails"
+    own = _gradient(task, initial_parameters, _batch(seed, 0)).reference()
+    if own == calibration.reference:
+        return
+    if task.bit_reproducible or len(own) != len(calibration.reference):
+        raise UserError(f"this machine does not reproduce the run's reference gradient: {remedy}")
+    ours, theirs = (np.frombuffer(data, "<f4").astype(np.float64) for data in (own, calibration.reference))
+    difference = length(ours - theirs) / (length(theirs) or 1)
+    if not difference <= calibration.suspend_gap:
+        raise UserError(
+            f"this machine's gradient is {difference:.1e} off the run's reference, and audits allow "
+            f"{calibration.suspend_gap:.1e}: {remedy}"
+        )
+
+
+def _batch(seed: int, number: int) -> bytes:
+    return derive("calibration", seed, number)
+
+
+def _checked(vector: object, source: str) -> Vector:
+    if not (isinstance(vector, np.ndarray) and vector.dtype == np.float32 and vector.ndim == 1):
+        raise UserError(f"the task's {source} must return a one-dimensional float32 NumPy array")
+    return np.ascontiguousarray(vector)
+
+
+def _gradient(task: Task, parameters: Vector, batch: bytes, share: float = 1.0) -> _Gradient:
+    gradient = _checked(task.gradient(parameters, batch, share), "gradient()")
+    if len(gradient) != len(parameters):
+        raise UserError(f"the task's gradient() must return {len(parameters)} floats, not {len(gradient)}")
+    return _Gradient(sketch(gradient), digest(gradient.data.cast("B")) if task.bit_reproducible else b"")
+
+
+def _finite_gradient(task: Task, parameters: Vector, batch: bytes, share: float = 1.0) -> _Gradient:
+    gradient = _gradient(task, parameters, batch, share)
+    if not np.isfinite(gradient.sketch).all():
+        cause = "check its data and loss" if share == 1 else "round the batch's size up"
+        raise UserError(f"the task's gradient is not finite on {share:.1%} of a batch: {cause}")
+    return gradient
+
+
+def _check_repeats(
+    task: Task, initial: Vector, batch: bytes, first: _Gradient, rebuild: Callable[[], Task] | None
+) -> None:
+    repeats = _gradient(task, initial, batch).repeats(first)
+    repeats_afresh = _gradient(rebuild(), initial, batch).repeats(first) if rebuild else None
+    match repeats, repeats_afresh:
+        case True, False:
+            cause = "its factory uses unseeded randomness: derive it from setup.seed"
+        case False, False:
+            cause = "its gradient uses unseeded randomness: derive it from the batch's seed"
+        case False, True:
+            cause = "it keeps state between calls: compute each gradient from the arguments alone"
+        case False, None:
+            cause = "it uses unseeded randomness or keeps state between calls: use the arguments alone"
+        case _:
+            return
+    raise UserError(f"auditors could not repeat this task, because {cause}")
+
+
+def _radius(gradients: list[Sketch]) -> float:
+    """Wide enough for honest noise, and for a noise-free gradient to fit in the ball of half of it."""
+    mean = np.mean(gradients, axis=0)
+    # Each gradient pulls the mean of so few towards itself.
+    correction = math.sqrt(len(gradients) / (len(gradients) - 1))
+    distance = correction * statistics.median(length(gradient - mean) for gradient in gradients)
+    radius = max(2 * distance, 2.5 * length(mean))
+    if radius == 0:
+        raise UserError("the task's gradient is zero at the start, so it cannot learn: check its initial()")
+    return radius

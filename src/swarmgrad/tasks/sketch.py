@@ -1,0 +1,45 @@
+"""A short linear summary of a vector that keeps lengths and distances to about one percent.
+
+Calibration compares many gradients. Sketches let it do so without holding any of them, and unlike a
+sample of coordinates they cannot miss the few busy ones that make up much of a gradient's length.
+"""
+
+from collections.abc import Iterator
+from functools import cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.draws import draw_integers
+
+WIDTH = 1 << 14
+WINDOWS = 1 << 16
+
+Sketch = NDArray[np.float64]
+
+
+def sketch(vector: Vector) -> Sketch:
+    """The sum of the vector's chunks, with each float's sign flipped at random."""
+    total = np.zeros(WIDTH)
+    with np.errstate(invalid="ignore"):  # Opposite infinities give NaN, which the caller looks for.
+        for span, signs in signed_chunks("sketch", len(vector)):
+            total[: len(signs)] += vector[span] * signs
+    return total
+
+
+def length(values: Sketch) -> float:
+    return float(np.sqrt(np.square(values).sum()))
+
+
+def signed_chunks(purpose: str, floats: int) -> Iterator[tuple[slice, Vector]]:
+    """Spans that cover a vector, each with signs that `purpose` fixes."""
+    starts = range(0, floats, WIDTH)
+    for start, window in zip(starts, draw_integers(purpose, 0, len(starts), WINDOWS).tolist(), strict=True):
+        size = min(WIDTH, floats - start)
+        yield slice(start, start + size), _signs()[window : window + size]
+
+
+@cache
+def _signs() -> Vector:
+    return np.asarray(2 * draw_integers("signs", 0, WINDOWS + WIDTH, 2) - 1, np.float32)
