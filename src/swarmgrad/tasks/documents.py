@@ -49,10 +49,10 @@ def _plain_text(path: Path) -> Iterator[Passage]:
         held = ""
         while not held and (line := file.readline(PASSAGE_CHARACTERS)):
             held = line.lstrip()
+        if "\0" in held:  # UTF-16 and many binary formats happen to be valid UTF-8.
+            raise _not_text(path)
         # Reading on to the line's end keeps words whole for a tokenizer.
         while more := file.read(PASSAGE_CHARACTERS) + file.readline(PASSAGE_CHARACTERS):
-            if "\0" in held or "\0" in more:
-                raise _not_text(path)
             if more.isspace():
                 held += more
             else:

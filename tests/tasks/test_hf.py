@@ -1,0 +1,90 @@
+import shutil
+
+import msgspec
+import numpy as np
+import pytest
+
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import Precision
+from swarmgrad.tasks.calibrate import calibrate, self_test
+
+torch = pytest.importorskip("torch")
+transformers = pytest.importorskip("transformers")
+
+
+def tiny_config(family, vocabulary):
+    sizes = {"num_hidden_layers": 2, "num_attention_heads": 2, "max_position_embeddings": 32}
+    sizes |= {"vocab_size": vocabulary, "bos_token_id": 0, "eos_token_id": 0}
+    if family == "llama":
+        return transformers.LlamaConfig(hidden_size=32, intermediate_size=64, **sizes)
+    return transformers.GPT2Config(hidden_size=224, **sizes)  # Its weights span two shards.
+
+
+@pytest.fixture
+def folder(request, tmp_path, story):
+    from tokenizers import ByteLevelBPETokenizer, Tokenizer
+
+    trainer = ByteLevelBPETokenizer()
+    trainer.train([str(story)], vocab_size=300, special_tokens=["<end>"], show_progress=False)
+    backend = Tokenizer.from_str(trainer.to_str())
+    tokenizer = transformers.PreTrainedTokenizerFast(tokenizer_object=backend, eos_token="<end>")
+    torch.manual_seed(0)
+    config = tiny_config(getattr(request, "param", "gpt2"), len(tokenizer))
+    for part in transformers.AutoModelForCausalLM.from_config(config), tokenizer:
+        part.save_pretrained(tmp_path / "tiny")
+    return tmp_path / "tiny"
+
+
+@pytest.mark.parametrize("folder", ["gpt2", "llama"], indirect=True)
+def test_a_volunteer_trains_and_exports_without_the_founders_folder(founder, folder, story, train, tmp_path):
+    original = transformers.AutoModelForCausalLM.from_pretrained(folder).state_dict()
+    spec = founder.prepare("hf", story, model=str(folder), context=16, freeze=["*.0.*"])
+    calibration = calibrate(founder.load(spec), Precision(), 1)
+    shutil.rmtree(folder)
+    assert (
+        str(tmp_path).encode()
+        not in msgspec.msgpack.encode(spec) + founder.fetch(spec.shards[0]).read_bytes()
+    )
+
+    task = founder.load(spec)
+    self_test(task, task.initial(), calibration, 1)
+    for name, array in task.tensors(task.initial()).items():
+        np.testing.assert_array_equal(array, original[name])
+    trained = train(task, 20, 3e-3)
+    assert task.loss(trained) < 0.8 * task.loss(task.initial())
+    assert task.sample(trained)
+
+    task.export(trained, tmp_path / "out")
+    model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "out")
+    for name, array in task.tensors(trained).items():
+        np.testing.assert_array_equal(model.state_dict()[name], array)
+        assert np.array_equal(array, original[name]) == (".0." in name)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path / "out")
+    written = model.generate(**tokenizer("Line 5 tells", return_tensors="pt"), max_new_tokens=4)
+    assert tokenizer.decode(written[0]).startswith("Line 5 tells")
+
+
+@pytest.mark.parametrize(
+    ("options", "message"), [({"context": 33}, "at most 32"), ({"context": 8, "freeze": ["x"]}, "matches no")]
+)
+def test_options_that_do_not_fit_the_model_are_refused(founder, folder, story, options, message):
+    with pytest.raises(UserError, match=message):
+        founder.prepare("hf", story, model=str(folder), **options)
+
+
+@pytest.mark.parametrize("missing", ["model.safetensors", "tokenizer*", "config.json"])
+def test_an_incomplete_folder_is_refused_and_pickles_are_not_read(founder, folder, story, missing):
+    model = transformers.AutoModelForCausalLM.from_pretrained(folder)
+    torch.save(model.state_dict(), folder / "pytorch_model.bin")
+    for path in folder.glob(missing):
+        path.unlink()
+    with pytest.raises(UserError, match=r"cannot load|no tokenizer") as caught:
+        founder.prepare("hf", story, model=str(folder), context=8)
+    assert "\n" not in str(caught.value)
+
+
+def test_a_strangers_configuration_cannot_name_code():
+    from swarmgrad.tasks.hf_model import without_code
+
+    risky = {"auto_map": {}, "_attn_implementation_internal": "a/b", "experts_implementation": "a/b", "n": 1}
+    assert without_code({"inner": [risky], **risky}) == {"inner": [{"n": 1}], "n": 1}
