@@ -18,7 +18,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.node.packs import sync_directory
 from swarmgrad.node.store import Store
 
-PEERS, STEPS, KEPT = 16, 6, 2
+PEERS, STEPS, KEPT = 32, 16, 2
 DATA = mmap.mmap(-1, 6 * 2**20)
 DATA.write(os.urandom(len(DATA)))
 BLOB = Blob.of(memoryview(DATA))
@@ -52,6 +52,7 @@ def with_files(flags=0, allocate=False, reuse=False):
 
 
 WAYS = {
+    "warm-up": with_files(),  # Memory that a virtual machine touches first costs far more.
     "store": with_store,
     "plain": with_files(),
     "fallocate": with_files(allocate=True),

@@ -122,14 +122,14 @@ async def measure_links(count=100):
     await asyncio.gather(*(peer.transport.close() for peer in peers))
 
 
-async def measure_urgent(upload_mbit=20, count=8):
+async def measure_urgent(upload_mbit, download_mbit, count=8):
     home = Peer(0, EmulatedLink(upload_mbit, None, 0))
-    others = [Peer(number + 1) for number in range(count)]
+    others = [Peer(number + 1, EmulatedLink(None, download_mbit, 0)) for number in range(count)]
     await link_star(home, others)
     for other in others:
-        home.transport.send(other.identity.key, b"", Blob.of(bytes(2**23)), Lane.STEP)
+        home.transport.send(other.identity.key, b"", Blob.of(bytes(2**26)), Lane.STEP)
     started, waits = time.monotonic(), []
-    for number in range(100):
+    for number in range(60):
         await asyncio.sleep(0.023)
         other, header, sent_at = others[number % count], b"%d" % number, time.monotonic()
         home.transport.send(other.identity.key, header)
@@ -147,5 +147,10 @@ if __name__ == "__main__":
     options = parser.parse_args()
     if options.what in WORKLOADS:
         measure_steps(options.what, options.default_malloc)
+    elif options.what == "links":
+        uvloop.run(measure_links())
     else:
-        uvloop.run(measure_links() if options.what == "links" else measure_urgent())
+        print("a capped upload of 20 Mbit/s over 8 links:")
+        uvloop.run(measure_urgent(20, None))
+        print("no cap, and 8 receivers of 10 Mbit/s, so that data waits in the kernel:")
+        uvloop.run(measure_urgent(None, 10))

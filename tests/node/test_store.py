@@ -89,6 +89,22 @@ def test_packs_share_numbers_and_digests(store):
     assert [store.read(digest) for digest in DIGESTS] == [None, None, BLOBS[2], None]
 
 
+def test_a_deleted_pack_is_overwritten_only_once_its_name_is_gone_for_good(tmp_path):
+    blobs = [Blob.of(os.urandom(9000 - 1000 * step)) for step in range(8)]
+    inodes = []
+    with closing(Store(tmp_path)) as store:
+        for step, blob in enumerate(blobs):
+            store.write_pack("step", step, [blob])
+            inodes.append(next((tmp_path / "packs").glob(f"step.{step}.*")).stat().st_ino)
+            store.delete_packs("step", below=step)
+            assert store.size() == sum(map(len, contents(tmp_path).values()))
+    assert len(set(inodes[:3])) == 3
+    assert inodes[3:] == inodes[:-3]
+    assert len(contents(tmp_path / "packs")) == 1
+    with closing(Store(tmp_path)) as store:
+        assert [store.read(blob.digest) for blob in blobs] == [None] * 7 + blobs[-1:]
+
+
 def test_rewriting_heals_a_damaged_pack(filled):
     (path,) = (filled / "packs").iterdir()
     spoil(path, BLOBS[2].data)

@@ -53,15 +53,9 @@ class CipherState:
 class HandshakeState:
     """Call `write_message` and `read_message` in turn, three calls in all, then `split`."""
 
-    def __init__(
-        self,
-        initiator: bool,
-        prologue: bytes,
-        static: X25519PrivateKey,
-        ephemeral: X25519PrivateKey | None = None,
-    ) -> None:
+    def __init__(self, initiator: bool, prologue: bytes, static: X25519PrivateKey) -> None:
         self._initiator = initiator
-        self._local = {"s": static, "e": ephemeral or X25519PrivateKey.generate()}
+        self._local = {"s": static, "e": X25519PrivateKey.generate()}
         self._remote: dict[str, bytes] = {}
         self._messages = iter(_PATTERN)
         self._cipher: CipherState | None = None

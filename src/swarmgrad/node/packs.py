@@ -4,13 +4,16 @@
 
 A pack carries its own index, so saving one needs no database commit. It gets its final name only
 once it is complete, and that name holds its checksum, so writing it again replaces it.
+
+A few deleted packs are kept as spares for later ones to overwrite, which saves the kernel from
+freeing and allocating their pages and disk blocks at every step.
 """
 
 import errno
 import os
 import re
+import secrets
 import struct
-import tempfile
 import threading
 from collections.abc import Iterable
 from contextlib import suppress
@@ -26,6 +29,8 @@ _TRAILER = struct.Struct("<Q32s")
 _KIND = re.compile(r"[\w-]+", re.ASCII)
 _SYNCED, _UNSYNCED, _UNFINISHED = ".pack", ".unsynced", ".unfinished"
 _NAME = re.compile(rf"({_KIND.pattern})\.(-?\d+)\.[0-9a-f]+(\{_SYNCED}|\{_UNSYNCED})", re.ASCII)
+_SPARES_PER_KIND = 2
+_MAX_SPARE_BYTES = 32 * 2**20
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -51,6 +56,15 @@ class _Pack:
         return blob if blob.digest == digest else None
 
 
+@dataclass(slots=True)
+class _Spare:
+    path: Path
+    kind: str
+    size: int
+    usable: bool = False
+    """Its old name is gone for good. Until then, a power cut could bring back a half-overwritten pack."""
+
+
 class Packs:
     """The packs in one directory, with their indexes in memory. No I/O happens under the lock."""
 
@@ -59,12 +73,13 @@ class Packs:
         self._lock = threading.Lock()
         self._packs: dict[Path, _Pack] = {}
         self._holders: dict[bytes, list[_Pack]] = {}
+        self._spares: list[_Spare] = []
         for path in sorted(directory.glob("*")):
             if path.suffix not in (_SYNCED, _UNSYNCED, _UNFINISHED):
                 continue
             try:
                 self._add(_load(path))
-            except (Invalid, FileNotFoundError):
+            except (Invalid, FileNotFoundError, struct.error):
                 if not readonly:
                     path.unlink(missing_ok=True)
         if not readonly:
@@ -74,8 +89,9 @@ class Packs:
     def write(self, kind: str, number: int, blobs: Iterable[Blob], durable: bool) -> None:
         if not _KIND.fullmatch(kind):
             raise ValueError(f"{kind!r} cannot be part of a file name")
-        descriptor, unfinished = tempfile.mkstemp(_UNFINISHED, dir=self._directory)
+        unfinished = self._take_spare(kind) or self._unfinished_path()
         try:
+            descriptor = os.open(unfinished, os.O_WRONLY | os.O_CREAT, 0o666)
             with open(descriptor, "wb") as file:
                 file.write(_MAGIC)
                 sizes: dict[bytes, int] = {}
@@ -85,20 +101,24 @@ class Packs:
                 index = b"".join(_ENTRY.pack(*entry) for entry in sizes.items())
                 checksum = derive("pack", kind.encode(), number, index)
                 file.write(index + _TRAILER.pack(len(sizes), checksum))
-                file.flush()
+                size = file.truncate()
                 if durable:
                     os.fsync(descriptor)
-                size = file.tell()
             # The suffixes differ so that an unsynced pack never replaces a synced one.
             suffix = _SYNCED if durable else _UNSYNCED
             path = self._directory / f"{kind}.{number}.{checksum[:12].hex()}{suffix}"
             os.replace(unfinished, path)
         except BaseException:
             with suppress(OSError):
-                os.unlink(unfinished)
+                unfinished.unlink(missing_ok=True)
+                self.delete_spares()
             raise
         if durable:
+            with self._lock:
+                renamed = list(self._spares)
             sync_directory(self._directory)
+            for spare in renamed:
+                spare.usable = True
         self._add(_Pack(path, kind, number, size, _extents(index)))
 
     def read(self, digest: bytes) -> Blob | None:
@@ -130,11 +150,39 @@ class Packs:
             if pack.number < below:
                 with self._lock:
                     self._forget(pack.path)
-                pack.path.unlink(missing_ok=True)
+                    spares = sum(spare.kind == kind for spare in self._spares)
+                if spares >= _SPARES_PER_KIND or pack.size > _MAX_SPARE_BYTES or not self._keep_spare(pack):
+                    pack.path.unlink(missing_ok=True)
+
+    def delete_spares(self) -> None:
+        with self._lock:
+            spares, self._spares = self._spares, []
+        for spare in spares:
+            spare.path.unlink(missing_ok=True)
 
     def size(self) -> int:
         with self._lock:
-            return sum(pack.size for pack in self._packs.values())
+            return sum(pack.size for pack in self._packs.values()) + sum(spare.size for spare in self._spares)
+
+    def _keep_spare(self, pack: _Pack) -> bool:
+        try:
+            path = pack.path.rename(self._unfinished_path())
+        except OSError:
+            return False
+        with self._lock:
+            self._spares.append(_Spare(path, pack.kind, pack.size))
+        return True
+
+    def _take_spare(self, kind: str) -> Path | None:
+        with self._lock:
+            for spare in self._spares:
+                if spare.kind == kind and spare.usable:
+                    self._spares.remove(spare)
+                    return spare.path
+        return None
+
+    def _unfinished_path(self) -> Path:
+        return self._directory / (secrets.token_hex(8) + _UNFINISHED)
 
     def _of_kind(self, kind: str) -> list[_Pack]:
         with self._lock:

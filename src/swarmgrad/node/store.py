@@ -34,6 +34,7 @@ class Store:
                 self._records = _open_or_begin_again(database)
             opened.callback(self._records.close)
             self._packs = Packs(packs, readonly)
+            opened.callback(self._packs.delete_spares)
             self._opened = opened.pop_all()
         self.created = self._records.created
         """The database was absent, or was damaged and has been moved aside: past votes are unknown."""

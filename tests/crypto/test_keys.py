@@ -1,0 +1,92 @@
+import random
+
+import blspy
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from swarmgrad.crypto.keys import Identity, Verifier
+
+PEERS = [Identity(number.to_bytes(32)) for number in range(120)]
+ALICE, BOB = PEERS[1:3]
+INFINITY_G1, INFINITY_G2 = b"\xc0" + bytes(47), b"\xc0" + bytes(95)
+OUTSIDE_G1, OUTSIDE_G2 = (4 | 1 << 383).to_bytes(48), (2 | 1 << 767).to_bytes(96)
+
+
+def test_keys_follow_from_the_seed_and_never_change():
+    assert ALICE.key.hex() == "4cb5abf6ad79fbf5abbccafcc269d85cd2651ed4b885b5869f241aedf0a5ba29"
+    assert ALICE.bls_sign(b"m").hex().startswith("ac67a0546b2139a2115bb6a75d238e04f70d2f304d76628003e5")
+
+
+def test_ed25519_agrees_with_openssl():
+    signature = Ed25519PrivateKey.from_private_bytes(ALICE.seed).sign(b"m")
+    assert ALICE.sign(b"m") == signature
+    assert Verifier().verify(ALICE.key, b"m", signature)
+    assert not Verifier().verify(ALICE.key, b"n", signature)
+    assert not Verifier().verify(BOB.key, b"m", signature)
+
+
+def test_bls_agrees_with_blspy():
+    def holds(key, message, purpose, signature):
+        tag = b"BLS_%b_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_" % purpose
+        signed = blspy.G1Element.from_bytes(signature).pair(blspy.G2Element.generator())
+        return blspy.G1Element.from_message(message, tag).pair(key) == signed
+
+    alice, bob = (blspy.G2Element.from_bytes(peer.bls_key) for peer in (ALICE, BOB))
+    both = Verifier().bls_combine([ALICE.bls_sign(b"m"), BOB.bls_sign(b"m")])
+    assert holds(alice + bob, b"m", b"SIG", both)
+    assert not holds(alice, b"m", b"SIG", both)
+    assert holds(alice, ALICE.bls_key, b"POP", ALICE.bls_proof)
+
+
+def test_an_aggregate_holds_for_exactly_its_signers_whatever_was_verified_before():
+    verifier, rng = Verifier(), random.Random(0)
+    signatures = {peer.bls_key: peer.bls_sign(b"m") for peer in PEERS}
+    for count in (1, 2, 64, 64, 80, 119, 110, 70, 100):
+        *keys, absent = rng.sample(list(signatures), count + 1)
+        aggregate = verifier.bls_combine([signatures[key] for key in keys])
+        assert not verifier.bls_verify([*keys, OUTSIDE_G2], b"m", aggregate)
+        assert verifier.bls_verify(keys, b"m", aggregate)
+        assert not verifier.bls_verify(keys, b"n", aggregate)
+        assert not verifier.bls_verify(keys[1:], b"m", aggregate)
+        assert not verifier.bls_verify([*keys, absent], b"m", aggregate)
+
+
+def test_one_signer_cannot_count_twice():
+    signature = ALICE.bls_sign(b"m")
+    for aggregate in (signature, Verifier().bls_combine([signature] * 2)):
+        assert not Verifier().bls_verify([ALICE.bls_key] * 2, b"m", aggregate)
+
+
+def test_a_signature_is_not_a_proof_of_possession():
+    assert Verifier().verify_possession(ALICE.bls_key, ALICE.bls_proof)
+    assert not Verifier().verify_possession(ALICE.bls_key, ALICE.bls_sign(ALICE.bls_key))
+    assert not Verifier().verify_possession(ALICE.bls_key, BOB.bls_proof)
+
+
+@pytest.mark.parametrize(("key", "signature"), [(INFINITY_G2, INFINITY_G1), (OUTSIDE_G2, OUTSIDE_G1)])
+def test_degenerate_points_are_refused(key, signature):
+    assert not Verifier().verify_possession(key, signature)
+    assert not Verifier().bls_verify([key], b"m", signature)
+    assert not Verifier().bls_verify([ALICE.bls_key, key], b"m", ALICE.bls_sign(b"m"))
+    assert Verifier().bls_combine([ALICE.bls_sign(b"m"), signature]) is None
+
+
+def test_keys_that_cancel_sign_nothing():
+    negated = bytes([ALICE.bls_key[0] ^ 0x20]) + ALICE.bls_key[1:]
+    for signature in (INFINITY_G1, ALICE.bls_sign(b"m")):
+        assert not Verifier().bls_verify([ALICE.bls_key, negated], b"m", signature)
+    assert not Verifier().bls_verify([], b"m", INFINITY_G1)
+
+
+GARBAGE = st.one_of(st.binary(), *(st.binary(min_size=size, max_size=size) for size in (32, 48, 64, 96)))
+
+
+@settings(deadline=None, max_examples=300)
+@given(GARBAGE | st.sampled_from([ALICE.key, ALICE.bls_key]), GARBAGE)
+def test_garbage_is_false_and_never_raises(key, signature):
+    assert not Verifier().verify(key, b"m", signature)
+    assert not Verifier().verify_possession(key, signature)
+    assert not Verifier().bls_verify([key], b"m", signature)
+    assert Verifier().bls_combine([signature]) in (None, signature)
