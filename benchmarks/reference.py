@@ -200,6 +200,8 @@ def main() -> None:
         figures = summarize(run_swarm(options))
     except UserError as error:
         sys.exit(str(error))
+    except KeyboardInterrupt:
+        sys.exit("interrupted")
     case = {name: getattr(options, name) for name in ("method", "peers", "floats", "steps")}
     print(json.dumps(case | {"links": "rates, no delay" if options.links else "loopback"} | figures))
 

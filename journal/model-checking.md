@@ -80,7 +80,8 @@ plus lost disks in one height reach that number: 2 at n = 4, 3 at n = 5 and 7, a
 | `ROUNDS=4 EARLY_LOSS` | safe | 10,232,317 |
 
 Both parts are needed, and three rounds were too few to show it for the first. `EARLY_LOSS` narrows the
-search, so its "safe" is partial. Under this rule the returning peer first votes in round 3, so two-round
+search, so its "safe" is partial; the full four-round search did not finish in 700 s.
+Under this rule the returning peer first votes in round 3, so two-round
 searches say little about it and are left out. Losses that overlap in time are not modelled.
 
 ### The simple rival: sit out the height
