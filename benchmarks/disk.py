@@ -21,7 +21,7 @@ from swarmgrad.node.store import Store
 PEERS, STEPS, KEPT = 32, 16, 2
 DATA = mmap.mmap(-1, 6 * 2**20)
 DATA.write(os.urandom(len(DATA)))
-BLOB = Blob.of(memoryview(DATA))
+BLOB = Blob.of(bytes(DATA))
 
 
 def with_store(directory):

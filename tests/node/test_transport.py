@@ -186,6 +186,31 @@ async def test_crossing_dials_settle_on_one_link_without_a_break(seed, monkeypat
 
 
 @on_uvloop
+async def test_an_abandoned_dial_that_arrives_late_does_not_replace_the_link():
+    a, b = await Peer(1).listen(), await Peer(2).listen()
+    held, verdict = asyncio.Event(), asyncio.Future()
+
+    async def delay_the_last_message(from_b, to_b):
+        from_a, to_a = await asyncio.open_connection("127.0.0.1", a.port)
+        to_a.write(await from_b.readexactly(54))
+        to_b.write(await from_a.readexactly(202))
+        last = await from_b.readexactly(164)
+        held.set()
+        await until(lambda: a.up)
+        to_a.write(last)
+        verdict.set_result(await from_a.read(1))
+        to_a.close()
+        to_b.close()
+
+    async with await asyncio.start_server(delay_the_last_message, "127.0.0.1", 0) as relay:
+        b.transport.want({a.key: f"127.0.0.1:{relay.sockets[0].getsockname()[1]}"})
+        await held.wait()
+        a.want(b)
+        await verdict
+    assert a.changes == b.changes == ["up"]
+
+
+@on_uvloop
 async def test_a_restarted_peer_replaces_its_stale_link():
     line = EmulatedLink(None, None, 0)
     _, b = await linked(Peer(1, shaper=line), Peer(2))
@@ -296,10 +321,12 @@ async def test_a_malformed_address_is_a_failed_dial(address):
 
 
 @on_uvloop
-async def test_a_port_in_use_is_a_user_error():
+async def test_an_unusable_port_is_a_user_error():
     first = await Peer(1).listen()
     with pytest.raises(UserError, match=f"port {first.port} is in use"):
         await Peer(2).listen(first.port)
+    with pytest.raises(UserError, match="no port 70000"):
+        await Peer(2).listen(70000)
 
 
 @on_uvloop

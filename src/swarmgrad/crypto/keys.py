@@ -1,7 +1,7 @@
 """A peer's keys: Ed25519 for its messages, and BLS12-381 for votes, which aggregate.
 
 BLS follows the IETF proof-of-possession scheme with signatures in G1 (48 bytes) and keys in G2
-(96 bytes): a peer adds up keys that it has already parsed, but parses every signature anew.
+(96 bytes): a peer adds up keys that it has already parsed, but must parse each new signature.
 """
 
 from collections.abc import Sequence
@@ -26,6 +26,7 @@ _GENERATOR = BlstP2Element.uncompress(
 )
 _INFINITY_FLAG = 0x40
 _CACHED_KEYS = 16384
+_CACHED_SIGNATURES = 2048
 _LARGE_GROUP = 64
 """From this many signers on, correcting the previous sum of keys beats adding them all again."""
 
@@ -132,7 +133,9 @@ def _parse_key(bls_key: bytes) -> BlstP2Element:
     return BlstP2Element.uncompress(bls_key)
 
 
+@lru_cache(_CACHED_SIGNATURES)
 def _parse_signature(signature: bytes) -> BlstP1Element:
+    """Cached because the search for one bad vote combines the same signatures many times."""
     _check_encoding(signature, 48)
     return BlstP1Element.uncompress(signature)
 

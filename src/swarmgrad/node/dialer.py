@@ -90,8 +90,8 @@ class Dialer:
         return link.reason
 
 
-def describe(error: OSError) -> str:
-    if isinstance(error, socket.gaierror):
+def describe(error: OSError | UnicodeError) -> str:
+    if isinstance(error, socket.gaierror | UnicodeError):
         return "the host name is unknown"
     return os.strerror(error.errno).lower() if error.errno else "no address of that host works"
 

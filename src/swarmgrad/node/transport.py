@@ -109,10 +109,12 @@ class Transport:
 
     async def listen(self, host: str, port: int) -> int:
         """Returns the port, which the system chooses if `port` is 0."""
+        if not 0 <= port < 65536:
+            raise UserError(f"there is no port {port}: choose one up to 65535")
         try:
             server = await asyncio.get_running_loop().create_server(self._answer, host, port, backlog=1024)
-        except OSError as error:
-            if error.errno == errno.EADDRINUSE:
+        except (OSError, UnicodeError) as error:
+            if isinstance(error, OSError) and error.errno == errno.EADDRINUSE:
                 raise UserError(f"port {port} is in use: choose another, or stop what uses it") from error
             raise UserError(f"cannot listen on {host}:{port} ({describe(error)}): change it") from error
         self._servers.append(server)
