@@ -77,6 +77,8 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
     optimizer: OptimizerSpec
     precision: Precision
     rules: Rules
+    checkpoint: bytes
+    """The digest of the manifest of the initial parameters."""
     inviter: bytes
     """The key that signs invitations."""
     founders: tuple[Member, ...]

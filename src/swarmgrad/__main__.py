@@ -1,0 +1,5 @@
+import sys
+
+from swarmgrad.cli.main import main
+
+sys.exit(main())

@@ -1,0 +1,50 @@
+"""The `swarmgrad` command. Each subcommand is a module with `configure(parser)` and `run(arguments)`."""
+
+import argparse
+import importlib
+import sys
+from collections.abc import Sequence
+from typing import NoReturn
+
+from swarmgrad.errors import Invalid, UserError
+
+COMMANDS = {
+    "local": "train with a whole swarm on this machine",
+    "init": "found a run",
+    "invite": "admit a volunteer",
+    "join": "run one peer",
+    "status": "look at a peer",
+    "dashboard": "serve a peer's read-only dashboard and metrics",
+    "verify": "check a peer's ledger offline",
+    "export": "write the trained model",
+}
+
+
+class _Parser(argparse.ArgumentParser):
+    def error(self, message: str) -> NoReturn:
+        raise UserError(f"{message} (see `{self.prog} --help`)")
+
+
+def _run(words: Sequence[str]) -> int:
+    parser = _Parser(prog="swarmgrad", description="Train one model with strangers, some of whom lie.")
+    commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
+    for name, summary in COMMANDS.items():
+        command = commands.add_parser(name, help=summary, description=summary)
+        # Importing only the chosen command keeps start-up and `--help` quick.
+        if name in words[:1]:
+            module = importlib.import_module(f"swarmgrad.cli.{name}")
+            module.configure(command)
+            command.set_defaults(run=module.run)
+    arguments = parser.parse_args(words)
+    return int(arguments.run(arguments) or 0)
+
+
+def main(words: Sequence[str] | None = None) -> int:
+    try:
+        return _run(sys.argv[1:] if words is None else words)
+    except (UserError, Invalid, OSError) as error:
+        message = "".join(char if char.isprintable() else " " for char in str(error))
+        print(f"swarmgrad: {message}", file=sys.stderr)
+        return 1 if isinstance(error, Invalid) else 2
+    except KeyboardInterrupt:
+        return 130

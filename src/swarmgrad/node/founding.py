@@ -1,0 +1,53 @@
+"""Making a run: measure the task, and write the file that every peer will hold."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.node import checkpoints
+from swarmgrad.node.home import Home
+from swarmgrad.node.shelf import Shelf
+from swarmgrad.node.store import Store
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.run import FORMAT, Member, Rules, Run, TaskSpec
+from swarmgrad.tasks.base import Machine
+from swarmgrad.tasks.calibrate import calibrate
+from swarmgrad.tasks.registry import load_task
+from swarmgrad.tasks.twin import Twin
+
+
+@dataclass(frozen=True)
+class Charter:
+    """What the founder chooses."""
+
+    name: str
+    seed: int
+    steps: int
+    task: TaskSpec
+    optimizer: OptimizerSpec
+    precision: Precision = Precision()
+    rules: Rules = Rules()
+
+
+def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[Run, list[Blob]]:
+    """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored."""
+    task = load_task(charter.task, Machine(Shelf(shards).path))
+    initial = task.initial()
+    twin = None if charter.task.name == "synthetic" else Twin(charter.task, shards)
+    calibration = calibrate(task, charter.precision, charter.seed, initial=initial, twin=twin)
+    blobs = checkpoints.cut(0, [initial])
+    run = Run(
+        FORMAT, charter.name, charter.seed, charter.steps, charter.task, calibration, charter.optimizer,
+        charter.precision, charter.rules, blobs[0].digest, founders[0].key, tuple(founders),
+    )  # fmt: skip
+    return run, [] if task.bit_reproducible else blobs
+
+
+def settle(home: Home, run: bytes, initial: Sequence[Blob] = ()) -> None:
+    """Give a new peer its run file and an empty ledger. A ledger that is missing later was therefore lost."""
+    store = Store(home.path)
+    if initial:
+        store.write_pack("initial", 0, initial)
+    store.close()
+    home.save_run(run)

@@ -1,0 +1,129 @@
+"""Reading a stored ledger: a peer's place after a restart, and the model at any step that it still holds."""
+
+from bisect import bisect_left
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from swarmgrad.crypto.keys import Verifier
+from swarmgrad.errors import Invalid
+from swarmgrad.node import checkpoints
+from swarmgrad.node.store import Store
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.model import Model
+from swarmgrad.protocol import ledger
+from swarmgrad.protocol.blocks import Block, Commit, Work, decode_block, decode_commit, parse
+from swarmgrad.protocol.jobs import Promises
+from swarmgrad.protocol.peer import Memory
+from swarmgrad.protocol.run import Run
+from swarmgrad.protocol.state import State
+from swarmgrad.protocol.view import View
+from swarmgrad.tasks.base import Vector
+
+SNAPSHOT = "state-1"
+"""A cache of the ledger's state. A new layout of `State` takes a new name, and the ledger is replayed."""
+PROMISES = "promises"
+PAGE = 256
+
+_STATE = msgspec.msgpack.Decoder(State)
+_PROMISES = msgspec.msgpack.Decoder(Promises)
+
+
+class History:
+    def __init__(self, store: Store, run: Run, regenerate: Callable[[], Vector | None]) -> None:
+        """`regenerate` gives the initial parameters, if this machine can compute them."""
+        self._store, self._run, self._regenerate = store, run, regenerate
+
+    def block(self, height: int) -> Block:
+        return decode_block(next(commits(self._store, height, 1)).block)
+
+    def height_of(self, step: int) -> int:
+        """The height of the block that committed `step`, or one past the last."""
+        return 1 + bisect_left(
+            range(1, self._store.height() + 1), step, key=lambda height: self.block(height).step
+        )
+
+    def blocks(self, start: int) -> Iterator[Block]:
+        return (decode_block(commit.block) for commit in commits(self._store, start))
+
+    def initial(self) -> Model | list[bytes]:
+        if not self._store.has(self._run.checkpoint) and (parameters := self._regenerate()) is not None:
+            return Model(self._run.optimizer, self._run.calibration.trainable, parameters)
+        return checkpoints.load(self._store, self._run, self._run.checkpoint)
+
+    def checkpoint(self, step: int) -> Model | None:
+        """The model from my checkpoint of this step, if that is whole and is the one that was published."""
+        if step == 0:
+            model = self.initial()
+        else:
+            published = next(self.blocks(self.height_of(step) + 1), None)
+            if published is None or published.checkpoint is None:
+                return None
+            model = checkpoints.load(self._store, self._run, published.checkpoint)
+        return model if isinstance(model, Model) else None
+
+    def checkpoint_steps(self) -> list[int]:
+        return sorted({0, *(step for step, _ in self._store.packs("checkpoint"))})
+
+    def advance(self, model: Model, work: Work) -> bytes | None:
+        """Apply a step from disk and return the new state hash, or None if a slice is not there."""
+        slices = [blob.data for digest in work.digests if (blob := self._store.read(digest))]
+        if len(slices) < len(work.slices):
+            return None
+        return model.apply(
+            Codec(len(model.parameters), len(slices), self._run.precision), slices, work.radius
+        )
+
+    def model_at(self, step: int, *, exactly: bool = True) -> Model | None:
+        """Replay from the nearest checkpoint. Unless `exactly`, stop early where the stored steps end."""
+        for start in reversed([start for start in self.checkpoint_steps() if start <= step]):
+            if model := self.checkpoint(start):
+                for block in self.blocks(self.height_of(start + 1)):
+                    if model.step == step or (block.work and not self.advance(model, block.work)):
+                        break
+                return model if model.step == step or not exactly else None
+        return None
+
+
+def commits(store: Store, start: int = 1, page: int = PAGE) -> Iterator[Commit]:
+    while records := store.records(start, page):
+        yield from map(decode_commit, records)
+        start += len(records)
+
+
+def latest_view(store: Store, first: View) -> View:
+    """The view after the last stored block. Blocks since the last snapshot are checked again."""
+    view = first
+    if (snapshot := store.get(SNAPSHOT)) and (state := parse(_STATE, snapshot)).height <= store.height():
+        view = View(first.run, first.domain, first.verifier, state)
+    for commit in commits(store, view.height):
+        view = ledger.accept(view, commit)[1]
+    return view
+
+
+def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memory:
+    """What a starting peer knows. A damaged ledger is cut back to its sound part, to be fetched again."""
+    blank = store.created
+    try:
+        for start in range(1, store.height() + 1, PAGE):
+            store.records(start, PAGE)
+        view = latest_view(store, ledger.genesis(run, run_id, verifier))
+        promises = parse(_PROMISES, data) if (data := store.get(PROMISES)) else None
+    except Invalid:
+        view, promises, blank = _salvage(store, ledger.genesis(run, run_id, verifier)), None, True
+    # The mark outlives a second crash, which would otherwise hide the loss of the first.
+    if blank or (promises and promises.height > view.height):
+        promises = Promises(0, 0, -1, -1, None, None, None)
+        store.put(PROMISES, msgspec.msgpack.encode(promises))
+    start = History(store, run, lambda: None).height_of(view.state.checkpoint[0])
+    return Memory(view, list(commits(store, start)), promises, blank=bool(promises and promises.height == 0))
+
+
+def _salvage(store: Store, view: View) -> View:
+    try:
+        for commit in commits(store, page=1):
+            view = ledger.accept(view, commit)[1]
+    except Invalid:
+        store.truncate(view.height)
+    store.put(SNAPSHOT, b"")
+    return view

@@ -1,0 +1,138 @@
+"""A peer's folder: its key, the run file and its own settings."""
+
+import os
+import secrets
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.errors import UserError
+from swarmgrad.node.packs import sync_directory
+from swarmgrad.protocol.run import Run, decode_run
+
+FORMAT = 1
+_KEY_PREFIX = f"swarmgrad-key-{FORMAT}"
+
+
+class Contact(Struct, frozen=True):
+    key: bytes
+    address: str
+
+
+class Pass(Struct, frozen=True):
+    """A one-time key, and the inviter's signature on it."""
+
+    seed: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    grant: bytes
+
+
+class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    format: int = FORMAT
+    listen: str = ""
+    """`host:port` to accept links on, or empty to only dial out."""
+    address: str = ""
+    """`host:port` at which others can reach this peer, or empty behind NAT."""
+    contacts: tuple[Contact, ...] = ()
+    invitation: Pass | None = None
+    threads: Annotated[int, Meta(ge=1)] = 1
+    device: str = "cpu"
+    upload_mbit: Annotated[float, Meta(gt=0)] | None = None
+    disk_bytes: Annotated[int, Meta(ge=0)] = 4 << 30
+    """History beyond what the protocol needs is kept until the store is this large."""
+    archive: bool = False
+    evaluate: bool = True
+    stop_at: Annotated[int, Meta(ge=1)] | None = None
+    """By default, the run's last step."""
+
+
+def write_durably(path: Path, data: bytes, mode: int = 0o644) -> None:
+    """After a power cut the file is either as it was or complete."""
+    partial = path.with_name(f".{path.name}.partial")
+    with open(partial, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    partial.replace(path)
+    sync_directory(path.parent)
+
+
+@dataclass(frozen=True)
+class Home:
+    path: Path
+
+    @property
+    def key_file(self) -> Path:
+        return self.path / "key"
+
+    @property
+    def run_file(self) -> Path:
+        return self.path / "run.bin"
+
+    @property
+    def settings_file(self) -> Path:
+        return self.path / "settings.json"
+
+    @property
+    def events_file(self) -> Path:
+        return self.path / "events.jsonl"
+
+    @property
+    def pid_file(self) -> Path:
+        return self.path / "pid"
+
+    @property
+    def shards(self) -> Path:
+        return self.path / "shards"
+
+    def _read(self, path: Path) -> bytes:
+        try:
+            return path.read_bytes()
+        except (FileNotFoundError, NotADirectoryError):
+            raise UserError(f"{self.path} is not a peer's folder: it has no {path.name}") from None
+
+    def create_identity(self) -> Identity:
+        """Make a key unless there is one."""
+        self.path.mkdir(parents=True, exist_ok=True)
+        if not self.key_file.exists():
+            write_durably(self.key_file, f"{_KEY_PREFIX} {secrets.token_hex(32)}\n".encode(), 0o600)
+        return self.identity()
+
+    def identity(self) -> Identity:
+        words = self._read(self.key_file).decode("utf-8-sig", "replace").split()
+        if self.key_file.stat().st_mode & 0o077:
+            raise UserError(f"other users can read your key: run `chmod 600 {self.key_file}`")
+        try:
+            prefix, seed = words
+            if prefix == _KEY_PREFIX and len(seed) == 64:
+                return Identity(bytes.fromhex(seed))
+        except ValueError:
+            pass
+        raise UserError(f"{self.key_file} is not a key that this swarmgrad reads: restore it from a backup")
+
+    def run_blob(self) -> Blob:
+        """The run file, whose digest is the run's id."""
+        return Blob.of(self._read(self.run_file))
+
+    def run(self) -> Run:
+        return decode_run(self._read(self.run_file))
+
+    def save_run(self, data: bytes) -> None:
+        write_durably(self.run_file, data)
+
+    def settings(self) -> Settings:
+        try:
+            text = self._read(self.settings_file).decode("utf-8-sig")
+            settings = msgspec.json.decode(text, type=Settings)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise UserError(f"{self.settings_file} is not valid: {error}") from error
+        if settings.format != FORMAT:
+            raise UserError(f"{self.settings_file} has format {settings.format}: upgrade swarmgrad")
+        return settings
+
+    def save_settings(self, settings: Settings) -> None:
+        write_durably(self.settings_file, msgspec.json.format(msgspec.json.encode(settings)) + b"\n", 0o600)

@@ -1,0 +1,285 @@
+"""Runs one peer: feeds the protocol from sockets, timers and workers, and carries out its effects."""
+
+import asyncio
+import itertools
+import os
+import random
+import secrets
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+import psutil
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.keys import Identity, Verifier
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.engine import Engine
+from swarmgrad.node.events import Event, EventLog, recent_events
+from swarmgrad.node.history import remember
+from swarmgrad.node.home import Home
+from swarmgrad.node.shelf import Shelf
+from swarmgrad.node.store import Store
+from swarmgrad.node.transport import Lane, Shaper, Transport
+from swarmgrad.node.workers import Workers
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.blocks import encode
+from swarmgrad.protocol.context import Options
+from swarmgrad.protocol.jobs import CHUNK_BYTES, Job, Queue
+from swarmgrad.protocol.messages import MAX_MESSAGE_BYTES, decode_message
+from swarmgrad.protocol.peer import Memory, Peer
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.signing import Domain
+from swarmgrad.tasks.base import Machine
+from swarmgrad.tasks.registry import load_task
+
+EVALUATION_SHARE = 0.05
+_LANES = {"control": Lane.CONTROL, "step": Lane.STEP, "background": Lane.BACKGROUND}
+
+
+class _Evaluate(Job[tuple[int, float] | None]):
+    queue = Queue.MODEL
+    deferrable = True
+
+
+@dataclass(frozen=True)
+class Parts:
+    """What the lab may swap."""
+
+    peer: Callable[[Options, Memory], Peer] = Peer
+    engine: Callable[..., Engine] = Engine
+    shaper: Shaper | None = None
+    observers: list[Callable[[Event], None]] = field(default_factory=list)
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
+        raise UserError(f"{address!r} is not an address: write it as host:port")
+    return host.strip("[]"), int(port)
+
+
+class Shell:
+    """Make it inside a running event loop."""
+
+    def __init__(self, home: Home, parts: Parts) -> None:
+        self._loop, self._home, self._parts = asyncio.get_running_loop(), home, parts
+        self.settings = settings = home.settings()
+        identity, self._run_blob, run = home.identity(), home.run_blob(), home.run()
+        run_id = self._run_blob.digest
+        store = Store(home.path)
+        home.pid_file.write_text(f"{os.getpid()}\n")
+        applied = [
+            event["step"] for event in recent_events(home.events_file) if event.get("event") == "applied"
+        ]
+        self._logged_step = max(applied, default=0)
+        self._log = EventLog(home.events_file)
+        self._shelf = Shelf(home.shards, self._request_shard)
+        self._shard_digests = frozenset(run.task.shards)
+        machine = Machine(self._shelf.path, settings.threads, settings.device)
+        disk_bytes = None if settings.archive else settings.disk_bytes
+        self.engine = parts.engine(
+            run, store, lambda: load_task(run.task, machine), disk_bytes, self._read_file
+        )
+        invitation = (Identity(given.seed), given.grant) if (given := settings.invitation) else None
+        founder = any(member.key == identity.key for member in run.founders)
+        application = None if founder else Domain(run_id).apply(identity, settings.address, invitation)
+        stop_at = settings.stop_at or run.steps
+        options = Options(
+            identity, secrets.token_bytes(32), settings.address, stop_at, application, settings.archive
+        )
+        self.peer = parts.peer(options, remember(store, run, run_id, Verifier()))
+        upload = settings.upload_mbit * 125_000 if settings.upload_mbit else None
+        self.transport = Transport(identity, run_id, self, upload, parts.shaper)
+        self._workers = Workers(self._perform, self._done, self._disk_failed, self._crashed)
+        self._stopped: asyncio.Future[None] = self._loop.create_future()
+        whole = Codec(run.calibration.floats, 1, run.precision)
+        self._max_blob = CHUNK_BYTES + max(3 * whole.size("input"), whole.size("tile"), whole.size("slice"))
+        self._keys: dict[PeerId, bytes] = {}
+        self._ids: dict[bytes, PeerId] = {}
+        self._guest_ids = itertools.count(-2, -1)
+        self._timer: tuple[float, asyncio.TimerHandle] | None = None
+        self._complaints: dict[str, float] = {}
+        self._evaluate_at = 0.0
+        self._process = psutil.Process()
+        self._known = 0
+        self._learn_members()
+
+    async def run(self) -> None:
+        """Until `stop`, or an error that the peer cannot work around."""
+        try:
+            if self.settings.listen:
+                await self.transport.listen(*split_address(self.settings.listen))
+            self.note("started", pid=os.getpid(), height=self.peer.ctx.view.state.height)
+            self.feed(fx.Start())
+            shards = random.sample(sorted(self._shard_digests), len(self._shard_digests))
+            if shards:
+                threading.Thread(
+                    target=self._shelf.stock, args=(shards, self.settings.disk_bytes), daemon=True
+                ).start()
+            await self._stopped
+        finally:
+            self.stop()
+            self._workers.stop()
+            await self.transport.close()
+            self._log.close()
+
+    def stop(self) -> None:
+        if not self._stopped.done():
+            self._stopped.set_result(None)
+
+    def _crashed(self, error: BaseException) -> None:
+        if not self._stopped.done():
+            self.note("failed", reason=str(error))
+            self._stopped.set_exception(error)
+
+    def feed(self, event: fx.Event) -> None:
+        if self._stopped.done():
+            return None
+        try:
+            for effect in self.peer.handle(event, time.monotonic()):
+                self._carry_out(effect)
+        except Exception as error:
+            return self._crashed(error)
+        deadline = self.peer.deadline
+        if deadline is not None and (self._timer is None or deadline < self._timer[0]):
+            if self._timer:
+                self._timer[1].cancel()
+            # The loop's timers count whole milliseconds, and may fire a fraction early.
+            delay = deadline - time.monotonic()
+            self._timer = deadline, self._loop.call_later(delay + 0.001 if delay > 0 else 0, self._tick)
+        return None
+
+    def _tick(self) -> None:
+        self._timer = None
+        self.feed(fx.Tick())
+
+    def _carry_out(self, effect: fx.Effect) -> None:
+        match effect:
+            case fx.Send():
+                header, lane = encode(effect.message), _LANES[effect.urgency]
+                for peer in effect.to:
+                    if key := self._keys.get(peer):
+                        self.transport.send(key, header, effect.blob, lane, effect.expires)
+            case fx.Perform():
+                self._workers.submit(effect)
+            case fx.Note():
+                self._on_note(effect.event, effect.fields)
+            case fx.Expire():
+                self.transport.expire(effect.below)
+            case fx.Connect():
+                contacts = self.settings.contacts if effect.searching else ()
+                wanted = {member.key: member.address for member in effect.members}
+                self.transport.want(wanted | {contact.key: contact.address for contact in contacts})
+            case fx.Disconnect() if effect.peer in self._keys:
+                self._complain(
+                    "dropped", f"peer {effect.peer} keeps sending invalid messages: {effect.reason}"
+                )
+                self.transport.drop(self._keys[effect.peer])
+            case fx.Obtained():
+                self._shelf.deliver(effect.blob)
+
+    def note(self, name: str, **fields: Any) -> None:
+        event = self._log.write(name, fields)
+        for observer in self._parts.observers:
+            observer(event)
+
+    def _on_note(self, name: str, fields: dict[str, Any]) -> None:
+        if name == "joined":
+            self._loop.call_soon(self._learn_members)
+        elif name == "applied":
+            name = "applied" if fields["step"] > self._logged_step else "replayed"
+            fields |= {
+                "cpu_seconds": time.process_time(),
+                "task_cpu_seconds": self.engine.task_cpu_seconds,
+                "uploaded_bytes": self.transport.sent_bytes,
+                "memory_bytes": self._process.memory_info().rss,
+                "links": self.transport.links,
+            }
+        if name in ("applied", "resumed", "finished") and self.settings.evaluate:
+            self._evaluate(always=name != "applied")
+        self.note(name, **fields)
+
+    def _evaluate(self, *, always: bool) -> None:
+        def report(result: tuple[int, float] | None) -> None:
+            if result:
+                self.note("loss", step=result[0], loss=result[1])
+
+        if always or time.monotonic() >= self._evaluate_at:
+            self._evaluate_at = float("inf")
+            self._workers.submit(fx.Perform(_Evaluate(), report, lambda: True))
+
+    def _perform(self, job: Job[Any]) -> Any:
+        if not isinstance(job, _Evaluate):
+            return self.engine.perform(job)
+        start, result = time.monotonic(), self.engine.loss()
+        self._evaluate_at = start + max(0.5, (time.monotonic() - start) / EVALUATION_SHARE)
+        return result
+
+    def _done(self, request: fx.Perform, result: Any) -> None:
+        self.feed(fx.Done(request, result))
+
+    def _disk_failed(self, error: OSError) -> None:
+        self._complain("disk", f"cannot write ({error}): free some space, and the peer will carry on")
+
+    def _complain(self, name: str, reason: str) -> None:
+        if time.monotonic() >= self._complaints.get(name, 0):
+            self._complaints[name] = time.monotonic() + 10
+            self.note(name, reason=reason)
+
+    def _request_shard(self, digest: bytes) -> None:
+        self._loop.call_soon_threadsafe(self.feed, fx.Need(digest))
+
+    def _read_file(self, digest: bytes) -> Blob | None:
+        if digest == self._run_blob.digest:
+            return self._run_blob
+        return self._shelf.read(digest) if digest in self._shard_digests else None
+
+    def _learn_members(self) -> None:
+        """A guest that the ledger now lists changes its id, which the protocol sees as a new link."""
+        members, known = self.peer.ctx.view.state.members, self._known
+        self._known = len(members)
+        for number in range(known, len(members)):
+            key, peer = members[number].key, PeerId(number)
+            linked = key in self._ids
+            if linked:
+                self.link_down(key)
+            self._ids[key], self._keys[peer] = peer, key
+            if linked:
+                self.link_up(key)
+
+    def link_up(self, key: bytes) -> None:
+        if key not in self._ids:
+            self._ids[key] = guest = PeerId(next(self._guest_ids))
+            self._keys[guest] = key
+        self.feed(fx.LinkUp(self._ids[key]))
+
+    def link_down(self, key: bytes) -> None:
+        if (peer := self._ids.get(key)) is not None:
+            if peer < 0:
+                del self._ids[key], self._keys[peer]
+            self.feed(fx.LinkDown(peer))
+
+    def dial_failed(self, key: bytes, reason: str) -> None:
+        if self.transport.links == 0:
+            self._complain("unreachable", reason)
+        if self.is_member(key) and self._ids[key] not in self.peer.ctx.links:
+            self.feed(fx.LinkDown(self._ids[key]))
+
+    def received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
+        try:
+            message = decode_message(header)
+        except Invalid as error:
+            return self._carry_out(fx.Disconnect(self._ids[key], str(error)))
+        return self.feed(fx.Received(self._ids[key], message, blob))
+
+    def limits(self, key: bytes) -> tuple[int, int]:
+        trusted = self.is_member(key) or self._ids.get(key) in self.peer.fetcher.asked
+        return MAX_MESSAGE_BYTES, self._max_blob if trusted else 0
+
+    def is_member(self, key: bytes) -> bool:
+        peer = self._ids.get(key)
+        return peer is not None and peer >= 0 and peer not in self.peer.ctx.view.state.banned

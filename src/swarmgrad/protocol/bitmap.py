@@ -1,0 +1,26 @@
+"""Sets of small numbers as bytes."""
+
+from collections.abc import Iterable
+
+from swarmgrad.protocol.run import PeerId
+
+_BITS = [tuple(bit for bit in range(8) if byte >> bit & 1) for byte in range(256)]
+
+
+def pack(numbers: Iterable[int]) -> bytes:
+    value = 0
+    for number in numbers:
+        value |= 1 << number
+    return value.to_bytes((value.bit_length() + 7) // 8, "little")
+
+
+def unpack(bitmap: bytes) -> list[PeerId]:
+    return [PeerId(8 * place + bit) for place, byte in enumerate(bitmap) for bit in _BITS[byte]]
+
+
+def count(bitmap: bytes) -> int:
+    return int.from_bytes(bitmap, "little").bit_count()
+
+
+def contains(bitmap: bytes, number: int) -> bool:
+    return number // 8 < len(bitmap) and bool(bitmap[number // 8] >> number % 8 & 1)

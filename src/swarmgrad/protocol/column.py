@@ -1,0 +1,228 @@
+"""A column member's duty: audit a tile if drawn, hold the column's tiles, and recompute the planned slice."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from statistics import median_low
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol import bitmap
+from swarmgrad.protocol.blocks import Signed, SliceResult, require
+from swarmgrad.protocol.court import Court
+from swarmgrad.protocol.gather import JITTER_SECONDS, Gather
+from swarmgrad.protocol.jobs import Clipping, ClipSlice
+from swarmgrad.protocol.messages import Offer, Push, WantTile
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.stage import Stage
+from swarmgrad.protocol.statements import (
+    FINGERPRINT_BYTES,
+    Accusation,
+    Attestation,
+    Charge,
+    Claim,
+    Holdings,
+    Recipe,
+    Tile,
+    TileList,
+    plan_digest,
+    read_as,
+)
+
+TILE_SLACK = 0.6
+VERSIONS = 3
+"""How many different tiles I keep for one row, besides a planned one."""
+
+
+@dataclass
+class HeldTile:
+    signed: Signed
+    tile: Tile
+
+
+class Column:
+    def __init__(self, stage: Stage, court: Court, on_change: Callable[[], None]) -> None:
+        self._stage, self._court, self._on_change = stage, court, on_change
+        grid = stage.grid
+        self.tiles: dict[bytes, HeldTile] = {}
+        self.attestations: dict[bytes, Signed] = {}
+        self.ready: dict[int, bytes] = {}
+        """For each row, the fingerprint of the first attested tile."""
+        self.reported = False
+        self.results: dict[bytes, tuple[Recipe, SliceResult] | None] = {}
+        """By plan digest. None while the slice is being computed."""
+        self._versions: Counter[tuple[str, int]] = Counter()
+        self._plan: TileList | None = None
+        self._report_due = False
+        owners = {grid.owner(row, stage.column) for row in range(grid.rows)}
+        self.gather = Gather(stage.ctx, stage.scope, "tile", sorted(owners), TILE_SLACK, self.report)
+
+    def _well_formed(self, signed: Signed, tile: Tile) -> bool:
+        stage, grid = self._stage, self._stage.grid
+        wanted = (
+            stage.height,
+            stage.step,
+            stage.column,
+            grid.columns,
+            stage.view.radius,
+            stage.model.state_hash,
+        )
+        if (tile.height, tile.step, tile.column, tile.columns, tile.radius, tile.state_hash) != wanted:
+            return False
+        if tile.row >= grid.rows or signed.signer != grid.owner(tile.row, stage.column):
+            return False
+        senders = {given.signer for given in tile.inputs}
+        allowed = set(grid.row_members[tile.row]) - stage.view.benched
+        return len(senders) == len(tile.inputs) and senders <= allowed
+
+    def _has_room(self, kind: str, row: int, fingerprint: bytes) -> bool:
+        self._versions[kind, row] += 1
+        return self._versions[kind, row] <= VERSIONS or (row, fingerprint) in (self._plan or ())
+
+    def on_inspect(self, signed: Signed, bundle: Blob) -> None:
+        stage, ctx, tile = self._stage, self._stage.ctx, read_as(signed, Tile)
+        if not self._well_formed(signed, tile) or ctx.me not in self._auditors(tile.row):
+            return
+        stage.verify(signed, tile)
+        require(bundle.digest == tile.bundle, "not the bundle of this tile")
+        require(bundle.size == len(tile.inputs) * stage.codec.size("input"), "a bundle of the wrong size")
+
+        def attest() -> None:
+            stage.post([signed.signer], ctx.sign(Attestation(stage.height, tile.row, signed.digest)))
+
+        if self._has_room("inspect", tile.row, b""):
+            self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)
+
+    def _auditors(self, row: int) -> list[PeerId]:
+        return self._stage.grid.tile_auditors(row, self._stage.column, self._stage.view.state.beacon)
+
+    def on_tile(self, signed: Signed, tile: Tile, blob: Blob) -> None:
+        stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
+        if fingerprint in self.tiles or not self._well_formed(signed, tile):
+            return
+        stage.verify(signed, tile)
+        fits = blob.digest == tile.outcome.digest and blob.size == stage.codec.size("tile")
+        if fits and self._has_room("tile", tile.row, fingerprint):
+            stage.ctx.hold(blob, stage.height)
+            self.tiles[fingerprint] = HeldTile(signed, tile)
+            self._complete(fingerprint)
+
+    def on_attestation(self, signed: Signed, attestation: Attestation) -> None:
+        stage, row, fingerprint = self._stage, attestation.row, attestation.tile[:FINGERPRINT_BYTES]
+        if (
+            fingerprint in self.attestations
+            or row >= stage.grid.rows
+            or signed.signer not in self._auditors(row)
+        ):
+            return
+        stage.verify(signed, attestation)
+        if self._has_room(f"attestation by {signed.signer}", row, fingerprint):
+            self.attestations[fingerprint] = signed
+            self._complete(fingerprint)
+
+    def _attested(self, fingerprint: bytes) -> HeldTile | None:
+        held, signed = self.tiles.get(fingerprint), self.attestations.get(fingerprint)
+        if held and signed and (found := read_as(signed, Attestation)).row == held.tile.row:
+            return held if found.tile == held.signed.digest else None
+        return None
+
+    def _complete(self, fingerprint: bytes) -> None:
+        stage, held = self._stage, self._attested(fingerprint)
+        if held is None:
+            return
+        self.ready.setdefault(held.tile.row, fingerprint)
+        if all(row in self.ready for row in stage.grid.rows_owned(held.signed.signer)):
+            self.gather.arrive(held.signed.signer)
+        if self._plan is not None:
+            self._compute(self._plan)
+        elif self.reported and not self._report_due:
+            self._report_due = True
+            stage.scope.after(JITTER_SECONDS + stage.elapsed / 4, self.report)
+        self._on_change()
+
+    def report(self) -> None:
+        """After a plan, only a new round makes a report worth sending."""
+        self._report_due = False
+        if self._plan is None or not self.reported:
+            self.reported = True
+            self._stage.mark("tiles")
+            self.refresh_report()
+            self._on_change()
+
+    def refresh_report(self) -> None:
+        self._stage.tell_leader(Holdings(self._stage.height, tuple(sorted(self.ready.items()))))
+
+    def on_plan(self, plan: TileList) -> None:
+        stage, ctx = self._stage, self._stage.ctx
+        rows = [row for row, _ in plan]
+        if plan == self._plan or not rows or rows != sorted(set(rows)):
+            return
+        self._plan, self.reported = plan, True
+        if not set(rows).intersection(stage.grid.rows_owned(ctx.me)):
+            stage.stop_uploading_tiles()
+        self._compute(plan)
+        self._pull(plan, attempt=0)
+
+    def _pull(self, plan: TileList, attempt: int) -> None:
+        """Ask the column for planned tiles that I lack. At first I skip those whose bytes seem to be coming."""
+        stage, ctx = self._stage, self._stage.ctx
+        lacking = [fingerprint for _, fingerprint in plan if not self._attested(fingerprint)]
+        if plan != self._plan or not lacking:
+            return
+        peers = [peer for peer in stage.grid.column_members[stage.column] if ctx.is_lively(peer)]
+        for fingerprint in lacking:
+            if peers and (attempt or fingerprint not in self.attestations):
+                ctx.send([ctx.random.choice(peers)], WantTile(stage.height, fingerprint))
+        stage.scope.after(JITTER_SECONDS + stage.elapsed / 4, lambda: self._pull(plan, attempt + 1))
+
+    def serve(self, peer: PeerId, fingerprint: bytes) -> None:
+        ctx = self._stage.ctx
+        if held := self._attested(fingerprint):
+            ctx.send([peer], self.attestations[fingerprint])
+            ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), expires=self._stage.expiry)
+
+    def _compute(self, plan: TileList) -> None:
+        stage, ctx, key = self._stage, self._stage.ctx, plan_digest(plan)
+        held = [self._attested(fingerprint) for _, fingerprint in plan]
+        tiles = [
+            item.tile for item, (row, _) in zip(held, plan, strict=True) if item and item.tile.row == row
+        ]
+        if key in self.results or len(tiles) < len(plan):
+            return
+        self.results[key] = None
+        digests = tuple(tile.outcome.digest for tile in tiles)
+        weights = tuple(len(tile.inputs) for tile in tiles)
+        recipe = Recipe(stage.height, stage.column, stage.grid.columns, stage.view.radius, digests, weights)
+
+        def claim(clipping: Clipping) -> None:
+            blob, outcome = clipping.blob, clipping.outcome
+            rows = bitmap.pack(tile.row for tile in tiles)
+            contributors = bitmap.pack(given.signer for tile in tiles for given in tile.inputs)
+            # A tile of one input has no spread of its own, but then the tiles' spread is the inputs'.
+            spread = max(median_low(tile.outcome.spread for tile in tiles), outcome.spread)
+            result = SliceResult(rows, contributors, recipe.digest, outcome, spread)
+            self.results[key] = recipe, result
+            ctx.hold(blob, stage.height)
+            stage.mark("slice")
+            stage.tell_leader(Claim(stage.height, key, result))
+            audience = [p for row in stage.grid.rows_owned(ctx.me) for p in stage.grid.row_members[row]]
+            audience = [peer for peer in audience if stage.grid.place[peer][1] != stage.column]
+            stage.post(audience, Offer(stage.height, stage.column, blob.digest))
+            stage.post(audience, Push(stage.height, stage.column), blob, lasting=True)
+            self._on_change()
+
+        stage.scope.run(ClipSlice(stage.view, recipe, self._blobs(recipe)), claim)
+
+    def _blobs(self, recipe: Recipe) -> list[Blob]:
+        return [blob for digest in recipe.tiles if (blob := self._stage.ctx.held(digest))]
+
+    def confirms(self, result: SliceResult) -> bool:
+        return any(mine and mine[1] == result for mine in self.results.values())
+
+    def on_claim(self, signed: Signed, claim: Claim) -> None:
+        """A claim that differs from mine on the same recipe is a provable lie."""
+        mine = self.results.get(claim.plan)
+        if mine and mine[1].recipe == claim.result.recipe and mine[1].outcome != claim.result.outcome:
+            self._stage.verify(signed, claim)
+            if self._has_room("claim", signed.signer, b""):
+                accusation = Accusation(self._stage.height, Charge.SLICE, signed, recipe=mine[0])
+                self._court.examine(accusation, self._blobs(mine[0]))

@@ -1,0 +1,171 @@
+"""What the parts of a peer share: its identity, view, links, timers and the blobs in memory."""
+
+import heapq
+import itertools
+import random
+from collections import Counter, deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from statistics import median
+from typing import Any, TypeVar
+
+from swarmgrad.crypto.hashing import Blob, derive
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.protocol.blocks import Application, Signed
+from swarmgrad.protocol.effects import Effect, Note, Perform, Send, Urgency
+from swarmgrad.protocol.jobs import Job
+from swarmgrad.protocol.messages import Message
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.statements import Statement
+from swarmgrad.protocol.view import View
+
+R = TypeVar("R")
+NOBODY = PeerId(-1)
+
+
+@dataclass(frozen=True)
+class Options:
+    """One volunteer's choices. Peers need not agree on any of them."""
+
+    identity: Identity
+    secret: bytes
+    """Fresh randomness for this process, behind its nonce and its secret choices."""
+    address: str
+    stop_at: int
+    application: Application | None = None
+    archive: bool = False
+
+
+class Pace:
+    """How long things have lately taken here. Every timeout is a multiple of one of these."""
+
+    def __init__(self) -> None:
+        self._samples: dict[str, deque[float]] = {}
+
+    def record(self, name: str, seconds: float) -> None:
+        self._samples.setdefault(name, deque(maxlen=9)).append(seconds)
+
+    def typical(self, name: str, default: float) -> float:
+        samples = self._samples.get(name)
+        return median(samples) if samples else default
+
+
+class Context:
+    def __init__(self, options: Options, view: View) -> None:
+        self.options = options
+        self.view = view
+        self.me = NOBODY
+        self.now = 0.0
+        self.effects: list[Effect] = []
+        self.loopback: deque[tuple[Message, Blob | None]] = deque()
+        self.random = random.Random(derive("choices", options.secret))
+        self.pace = Pace()
+        self.links: set[PeerId] = set()
+        self.down: set[PeerId] = set()
+        """Peers whose link was seen to fail. Nobody waits for them."""
+        self.heard: dict[PeerId, int] = {}
+        """The height at which each peer last sent me anything."""
+        self.strikes: Counter[tuple[str, PeerId]] = Counter()
+        """How many times in a row a peer was late for a duty."""
+        self.forgers: set[PeerId] = set()
+        self.nonce = derive("nonce", options.secret)[:8]
+        self.timers: list[tuple[float, int, Scope, Callable[[], None]]] = []
+        self._order = itertools.count()
+        self._blobs: dict[bytes, tuple[Blob, int]] = {}
+        self.forever = Scope(self)
+
+    @property
+    def seated(self) -> bool:
+        return self.me in self.view.grid.place
+
+    @property
+    def step_seconds(self) -> float:
+        """A typical step, or before the first one a guess that suits a slow home link."""
+        return self.pace.typical("step", 3 + self.view.run.calibration.floats / 1e6)
+
+    def sign(self, statement: Statement) -> Signed:
+        return self.view.domain.sign(self.options.identity, self.me, self.nonce, statement)
+
+    def send(
+        self,
+        to: Iterable[PeerId],
+        message: Message,
+        blob: Blob | None = None,
+        urgency: Urgency | None = None,
+        expires: int | None = None,
+    ) -> None:
+        peers = []
+        for peer in to:
+            if peer == self.me:
+                self.loopback.append((message, blob))
+            elif peer in self.links:
+                peers.append(peer)
+        if peers:
+            self.effects.append(
+                Send(peers, message, blob, urgency or ("step" if blob else "control"), expires)
+            )
+
+    def some_links(self, count: int) -> list[PeerId]:
+        """Random linked peers, of which those heard from lately come first."""
+        peers = self.random.sample(sorted(self.links), min(3 * count, len(self.links)))
+        return sorted(peers, key=lambda peer: not self.is_lively(peer))[:count]
+
+    def is_lively(self, peer: PeerId) -> bool:
+        return peer in self.links and self.heard.get(peer, -2) >= self.view.height - 1
+
+    def note(self, event: str, **fields: Any) -> None:
+        self.effects.append(Note(event, fields))
+
+    def hold(self, blob: Blob, until: int) -> None:
+        """Keep a blob in memory until height `until` is committed."""
+        self._blobs[blob.digest] = blob, max(until, self._blobs.get(blob.digest, (blob, 0))[1])
+
+    def held(self, digest: bytes) -> Blob | None:
+        entry = self._blobs.get(digest)
+        return entry[0] if entry else None
+
+    def release(self, digests: Iterable[bytes]) -> None:
+        for digest in digests:
+            self._blobs.pop(digest, None)
+
+    def sweep(self) -> None:
+        """Forget what the last commit made useless."""
+        self._blobs = {digest: entry for digest, entry in self._blobs.items() if entry[1] >= self.view.height}
+        self.timers = [timer for timer in self.timers if timer[2].open]
+        heapq.heapify(self.timers)
+
+    def schedule(self, delay: float, scope: "Scope", action: Callable[[], None]) -> None:
+        heapq.heappush(self.timers, (self.now + delay, next(self._order), scope, action))
+
+
+class Scope:
+    """Timers and jobs that are dropped together, such as those of one height."""
+
+    def __init__(self, ctx: Context, parent: "Scope | None" = None) -> None:
+        self._ctx = ctx
+        self._parent = parent
+        self._open = True
+
+    @property
+    def open(self) -> bool:
+        return self._open and (self._parent is None or self._parent.open)
+
+    def close(self) -> None:
+        self._open = False
+
+    def child(self) -> "Scope":
+        return Scope(self._ctx, self)
+
+    def after(self, delay: float, action: Callable[[], None]) -> None:
+        self._ctx.schedule(delay, self, action)
+
+    def run(
+        self, job: Job[R], then: Callable[[R], None] | None = None, *, even_if_closed: bool = False
+    ) -> None:
+        """A job that has not begun is dropped with the scope. `even_if_closed` still reports one that has."""
+
+        def finish(result: R) -> None:
+            if then and (self.open or even_if_closed):
+                then(result)
+
+        self._ctx.effects.append(Perform(job, finish, lambda: self.open))

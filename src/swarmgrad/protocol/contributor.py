@@ -1,0 +1,63 @@
+"""Computing my gradient, and sending each slice of it to my row's owner."""
+
+from collections.abc import Callable
+
+from swarmgrad.protocol import bitmap
+from swarmgrad.protocol.blocks import Work
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.jobs import Contribute, Contribution
+from swarmgrad.protocol.messages import Abstain
+from swarmgrad.protocol.run import FULL_EFFORT
+from swarmgrad.protocol.stage import Stage
+from swarmgrad.protocol.statements import Input
+
+COMPUTE_BOUND_SHARE = 0.35
+"""Above this share of a step, a second gradient no longer hides behind the exchange."""
+MAX_SKIPPING_SHARE = 0.25
+
+
+class Contributor:
+    def __init__(self, ctx: Context) -> None:
+        self._ctx = ctx
+        self._effort = FULL_EFFORT
+        self._seconds = 0.0
+        self._misses = 0
+
+    def begin(self, stage: Stage, auditing: bool, then: Callable[[], None]) -> None:
+        """`then` runs once I have nothing more to send, whether or not I contributed."""
+        ctx, view = self._ctx, stage.view
+        owners = [stage.grid.owner(stage.row, column) for column in range(stage.grid.columns)]
+        compute_bound = self._seconds > COMPUTE_BOUND_SHARE * ctx.step_seconds
+        if ctx.me in view.benched or (
+            auditing and compute_bound and view.audit_share(0) <= MAX_SKIPPING_SHARE
+        ):
+            # This shows that I audit, but not whom: the target may be in any row.
+            stage.post(owners, Abstain(stage.height))
+            self._misses -= 1
+            return then()
+
+        def computed(result: Contribution | None) -> None:
+            if result and result.seconds:
+                self._seconds = result.seconds
+                ctx.note("computed", step=stage.step, effort=result.effort, seconds=result.seconds)
+            if result and stage.scope.open:
+                stage.mark("gradient")
+                for column, (owner, blob) in enumerate(zip(owners, result.inputs, strict=True)):
+                    state_hash = stage.model.state_hash
+                    given = Input(
+                        stage.height, stage.step, column, len(owners), result.effort, state_hash, blob.digest
+                    )
+                    stage.post([owner], ctx.sign(given), blob)
+                then()
+
+        return stage.scope.run(Contribute(view, ctx.me, self._effort), computed, even_if_closed=True)
+
+    def learn(self, work: Work) -> None:
+        """Shrink my batch while computing it is what makes me late, and grow it when there is room."""
+        used = sum(bitmap.contains(result.contributors, self._ctx.me) for result in work.slices)
+        self._misses = 0 if 2 * used >= len(work.slices) else self._misses + 1
+        share = self._seconds / self._ctx.step_seconds
+        if self._misses >= 2 and share > 0.5 and self._effort > 1:
+            self._effort, self._seconds, self._misses = self._effort // 2, self._seconds / 2, 0
+        elif used and share < 0.25 and self._effort < FULL_EFFORT:
+            self._effort, self._seconds = self._effort * 2, self._seconds * 2

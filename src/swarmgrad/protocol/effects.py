@@ -1,0 +1,118 @@
+"""The protocol's whole interface to its host: events go in, and effects come out."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Literal
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.jobs import Job
+from swarmgrad.protocol.messages import Message
+from swarmgrad.protocol.run import Member, PeerId
+
+Urgency = Literal["control", "step", "background"]
+
+
+@dataclass(slots=True)
+class Send:
+    to: list[PeerId]
+    message: Message
+    blob: Blob | None = None
+    urgency: Urgency = "control"
+    expires: int | None = None
+
+
+@dataclass(slots=True)
+class Expire:
+    """Queued messages whose `expires` is below this are no longer worth sending."""
+
+    below: int
+
+
+@dataclass(slots=True)
+class Connect:
+    """Keep links to these members."""
+
+    peers: frozenset[PeerId]
+    members: list[Member]
+    searching: bool
+    """I am out of touch with the swarm, so any other contacts are worth dialling too."""
+
+
+@dataclass(slots=True)
+class Disconnect:
+    peer: PeerId
+    reason: str
+
+
+@dataclass(slots=True)
+class Perform:
+    """Run a job, and report it with `Done`. The host may skip it once it is no longer `wanted`."""
+
+    job: Job[Any]
+    then: Callable[[Any], None]
+    wanted: Callable[[], bool]
+
+
+@dataclass(slots=True)
+class Note:
+    """A line for the log."""
+
+    event: str
+    fields: dict[str, Any]
+
+
+@dataclass(slots=True)
+class Obtained:
+    blob: Blob
+
+
+Effect = Send | Expire | Connect | Disconnect | Perform | Note | Obtained
+
+
+@dataclass(slots=True)
+class Received:
+    """A peer that the ledger does not list has a negative id."""
+
+    sender: PeerId
+    message: Message
+    blob: Blob | None = None
+
+
+@dataclass(slots=True)
+class LinkUp:
+    peer: PeerId
+
+
+@dataclass(slots=True)
+class LinkDown:
+    """The link closed, or dialling failed."""
+
+    peer: PeerId
+
+
+@dataclass(slots=True)
+class Done:
+    request: Perform
+    result: Any
+
+
+@dataclass(slots=True)
+class Need:
+    """The task needs a data shard. The answer is `Obtained`."""
+
+    digest: bytes
+
+
+class Start:
+    pass
+
+
+class Tick:
+    """`Peer.deadline` has passed."""
+
+
+class Leave:
+    """Give up my seat."""
+
+
+Event = Start | Received | LinkUp | LinkDown | Done | Need | Tick | Leave

@@ -1,0 +1,173 @@
+"""Pulling blobs by digest from whichever peers have them, and serving theirs in turn."""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.jobs import ReadBlobs
+from swarmgrad.protocol.messages import Give, Lack, Want
+from swarmgrad.protocol.run import PeerId
+
+REPEATS = 3
+"""How often one peer may have the same blob from me within a minute."""
+READS_PER_PEER = 8
+
+
+@dataclass(eq=False)
+class _Pull:
+    digest: bytes
+    size: range
+    scope: Scope
+    then: Callable[[Blob], None]
+    preferred: Sequence[PeerId]
+    exclusive: bool
+    tried: set[PeerId] = field(default_factory=set)
+    source: PeerId | None = None
+    asked_at: float = 0
+    attempt: int = 0
+    timeouts: int = 0
+    sweeps: int = 0
+
+
+class Fetcher:
+    """Asks one peer at a time, and turns to another at a refusal or a silence. A late answer still counts."""
+
+    def __init__(self, ctx: Context) -> None:
+        self._ctx = ctx
+        self._pulls: dict[bytes, list[_Pull]] = {}
+        self.asked: set[PeerId] = set()
+
+    def get(
+        self,
+        digest: bytes,
+        size: int | range,
+        scope: Scope,
+        then: Callable[[Blob], None],
+        preferred: Sequence[PeerId] = (),
+        *,
+        delay: float = 0,
+        exclusive: bool = False,
+    ) -> None:
+        """`delay` gives a blob that is probably on its way time to arrive. `exclusive` asks only `preferred`."""
+        sizes = size if isinstance(size, range) else range(size, size + 1)
+        if (blob := self._ctx.held(digest)) and blob.size in sizes:
+            return then(blob)
+        pull = _Pull(digest, sizes, scope, then, preferred, exclusive)
+        self._pulls.setdefault(digest, []).append(pull)
+        return self._retry(pull, delay)
+
+    def get_all(
+        self,
+        wanted: Sequence[tuple[bytes, int]],
+        scope: Scope,
+        then: Callable[[list[Blob]], None],
+        preferred: Sequence[PeerId],
+    ) -> None:
+        blobs: dict[bytes, Blob] = {}
+        sizes = dict(wanted)
+
+        def collect(blob: Blob) -> None:
+            blobs[blob.digest] = blob
+            if len(blobs) == len(sizes):
+                then([blobs[digest] for digest, _ in wanted])
+
+        for digest, size in sizes.items():
+            self.get(digest, size, scope, collect, preferred)
+
+    def arrived(self, sender: PeerId, blob: Blob) -> None:
+        for pull in self._pulls.pop(blob.digest, ()):
+            pull.attempt = -1
+            if pull.source == sender:
+                self._ctx.pace.record("fetch", (self._ctx.now - pull.asked_at) / (blob.size + (1 << 18)))
+                self._ctx.strikes.pop(("fetch", sender), None)
+            if pull.scope.open and blob.size in pull.size:
+                pull.then(blob)
+
+    def refused(self, sender: PeerId, digest: bytes | None = None) -> None:
+        """Without a digest, everything that was asked of the sender: its link is gone."""
+        groups = [self._pulls.get(digest, [])] if digest else list(self._pulls.values())
+        for pull in (pull for pulls in groups for pull in pulls if pull.source == sender):
+            self._retry(pull, 0)
+
+    def sweep(self) -> None:
+        live = {digest: [pull for pull in pulls if pull.scope.open] for digest, pulls in self._pulls.items()}
+        self._pulls = {digest: pulls for digest, pulls in live.items() if pulls}
+        self.asked &= self._ctx.links
+
+    def _retry(self, pull: _Pull, delay: float) -> None:
+        pull.attempt += 1
+        attempt = pull.attempt
+
+        def fire() -> None:
+            if pull.attempt == attempt:
+                if pull.source is not None and delay:
+                    self._ctx.strikes["fetch", pull.source] += 1
+                    pull.timeouts += 1
+                self._ask(pull)
+
+        pull.scope.after(delay, fire)
+
+    def _choose(self, pull: _Pull) -> PeerId | None:
+        ctx = self._ctx
+        choices = [peer for peer in pull.preferred if peer in ctx.links and peer not in pull.tried]
+        if not choices and not pull.exclusive and len(pull.tried) < len(pull.preferred) + 4:
+            choices = sorted(ctx.links - pull.tried)
+        busy = Counter(other.source for pulls in self._pulls.values() for other in pulls if other.scope.open)
+        return min(
+            ctx.random.sample(choices, min(4, len(choices))),
+            key=lambda peer: (not ctx.is_lively(peer), ctx.strikes["fetch", peer] + busy[peer]),
+            default=None,
+        )
+
+    def _ask(self, pull: _Pull) -> None:
+        ctx = self._ctx
+        source = pull.source = self._choose(pull)
+        if source is None:
+            pull.tried.clear()
+            pull.sweeps += 1
+            return self._retry(pull, min(2.0, 0.02 * 2 ** min(pull.sweeps, 8)))
+        pull.tried.add(source)
+        pull.asked_at = ctx.now
+        self.asked.add(source)
+        ctx.send([source], Want(pull.digest))
+        seconds_per_byte = ctx.pace.typical("fetch", 1e-6)
+        patience = 0.1 + 3 * seconds_per_byte * (pull.size[-1] + (1 << 18))
+        return self._retry(pull, patience * 1.5 ** min(pull.timeouts, 6))
+
+
+class Server:
+    """Answers requests from memory or disk. Old data goes out behind the step's own traffic."""
+
+    def __init__(self, ctx: Context) -> None:
+        self._ctx = ctx
+        self._served: Counter[tuple[PeerId, bytes]] = Counter()
+        self._reading: Counter[PeerId] = Counter()
+        self._since = 0.0
+
+    def allow(self, peer: PeerId, what: bytes) -> bool:
+        if self._ctx.now - self._since > 60:
+            self._served.clear()
+            self._since = self._ctx.now
+        self._served[peer, what] += 1
+        return self._served[peer, what] <= REPEATS
+
+    def want(self, sender: PeerId, digest: bytes) -> None:
+        ctx = self._ctx
+
+        def answer(blob: Blob | None, *, fresh: bool) -> None:
+            if blob and self.allow(sender, digest):
+                ctx.send([sender], Give(), blob, "step" if fresh else "background")
+            else:
+                ctx.send([sender], Lack(digest))
+
+        def read(blobs: list[Blob | None]) -> None:
+            self._reading -= Counter([sender])
+            answer(blobs[0], fresh=False)
+
+        if (blob := ctx.held(digest)) or self._reading[sender] >= READS_PER_PEER:
+            answer(blob, fresh=sender in ctx.view.grid.place)
+        else:
+            self._reading[sender] += 1
+            ctx.forever.run(ReadBlobs([digest]), read)

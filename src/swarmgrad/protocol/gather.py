@@ -1,0 +1,92 @@
+"""Waiting for most of a group without letting any member set the pace."""
+
+from collections.abc import Callable, Iterable
+
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.run import PeerId
+
+STRIKES = 2
+JITTER_SECONDS = 0.04
+MOST = 0.8
+
+
+class Gather:
+    """Closes when the recently punctual have arrived, or when arrivals dry up.
+
+    The clock starts only once half of the others are here, so the hostile can neither start it early nor
+    hold it back. `slack` is the extra wait, as a share of the time that this half took.
+    """
+
+    def __init__(
+        self,
+        ctx: Context,
+        scope: Scope,
+        duty: str,
+        peers: Iterable[PeerId],
+        slack: float,
+        then: Callable[[], None],
+    ) -> None:
+        self._ctx, self._scope, self._duty, self._slack, self._then = ctx, scope, duty, slack, then
+        self._start = ctx.now
+        self._deadline: float | None = None
+        self._tier = 0
+        self._arrived: set[PeerId] = set()
+        self.closed = False
+        reachable = [peer for peer in peers if peer not in ctx.down]
+        tardy = sorted(
+            (p for p in reachable if p != ctx.me and self._strikes(p) >= STRIKES), key=self._strikes
+        )
+        self._missing = set(reachable).difference(tardy[::-1][: len(reachable) // 2])
+        self._others = len(self._missing - {ctx.me})
+        scope.after(0, self._review)
+
+    def _strikes(self, peer: PeerId) -> int:
+        return self._ctx.strikes[self._duty, peer]
+
+    def arrive(self, peer: PeerId) -> None:
+        """Also call this after the close: it is how a tardy peer is found punctual again."""
+        if self._deadline is None or self._ctx.now <= self._deadline:
+            self._ctx.strikes.pop((self._duty, peer), None)
+        self._arrived.add(peer)
+        self._missing.discard(peer)
+        self._review()
+
+    def excuse(self, peer: PeerId) -> None:
+        if peer in self._missing:
+            self._missing.remove(peer)
+            self._others -= peer != self._ctx.me
+            self._review()
+
+    def hurry(self) -> None:
+        """The rest of the swarm is moving on."""
+        self._limit(self._slack / 4)
+
+    def _review(self) -> None:
+        if self.closed:
+            return
+        waiting = len(self._missing - {self._ctx.me})
+        here = 1 - waiting / self._others if self._others else 0
+        tier = (here >= 0.5) + (here >= MOST)
+        if not self._missing and self._arrived:
+            self.close()
+        elif tier > self._tier:
+            self._tier = tier
+            self._limit(self._slack if tier == 1 else self._slack / 2)
+
+    def _limit(self, slack: float) -> None:
+        delay = JITTER_SECONDS + slack * (self._ctx.now - self._start)
+        if self._deadline is None or self._ctx.now + delay < self._deadline:
+            self._deadline = self._ctx.now + delay
+            self._scope.after(delay, self.close)
+
+    def close(self) -> None:
+        if self.closed:
+            return
+        if not self._arrived:
+            # There is nothing to work on, so the first arrival closes.
+            self._missing.clear()
+            return
+        self.closed = True
+        for peer in self._missing:
+            self._ctx.strikes[self._duty, peer] += 1
+        self._then()

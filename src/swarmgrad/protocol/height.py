@@ -1,0 +1,267 @@
+"""One attempt at one block: hands each message to its part, and moves the parts along together."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol import cases, ledger
+from swarmgrad.protocol.agreement import Agreement, Candidate
+from swarmgrad.protocol.auditor import Auditor
+from swarmgrad.protocol.blocks import Certificate, Commit, Signed
+from swarmgrad.protocol.column import Column
+from swarmgrad.protocol.contributor import Contributor
+from swarmgrad.protocol.court import Court
+from swarmgrad.protocol.fetch import Fetcher, Server
+from swarmgrad.protocol.jobs import Promises
+from swarmgrad.protocol.leader import Leader
+from swarmgrad.protocol.messages import Abstain, Inspect, Offer, Push, Status, WantTile
+from swarmgrad.protocol.pacemaker import Pacemaker
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.slices import Slices
+from swarmgrad.protocol.stage import Stage
+from swarmgrad.protocol.statements import (
+    AnyStatement,
+    Attestation,
+    AuditNote,
+    Certified,
+    Claim,
+    Docket,
+    Holdings,
+    Input,
+    Plan,
+    Proposal,
+    Tile,
+    Vote,
+    plan_digest,
+)
+from swarmgrad.protocol.tiles import TileOwner
+from swarmgrad.protocol.vault import Vault
+
+StepMessage = Certified | Abstain | Inspect | Offer | Push | WantTile
+
+
+@dataclass(frozen=True)
+class Services:
+    """The parts of a peer that outlast a height."""
+
+    fetcher: Fetcher
+    server: Server
+    vault: Vault
+    court: Court
+    contributor: Contributor
+    commit: Callable[[Commit], None]
+    ask: Callable[[list[PeerId]], None]
+    """Ask these peers for whatever I lack."""
+
+
+class Height:
+    def __init__(
+        self, stage: Stage, services: Services, promises: Promises | None, parent: Certificate | None
+    ) -> None:
+        self.stage, self._services = stage, services
+        self.agreement = Agreement(stage, promises, self._acceptable, self.touch, services.commit)
+        self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
+        self._leader = Leader(stage, self.agreement, parent, self._flowing_plan)
+        self._column = Column(stage, services.court, self.touch)
+        self._slices = Slices(stage)
+        rows = stage.grid.rows_owned(stage.ctx.me) if stage.training else []
+        self._owned = {row: TileOwner(stage, row) for row in rows}
+        self.auditor = Auditor(stage, self._column, services.court, services.fetcher)
+        self._plan: tuple[Signed, Plan] | None = None
+        self._round = stage.round
+        self._hurried = False
+        self._asked: set[str] = set()
+        self.dirty = True
+        if stage.training:
+            services.contributor.begin(stage, self.auditor.drawn, self._contributed)
+
+    def touch(self) -> None:
+        self.dirty = True
+
+    def _contributed(self) -> None:
+        """Every wait has a denominator. This is the fallback for when even that is never reached."""
+
+        def close_tiles() -> None:
+            for owner in self._owned.values():
+                owner.gather.close()
+            self.stage.scope.after(patience, self._column.report)
+
+        patience = 1 + 2 * max(self.stage.ctx.step_seconds, self.stage.elapsed)
+        self.stage.scope.after(patience, close_tiles)
+
+    def on_statement(
+        self, sender: PeerId, signed: Signed, statement: AnyStatement, blob: Blob | None
+    ) -> None:
+        stage, planner = self.stage, self._leader.planner
+        place = stage.grid.place.get(signed.signer)
+        if place is None:
+            return
+        match statement:
+            case Input() if blob and place[0] in self._owned:
+                self._owned[place[0]].on_input(signed, statement, blob)
+            case Tile() if blob and stage.training:
+                self._column.on_tile(signed, statement, blob)
+                self.dirty |= self.auditor.drawn
+            case Attestation() if stage.training:
+                if statement.row in self._owned:
+                    self._owned[statement.row].on_attestation(signed, statement)
+                self._column.on_attestation(signed, statement)
+            case Plan():
+                self._on_plan(signed, statement)
+            case Proposal():
+                if statement.round > stage.round:
+                    self._ask_once("round", sender)
+                self.agreement.on_proposal(signed, statement)
+            case Docket():
+                self._leader.on_docket(signed, statement)
+                self.dirty = True
+            case _ if signed.signer not in stage.grid.voters:
+                return
+            case Holdings():
+                planner.on_holdings(signed, statement)
+                self.dirty = True
+            case AuditNote():
+                self._leader.on_note(signed, statement)
+                self.dirty = True
+            case Claim():
+                self._column.on_claim(signed, statement)
+                planner.on_claim(signed, statement)
+                self.dirty = True
+            case Vote():
+                self._leader.on_vote(signed, statement)
+
+    def on_message(self, sender: PeerId, message: StepMessage, blob: Blob | None) -> None:
+        stage = self.stage
+        match message:
+            case Certified():
+                self.agreement.on_certified(message)
+                if self.agreement.lacks_block:
+                    self._ask_once(f"block {message.phase}", sender)
+            case Abstain():
+                for owner in self._owned.values():
+                    owner.gather.excuse(sender)
+            case Inspect() if blob and stage.training:
+                self._column.on_inspect(message.tile, blob)
+            case Offer():
+                self._slices.on_offer(sender, message)
+                if self._plan is None and 2 * len(self._slices.offers) >= stage.grid.columns > 4:
+                    self._ask_once("plan", sender)
+            case Push() if blob:
+                self._slices.on_push(sender, message, blob)
+            case WantTile() if self._services.server.allow(sender, message.fingerprint):
+                self._column.serve(sender, message.fingerprint)
+
+    def _ask_once(self, about: str, peer: PeerId) -> None:
+        if (key := f"{about} in round {self.stage.round}") not in self._asked:
+            self._asked.add(key)
+            self._services.ask([peer])
+
+    def on_link_down(self, peer: PeerId) -> None:
+        for gather in (self._column.gather, *(owner.gather for owner in self._owned.values())):
+            gather.excuse(peer)
+        self._pacemaker.check_leader()
+
+    def on_bounce(self, peer: PeerId) -> None:
+        self._pacemaker.check_leader(peer)
+
+    def _on_plan(self, signed: Signed, plan: Plan) -> None:
+        stage = self.stage
+        current = plan.round <= stage.round and signed.signer == stage.view.leader(plan.round)
+        if not current or len(plan.columns) != stage.grid.columns or (self._plan and self._plan[0] == signed):
+            return
+        stage.verify(signed, plan)
+        if self._plan is None or plan.round > self._plan[1].round:
+            self._plan = signed, plan
+            stage.mark("plan")
+            stage.router.spread(signed.signer, signed)
+            if stage.training:
+                self._column.on_plan(plan.columns[stage.column])
+            self.dirty = True
+
+    def _flowing_plan(self) -> Plan | None:
+        """Keep my predecessor's plan if I can see it working, but do not inherit a failure twice."""
+        stage = self.stage
+        if self._plan is None or stage.round >= ledger.REDRAW_ROUND:
+            return None
+        plan = self._plan[1]
+        computed = self._column.results.get(plan_digest(plan.columns[stage.column]))
+        return plan if computed and 2 * (len(self._slices.offers) + 1) > stage.grid.columns else None
+
+    def _acceptable(self, candidate: Candidate) -> bool:
+        stage, block, vault = self.stage, candidate.block, self._services.vault
+        if (block.state_hash, block.checkpoint) != (stage.model.state_hash, stage.model.checkpoint):
+            return False
+        repeated = candidate.proposal.justification is not None
+        if block.work is None:
+            return (
+                repeated
+                or block.redraw
+                or not stage.training
+                or cases.justifies_veto(stage.view, candidate.after.news)
+            )
+        return vault.saved(block.step, block.work) and (
+            repeated or self._column.confirms(block.work.slices[stage.column])
+        )
+
+    def _awaited(self) -> str | None:
+        stage, agreement = self.stage, self.agreement
+        if agreement.lock and agreement.lock.round == stage.round:
+            return "commit"
+        if agreement.candidate:
+            return "prepare" if agreement.candidate.block.work else "empty prepare"
+        if self._plan and self._plan[1].round == stage.round:
+            return "proposal"
+        if not stage.training:
+            return None if stage.settled and not stage.round else "idle proposal"
+        return "plan" if self._column.reported else None
+
+    def _nudge(self) -> None:
+        self._services.ask(self.stage.ctx.some_links(2))
+        self._leader.give_up()
+
+    def review(self) -> None:
+        """Let every part act on what has changed."""
+        self.dirty = False
+        stage, candidate = self.stage, self.agreement.candidate
+        if stage.round != self._round:
+            self._round = stage.round
+            stage.ctx.note("round", height=stage.height, round=stage.round)
+            if self._column.reported:
+                self._column.refresh_report()
+            stage.retell_leader(detour=False)
+        if stage.training:
+            self.auditor.review()
+            if not self._hurried and 2 * len(self._column.ready) >= stage.grid.rows:
+                self._hurried = True
+                for owner in self._owned.values():
+                    owner.gather.hurry()
+        if candidate and (work := candidate.block.work) and not self._services.vault.saved(stage.step, work):
+            self._services.vault.secure(stage.step, work, self.touch, self._slices.hint)
+        self._pacemaker.expect(self._awaited())
+        self._leader.review()
+        self.agreement.review()
+
+    def status(self) -> Status:
+        agreement = self.agreement
+        plan_round = self._plan[1].round if self._plan else -1
+        return Status(
+            "tell", self.stage.height, self.stage.round, plan_round, agreement.candidate is not None,
+            agreement.proofs, agreement.lacks_block,
+        )  # fmt: skip
+
+    def repair(self, peer: PeerId, status: Status) -> None:
+        """Send a peer at my height whatever I have and it lacks."""
+        stage, agreement, ctx = self.stage, self.agreement, self.stage.ctx
+        for proof in agreement.proofs:
+            if proof not in status.proofs:
+                ctx.send([peer], proof)
+        if self._plan and self._plan[1].round > status.plan_round:
+            ctx.send([peer], self._plan[0])
+        if agreement.candidate and (status.round < stage.round or not status.has_proposal):
+            ctx.send([peer], agreement.candidate.signed)
+        if (
+            status.lacks_block
+            and agreement.lock
+            and (locked := agreement.proposals.get(agreement.lock.subject))
+        ):
+            ctx.send([peer], locked)

@@ -1,0 +1,193 @@
+"""Slow work that the protocol asks its host to do: arithmetic and disk."""
+
+from dataclasses import dataclass
+from enum import Enum, auto
+from typing import ClassVar, Generic, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.blocks import Commit, Outcome, Record, Signed, Work
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.statements import Accusation, Certified, Recipe
+from swarmgrad.protocol.view import View
+
+R = TypeVar("R")
+CHUNK_BYTES = 4 << 20
+"""The most in one piece of a checkpoint or one data shard."""
+
+
+class Queue(Enum):
+    """Jobs in one queue run one at a time, in order."""
+
+    MODEL = auto()
+    MATH = auto()
+    DISK = auto()
+    SERVE = auto()
+
+
+class Job(Generic[R]):
+    queue: ClassVar[Queue]
+    deferrable: ClassVar[bool] = False
+    """Other jobs in its queue may go first."""
+
+
+@dataclass(frozen=True)
+class Contribution:
+    inputs: list[Blob]
+    effort: int
+    seconds: float
+
+
+@dataclass(frozen=True)
+class Contribute(Job[Contribution | None]):
+    """Compute my gradient and cut it into inputs. None if the model has moved on."""
+
+    queue = Queue.MODEL
+    view: View
+    peer: PeerId
+    effort: int
+
+
+@dataclass(frozen=True)
+class Recompute(Job[NDArray[np.float32] | None]):
+    """Compute another peer's gradient. None if I do not hold the parameters that it started from."""
+
+    queue = Queue.MODEL
+    deferrable = True
+    step: int
+    peer: PeerId
+    effort: int
+    state_hash: bytes
+
+
+@dataclass(frozen=True)
+class Pin(Job[None]):
+    """Keep a copy of the parameters if they are those before `step`, which spares a trial a replay."""
+
+    queue = Queue.MODEL
+    step: int
+
+
+@dataclass(frozen=True)
+class Clipping:
+    blob: Blob
+    outcome: Outcome
+    parts: list[Blob]
+    """For a tile, its bundle, and then each input as a view into the bundle."""
+
+
+@dataclass(frozen=True)
+class ClipTile(Job[Clipping]):
+    queue = Queue.MATH
+    view: View
+    row: int
+    column: int
+    inputs: list[Blob]
+
+
+@dataclass(frozen=True)
+class ClipSlice(Job[Clipping]):
+    queue = Queue.MATH
+    view: View
+    recipe: Recipe
+    tiles: list[Blob]
+
+
+@dataclass(frozen=True)
+class Measure(Job[float]):
+    """`evidence.measure`."""
+
+    queue = Queue.MATH
+    view: View
+    accusation: Accusation
+    blobs: list[Blob]
+    gradient: NDArray[np.float32] | None = None
+
+
+@dataclass(frozen=True)
+class ModelState:
+    step: int
+    state_hash: bytes
+    checkpoint: bytes | None
+
+
+@dataclass(frozen=True)
+class Apply(Job[ModelState | None]):
+    """Run the optimizer on a saved step. None if a slice is neither given nor intact on disk."""
+
+    queue = Queue.MODEL
+    step: int
+    work: Work
+    slices: list[Blob | None]
+    keep_from: int
+    """History from this step on must survive pruning."""
+
+
+@dataclass(frozen=True)
+class Restore(Job[ModelState | list[bytes]]):
+    """Load a checkpoint, or name the blobs that the disk lacks for it."""
+
+    queue = Queue.MODEL
+    step: int
+    manifest: bytes
+
+
+class Promises(Record):
+    """What a voter must not forget within a height."""
+
+    height: int
+    round: int
+    prevoted: int
+    precommitted: int
+    entry: Certified | None
+    lock: Certified | None
+    block: bytes | None
+    """The block that was last voted for, so that it can be proposed again if everybody restarts."""
+
+
+@dataclass(frozen=True)
+class SavePromises(Job[None]):
+    queue = Queue.DISK
+    promises: Promises
+
+
+@dataclass(frozen=True)
+class SaveCommits(Job[None]):
+    queue = Queue.DISK
+    commits: list[Commit]
+    view: View
+    """After the last of them."""
+
+
+@dataclass(frozen=True)
+class SaveBlobs(Job[None]):
+    queue = Queue.DISK
+    kind: str
+    number: int
+    blobs: list[Blob]
+
+
+@dataclass(frozen=True)
+class Archive(Job[None]):
+    """Keep a tile of mine with its inputs, if this peer is an archive."""
+
+    queue = Queue.DISK
+    step: int
+    tile: Signed
+    bundle: Blob
+
+
+@dataclass(frozen=True)
+class ReadBlobs(Job[list[Blob | None]]):
+    queue = Queue.SERVE
+    digests: list[bytes]
+
+
+@dataclass(frozen=True)
+class ReadCommits(Job[list[Commit]]):
+    """As many as fit in one message."""
+
+    queue = Queue.SERVE
+    start: int

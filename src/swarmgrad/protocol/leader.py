@@ -1,0 +1,199 @@
+"""Leading a round: plan the step, propose a block, and turn votes into certificates."""
+
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol import cases, ledger
+from swarmgrad.protocol.agreement import Agreement, prevote_phase
+from swarmgrad.protocol.blocks import Block, Certificate, Entry, Finding, Phase, Signed, Verdict, Work, encode
+from swarmgrad.protocol.gather import JITTER_SECONDS
+from swarmgrad.protocol.planner import Planner
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.signing import NO_SUBJECT
+from swarmgrad.protocol.stage import Stage
+from swarmgrad.protocol.statements import (
+    AuditNote,
+    Ballot,
+    Certified,
+    Docket,
+    Plan,
+    Proposal,
+    TileList,
+    Vote,
+    plan_digest,
+)
+from swarmgrad.protocol.tally import Tally
+
+ENTRIES_PER_PEER = 8
+IDLE_SECONDS = 0.25
+AUDIT_SLACK = 0.25
+
+
+class Leader:
+    """Every peer has one, since reports for a round can arrive before the round does."""
+
+    def __init__(
+        self,
+        stage: Stage,
+        agreement: Agreement,
+        parent: Certificate | None,
+        flowing: Callable[[], Plan | None],
+    ) -> None:
+        """`flowing` gives an earlier leader's plan if its slices are under way."""
+        self._stage, self._agreement, self._parent, self._flowing = stage, agreement, parent, flowing
+        self.planner = Planner(stage)
+        self._notes: dict[PeerId, tuple[Signed, AuditNote]] = {}
+        self._entries: dict[Entry, None] = {}
+        self._dockets: dict[PeerId, set[Signed]] = {}
+        self._ballots: dict[tuple[bytes, Finding], Tally] = {}
+        self._tallies: dict[tuple[int, Phase], Tally] = {}
+        self._planned = self._proposed = -1
+        self._keys: list[bytes] = []
+        self._audits_due: float | None = None
+        self._rested = False
+
+    def on_note(self, signed: Signed, note: AuditNote) -> None:
+        stage = self._stage
+        if signed.signer not in self._notes and stage.view.is_drawn(note.ticket, stage.round + 1):
+            stage.verify(signed, note)
+            self._notes[signed.signer] = signed, note
+
+    def on_docket(self, signed: Signed, docket: Docket) -> None:
+        stage, known = self._stage, self._dockets.setdefault(signed.signer, set())
+        if signed in known or len(known) >= 4 * ENTRIES_PER_PEER:
+            return
+        stage.verify(signed, docket)
+        known.add(signed)
+        self._entries.update(dict.fromkeys(docket.entries[:ENTRIES_PER_PEER]))
+        for ballot in docket.ballots:
+            self._on_ballot(signed.signer, ballot)
+
+    def _on_ballot(self, juror: PeerId, ballot: Ballot) -> None:
+        stage, key = self._stage, (ballot.case, ballot.finding)
+        case = stage.view.state.cases.get(ballot.case)
+        if case and any(juror in panel for panel in case.panels):
+            if key not in self._ballots:
+                self._ballots[key] = Tally(
+                    stage.ctx, stage.view.domain.ballot(*key), 0, partial(cases.decides, case)
+                )
+            if certificate := self._ballots[key].add(juror, ballot.signature):
+                self._entries[Verdict(*key, certificate)] = None
+
+    def on_vote(self, signed: Signed, vote: Vote) -> None:
+        stage, agreement, candidate = self._stage, self._agreement, self._agreement.candidate
+        if vote.lock:
+            agreement.on_certified(replace(vote.lock, origin=stage.ctx.me))
+        if vote.round != stage.round:
+            return
+        if vote.phase is Phase.WISH:
+            subject, audit = NO_SUBJECT, None
+        elif candidate and vote.phase in (Phase.COMMIT, prevote_phase(candidate)):
+            proof = agreement.lock if vote.phase is Phase.COMMIT else candidate.proposal.justification
+            subject, audit = candidate.subject, proof.proof_of_audit if proof else None
+        else:
+            return
+        key = vote.round, vote.phase
+        if key not in self._tallies:
+            message = stage.view.domain.vote(stage.height, *key, subject)
+            self._tallies[key] = Tally(
+                stage.ctx, message, vote.round, partial(stage.view.suffices, vote.phase)
+            )
+        tally = self._tallies[key]
+        if tally.certificate or (vote.subject == subject and signed.signer in tally.voters):
+            return
+        stage.verify(signed, vote)
+        if vote.subject == subject and (certificate := tally.add(signed.signer, vote.signature)):
+            agreement.on_certified(
+                Certified(stage.height, vote.phase, subject, certificate, audit, stage.ctx.me)
+            )
+
+    def review(self) -> None:
+        stage, lock = self._stage, self._agreement.lock
+        if (
+            stage.leader != stage.ctx.me
+            or self._proposed >= stage.round
+            or stage.round <= self._agreement.muted_through
+        ):
+            return
+        if lock:
+            if lock.round < stage.round and (block := self._agreement.blocks.get(lock.subject)):
+                self._publish(block, lock)
+        elif not stage.training:
+            self._lead_idly()
+        elif self._planned < stage.round:
+            self._plan()
+        elif slices := self.planner.slices(self._keys):
+            entries, news = ledger.select_entries(stage.view, self._entries) if self._entries else ((), [])
+            if cases.justifies_veto(stage.view, news):
+                self._propose(None, entries)
+            elif audits := self._audits():
+                self._propose(Work(stage.view.radius, slices, audits), entries)
+
+    def _plan(self) -> None:
+        stage, kept = self._stage, self._flowing()
+        columns: tuple[TileList, ...] | None = kept.columns if kept else self.planner.plan()
+        if columns:
+            self._planned, self._keys = stage.round, [plan_digest(tiles) for tiles in columns]
+            stage.ctx.send([stage.ctx.me], stage.ctx.sign(Plan(stage.height, stage.round, columns)))
+
+    def _audits(self) -> tuple[Signed, ...]:
+        """The notes that the block needs. I give more audits than that a moment, as one may stop the step."""
+        stage, view = self._stage, self._stage.view
+        hoped = view.audit_share(0) * len(stage.grid.voters) * (0.7 if view.alert else 0.5)
+        if len(self._notes) < hoped:
+            if self._audits_due is None:
+                delay = JITTER_SECONDS + AUDIT_SLACK * stage.elapsed
+                self._audits_due = stage.ctx.now + delay
+                stage.scope.after(delay, self.review)
+            if stage.ctx.now < self._audits_due or len(self._notes) < view.min_audits:
+                return ()
+        chosen: list[Signed] = []
+        for signed, note in sorted(
+            self._notes.values(), key=lambda item: item[1].target in stage.grid.voters
+        ):
+            if len(chosen) >= (view.min_audits if note.target in stage.grid.voters else 8):
+                break
+            try:
+                view.check_audit(signed, stage.round)
+                chosen.append(signed)
+            except Invalid:
+                continue
+        return tuple(chosen) if len(chosen) >= view.min_audits else ()
+
+    def _lead_idly(self) -> None:
+        """Without training, blocks still publish the last hash, seat newcomers and end trials."""
+        stage, state = self._stage, self._stage.view.state
+        if state.hashed_step == state.step and stage.elapsed < IDLE_SECONDS:
+            if not self._rested:
+                self._rested = True
+                stage.scope.after(IDLE_SECONDS, self.review)
+            return
+        entries, _ = ledger.select_entries(stage.view, self._entries)
+        if entries or not stage.settled:
+            self._propose(None, entries)
+
+    def give_up(self) -> None:
+        """Two leaders have failed and I am failing too, so the layout is at fault."""
+        stage = self._stage
+        leading = stage.leader == stage.ctx.me and self._proposed < stage.round and not self._agreement.lock
+        if leading and stage.round >= ledger.REDRAW_ROUND and stage.training:
+            self._propose(None, ledger.select_entries(stage.view, self._entries)[0], redraw=True)
+
+    def _propose(self, work: Work | None, entries: tuple[Entry, ...], *, redraw: bool = False) -> None:
+        stage, state = self._stage, self._stage.view.state
+        beacon = stage.ctx.options.identity.bls_sign(stage.view.domain.beacon(stage.height, state.beacon))
+        block = Block(
+            stage.height, stage.round, state.tip, self._parent, beacon, state.step + (work is not None),
+            stage.model.state_hash, stage.model.checkpoint, work, redraw, entries,
+        )  # fmt: skip
+        self._publish(encode(block), None)
+
+    def _publish(self, block: bytes, justification: Certified | None) -> None:
+        stage = self._stage
+        self._proposed = stage.round
+        stage.ctx.send(
+            [stage.ctx.me], stage.ctx.sign(Proposal(stage.height, stage.round, block, justification))
+        )

@@ -1,0 +1,164 @@
+"""Ledger rules for joining, leaving and seating. Only a ban changes the voters without a new layout."""
+
+from swarmgrad.protocol import bitmap
+from swarmgrad.protocol.blocks import Application, Block, Signed, Work, require
+from swarmgrad.protocol.grid import Layout, draw_layout
+from swarmgrad.protocol.run import Member, PeerId
+from swarmgrad.protocol.state import News, State
+from swarmgrad.protocol.statements import Presence
+from swarmgrad.protocol.view import View
+
+PRESENCE_BLOCKS = 16
+"""How long a signed presence stays fresh."""
+NOTICE_BLOCKS = 2
+"""A layout is announced this far ahead, so that peers can dial their new neighbours."""
+PROBATION_AUDITS = 3
+MAX_MEMBERS = 100_000
+MISSES_BEFORE_REST = 2
+REST_BLOCKS = 24
+
+
+def _active(state: State) -> list[PeerId]:
+    gone = state.banned | state.away
+    return [PeerId(peer) for peer in range(len(state.members)) if peer not in gone]
+
+
+def _check_room_on_probation(state: State) -> None:
+    waiting = state.probation.keys() - state.away - state.banned
+    require(
+        len(waiting) < max(1, len(state.layout.seats) // 10), "too many peers are on probation: try later"
+    )
+
+
+def admit(view: View, state: State, application: Application) -> list[News]:
+    member, invitation, verifier = application.member, application.invitation, view.verifier
+    known = any(member.key == other.key or member.bls_key == other.bls_key for other in state.members)
+    require(not known, "this key is a member already")
+    require(len(state.members) < MAX_MEMBERS, "the run is full")
+    message = view.domain.application(member)
+    if invitation:
+        require(invitation.key not in state.invitations, "this invitation has been used")
+        granted = verifier.verify(view.run.inviter, view.domain.grant(invitation.key), invitation.grant)
+        require(
+            granted and verifier.verify(invitation.key, message, invitation.use),
+            "this invitation is not valid",
+        )
+    else:
+        require(view.run.rules.admission == "open", "this run admits peers by invitation only")
+        _check_room_on_probation(state)
+    require(verifier.verify(member.key, message, application.signature), "a forged application")
+    require(verifier.verify_possession(member.bls_key, member.bls_proof), "no proof of the BLS key")
+
+    peer = PeerId(len(state.members))
+    state.members.append(member)
+    state.seen.append(state.height)
+    if invitation:
+        state.invitations.add(invitation.key)
+    else:
+        state.probation[peer] = PROBATION_AUDITS
+    return [News("joined", peer)]
+
+
+def announce(view: View, state: State, signed: Signed, presence: Presence) -> list[News]:
+    peer = signed.signer
+    require(peer < len(state.members) and peer not in state.banned, "a presence from a non-member")
+    oldest = max(state.announced.get(peer, 0) + 1, state.height - PRESENCE_BLOCKS)
+    require(oldest <= presence.height <= state.height, "a stale presence")
+    member, was_away = state.members[peer], peer in state.away
+    overdue = state.height - state.seen[peer] >= view.run.rules.absence_blocks // 4
+    require(
+        overdue or presence.leaving != was_away or presence.address != member.address, "a needless presence"
+    )
+    if was_away and peer in state.probation and not presence.leaving:
+        _check_room_on_probation(state)
+    view.check_signed(signed)
+
+    state.announced[peer], state.seen[peer] = presence.height, state.height
+    state.members[peer] = Member(member.key, member.bls_key, member.bls_proof, presence.address)
+    if presence.leaving == was_away:
+        return []
+    state.away ^= {peer}
+    return [News("left" if presence.leaving else "readmitted", peer)]
+
+
+def count_audit(state: State, target: PeerId) -> list[News]:
+    if target not in state.probation:
+        return []
+    state.probation[target] -= 1
+    if state.probation[target]:
+        return []
+    del state.probation[target]
+    return [News("promoted", target)]
+
+
+def note_signers(state: State, signers: bytes) -> None:
+    state.signers = signers
+    for peer in bitmap.unpack(signers):
+        state.seen[peer] = state.height
+
+
+def note_deliveries(view: View, state: State, work: Work) -> None:
+    """Rest owners whose tiles keep missing. Resting changes neither a peer's column nor its vote."""
+    grid = view.grid
+    state.resting = {peer: until for peer, until in state.resting.items() if until > state.height}
+    missed, state.missed = state.missed, {}
+    for column, result in enumerate(work.slices):
+        if bitmap.count(result.rows) == grid.rows:
+            continue
+        voters = grid.column_voters[column]
+        delivered = {grid.owner(row, column) for row in bitmap.unpack(result.rows)}
+        room = len(voters) // 3 - sum(peer in state.resting for peer in voters)
+        for owner in sorted({grid.owner(row, column) for row in range(grid.rows)} - delivered):
+            state.missed[owner] = missed.get(owner, 0) + 1
+            if state.missed[owner] >= MISSES_BEFORE_REST and room > 0:
+                state.resting[owner] = state.height + REST_BLOCKS
+                room -= 1
+
+
+def reseat(view: View, state: State, block: Block) -> list[News]:
+    """Evict the long absent, and move to a new layout when one is due.
+
+    A leader cannot evict a peer by omitting it: any one honest leader in the window includes its presence.
+    """
+    limit = state.height - view.run.rules.absence_blocks
+    absent = [peer for peer in _active(state) if state.seen[peer] < limit] if min(state.seen) < limit else []
+    state.away.update(absent)
+
+    if block.redraw:
+        state.next_layout, state.next_layout_at = _draw(state, squeeze=state.redraws), state.height
+        state.redraws += 1
+    elif state.next_layout is None and _layout_is_due(view, state):
+        state.next_layout, state.next_layout_at = _draw(state, squeeze=0), state.height + NOTICE_BLOCKS
+    if state.next_layout and state.next_layout_at == state.height:
+        state.layout, state.layout_since, state.next_layout = state.next_layout, state.height, None
+    return [News("evicted", peer) for peer in absent]
+
+
+def _layout_is_due(view: View, state: State) -> bool:
+    age = state.height - state.layout_since
+    if age + NOTICE_BLOCKS >= view.run.rules.layout_blocks:
+        return True
+    # New links cost more in a large swarm, so it gathers changes for longer.
+    return age >= len(state.layout.seats) // 32 and seating_is_outdated(state)
+
+
+def seating_is_outdated(state: State) -> bool:
+    voters, probationers = _seating(state)
+    layout = state.layout
+    return set(voters) != set(layout.seats) - state.banned or set(probationers) != set(layout.probationers)
+
+
+def _seating(state: State) -> tuple[list[PeerId], list[PeerId]]:
+    """Who sits in the next layout. At most a quarter of the voters lose their seats at once."""
+    active = _active(state)
+    seated = set(state.layout.seats) - state.banned
+    voters = [peer for peer in active if peer not in state.probation]
+    departing = sorted(seated & state.away)
+    kept = departing[max(1, len(seated) // 4) :]
+    return sorted(voters + kept) or departing, [peer for peer in active if peer in state.probation]
+
+
+def _draw(state: State, squeeze: int) -> Layout:
+    voters, probationers = _seating(state)
+    dialable = {peer for peer in voters if state.members[peer].address}
+    return draw_layout(voters, dialable, probationers, state.beacon, squeeze)

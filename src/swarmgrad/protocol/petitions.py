@@ -1,0 +1,59 @@
+"""Entries that I want in the ledger: my own presence or application, and what others hand me."""
+
+from collections.abc import Callable
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol import ledger
+from swarmgrad.protocol.blocks import Entry
+from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.messages import Submit
+from swarmgrad.protocol.statements import Presence
+
+MAX_WAITING = 6
+
+
+class Petitions:
+    def __init__(self, ctx: Context, on_change: Callable[[], None]) -> None:
+        self._ctx, self._on_change = ctx, on_change
+        self._waiting: list[Entry] = []
+        self._refusal = ""
+        self.leaving = False
+
+    def _objection(self, entry: Entry) -> str:
+        try:
+            ledger.check_entry(self._ctx.view, entry)
+        except Invalid as error:
+            return str(error)
+        return ""
+
+    def submit(self, entry: Entry) -> None:
+        if entry not in self._waiting and len(self._waiting) < MAX_WAITING and not self._objection(entry):
+            self._waiting.append(entry)
+            self._on_change()
+
+    def entries(self) -> list[Entry]:
+        self._waiting = [entry for entry in self._waiting if not self._objection(entry)]
+        return [*self._own(), *self._waiting]
+
+    def _own(self) -> list[Entry]:
+        ctx, state = self._ctx, self._ctx.view.state
+        if ctx.me == NOBODY:
+            return [ctx.options.application] if ctx.options.application else []
+        unseen = state.height - state.seen[ctx.me] >= ctx.view.run.rules.absence_blocks // 2
+        changed = (
+            state.members[ctx.me].address != ctx.options.address or (ctx.me in state.away) != self.leaving
+        )
+        if (changed or (unseen and not self.leaving)) and ctx.me not in state.banned:
+            return [ctx.sign(Presence(ctx.view.height, ctx.options.address, self.leaving))]
+        return []
+
+    def knock(self) -> None:
+        """Without a seat I have no route to the leader, so I ask members to carry my entry."""
+        ctx = self._ctx
+        for entry in self._own():
+            refusal = self._objection(entry)
+            if refusal and refusal != self._refusal and ctx.me == NOBODY:
+                ctx.note("refused", reason=refusal)
+            self._refusal = refusal
+            if not refusal:
+                ctx.send(ctx.some_links(3), Submit(entry))

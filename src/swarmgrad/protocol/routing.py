@@ -1,0 +1,58 @@
+"""Getting signed statements to and from the leader: directly in a small swarm, by relays in a large one."""
+
+from collections import Counter
+
+from swarmgrad.protocol.blocks import Signed
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.messages import Bounce, Message, Routed
+from swarmgrad.protocol.run import PeerId
+
+RELAY_QUOTA = 24
+"""Statements that I pass on for one neighbour in each height or second."""
+
+
+class Router:
+    def __init__(self, ctx: Context) -> None:
+        self._ctx = ctx
+        self._used: Counter[tuple[PeerId, bool]] = Counter()
+
+    def refill(self) -> None:
+        self._used.clear()
+
+    def to(self, peer: PeerId, signed: Signed, *, detour: bool = False) -> None:
+        """A detour also goes through random neighbours, in case both usual relays are at fault."""
+        ctx = self._ctx
+        self._forward(Routed(peer, signed))
+        if detour and peer != ctx.me and not (ctx.view.meshed and peer in ctx.links):
+            ctx.send(
+                [other for other in ctx.some_links(2) if other != peer], Routed(peer, signed, detour=True)
+            )
+
+    def _forward(self, routed: Routed) -> None:
+        ctx, grid = self._ctx, self._ctx.view.grid
+        if routed.to == ctx.me or routed.to in ctx.links:
+            ctx.send([routed.to], routed.signed)
+        elif not ctx.view.meshed and ctx.seated and routed.to in grid.place:
+            ctx.send(sorted(grid.relays(ctx.me, routed.to) - {ctx.me}), routed)
+
+    def relay(self, sender: PeerId, routed: Routed) -> None:
+        ctx, own = self._ctx, routed.signed.signer == sender
+        # Separate quotas keep a flood that a neighbour merely passes on from using up its own.
+        self._used[sender, own] += 1
+        if sender not in ctx.view.grid.place or self._used[sender, own] > RELAY_QUOTA:
+            return
+        if routed.to == ctx.me or routed.to in ctx.links or (routed.detour and own):
+            self._forward(Routed(routed.to, routed.signed))
+        elif routed.to in ctx.down:
+            ctx.send([sender], Bounce(routed.to))
+
+    def spread(self, origin: PeerId, message: Message) -> None:
+        """Do my part in a broadcast that I have checked, wherever I got it from."""
+        ctx, grid = self._ctx, self._ctx.view.grid
+        if not ctx.seated or origin not in grid.place:
+            return
+        if ctx.view.meshed:
+            peers = set(grid.place) if origin == ctx.me else set()
+        else:
+            peers = grid.audience(ctx.me, origin) | (grid.hubs(origin) if origin == ctx.me else set())
+        ctx.send(sorted(peers - {ctx.me, origin}), message)

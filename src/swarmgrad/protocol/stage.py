@@ -1,0 +1,96 @@
+"""What the parts that work on one height have in common."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.blocks import Entry, Equivocation, Signed
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.effects import Expire
+from swarmgrad.protocol.jobs import ModelState
+from swarmgrad.protocol.messages import Message
+from swarmgrad.protocol.routing import Router
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.statements import Statement
+
+
+def expiry(height: int, *, planned: bool) -> int:
+    """A moment for `Send.expires` and `Expire`: a height before its plan, or after it."""
+    return 2 * height + planned
+
+
+class Stage:
+    def __init__(
+        self, ctx: Context, router: Router, model: ModelState, submit: Callable[[Entry], None]
+    ) -> None:
+        self.ctx, self.router, self.model, self._submit = ctx, router, model, submit
+        self.view = view = ctx.view
+        self.grid, self.height, self.step = view.grid, view.height, view.state.step + 1
+        self.row, self.column = self.grid.place[ctx.me]
+        self.codec = view.codec()
+        self.expiry = expiry(self.height, planned=True)
+        self.scope = ctx.forever.child()
+        self.started = ctx.now
+        self.marks: dict[str, float] = {}
+        """When each part of the step ended, in seconds from the start."""
+        self.round = 0
+        few = view.state.step == 0 and len(self.grid.voters) < view.run.rules.min_peers
+        finished = view.state.step >= ctx.options.stop_at
+        self.training = not (few or finished)
+        self.settled = finished and view.settled
+        self._outbox: defaultdict[PeerId, list[tuple[Message, Blob | None, int]]] = defaultdict(list)
+        self._for_leader: dict[type[Statement], Signed] = {}
+        self._signed: dict[tuple[object, ...], tuple[Signed, Statement]] = {}
+
+    @property
+    def leader(self) -> PeerId:
+        return self.view.leader(self.round)
+
+    @property
+    def elapsed(self) -> float:
+        return self.ctx.now - self.started
+
+    def mark(self, name: str) -> None:
+        self.marks.setdefault(name, self.elapsed)
+
+    def post(
+        self, to: Iterable[PeerId], message: Message, blob: Blob | None = None, *, lasting: bool = False
+    ) -> None:
+        """Send now, and again to any of these peers that reconnects within the height."""
+        peers, expires = list(to), expiry(self.height + lasting, planned=False)
+        self.ctx.send(peers, message, blob, expires=expires if blob else None)
+        for peer in peers:
+            self._outbox[peer].append((message, blob, expires))
+
+    def repost(self, peer: PeerId) -> None:
+        for message, blob, expires in self._outbox.get(peer, ()):
+            self.ctx.send([peer], message, blob, expires=expires)
+
+    def stop_uploading_tiles(self) -> None:
+        self.ctx.effects.append(Expire(self.expiry))
+
+    def tell_leader(self, statement: Statement) -> None:
+        """The latest statement of each type is repeated to a leader that is slow or new."""
+        signed = self._for_leader[type(statement)] = self.ctx.sign(statement)
+        self.router.to(self.leader, signed)
+
+    def retell_leader(self, *, detour: bool) -> None:
+        for signed in self._for_leader.values():
+            self.router.to(self.leader, signed, detour=detour)
+
+    def verify(self, signed: Signed, statement: Statement) -> None:
+        """Check a signature, and report a second version of anything that may be signed only once."""
+        if statement.slot is None:
+            return self.view.check_signed(signed)
+        key = signed.signer, signed.nonce, type(statement), statement.slot
+        first = self._signed.get(key)
+        if first is None or first[0] != signed:
+            self.view.check_signed(signed)
+            if first and first[1] != statement:
+                self._submit(Equivocation(first[0], signed))
+            self._signed.setdefault(key, (signed, statement))
+        return None
+
+    def close(self) -> None:
+        self.scope.close()
+        self._outbox.clear()

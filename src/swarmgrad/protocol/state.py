@@ -1,0 +1,105 @@
+"""All that the committed blocks imply. Every peer derives the same state from the same ledger."""
+
+import copy
+from typing import Literal, Self
+
+from msgspec import Struct
+
+from swarmgrad.protocol.blocks import Signed
+from swarmgrad.protocol.grid import Layout
+from swarmgrad.protocol.run import Member, PeerId
+from swarmgrad.protocol.statements import Charge
+
+Role = Literal["contributor", "owner", "accuser", "challenger"]
+FIRST_SUSPENSION_BLOCKS = 16
+
+
+class Case(Struct, frozen=True):
+    accusation: Signed
+    charge: Charge
+    gross: bool
+    accused: tuple[PeerId, ...]
+    step: int
+    """The step whose starting parameters a juror needs, or a later one."""
+    opened: int
+    panels: tuple[tuple[PeerId, ...], ...] = ()
+    """Every jury drawn so far. The case waits in line while there is none."""
+    redraw_at: int = 0
+
+    @property
+    def accuser(self) -> PeerId:
+        return self.accusation.signer
+
+
+class Suspension(Struct, frozen=True):
+    until: int
+    count: int
+
+
+class News(Struct, frozen=True):
+    """Something that a block did to a member."""
+
+    event: Literal["accused", "banned", "suspended", "joined", "left", "evicted", "readmitted", "promoted"]
+    peer: PeerId
+    reason: str = ""
+    case: Case | None = None
+
+
+class State(Struct, kw_only=True):
+    height: int = 0
+    tip: bytes
+    beacon: bytes
+    signers: bytes = b""
+    """Who signed the last certificate that a block has recorded."""
+    quorum: int = 0
+    """The size of a quorum at `height`."""
+    step: int = 0
+    radius: float
+    hashed_step: int = -1
+    checkpoint: tuple[int, bytes]
+    """The latest step with a published checkpoint, and the digest of its manifest."""
+
+    members: list[Member]
+    seen: list[int]
+    announced: dict[PeerId, int] = {}
+    away: set[PeerId] = set()
+    probation: dict[PeerId, int] = {}
+    """How many more audits each probationer must pass."""
+    invitations: set[bytes] = set()
+
+    layout: Layout
+    layout_since: int = 0
+    next_layout: Layout | None = None
+    next_layout_at: int = 0
+    redraws: int = 0
+    """Forced redraws since the last step."""
+    recent_columns: list[int] = []
+    missed: dict[PeerId, int] = {}
+    """Steps in a row at which each owner delivered no tile."""
+    resting: dict[PeerId, int] = {}
+
+    banned: set[PeerId] = set()
+    suspensions: dict[Role, dict[PeerId, Suspension]] = {}
+    cases: dict[bytes, Case] = {}
+    judged: dict[PeerId, int] = {}
+    """For each peer, the height up to which its statements have been punished."""
+    alert_until: int = 0
+    wary_until: int = 0
+    vetoes: int = 0
+
+    def draft(self) -> Self:
+        """A copy that the next block may change."""
+        twin = copy.copy(self)
+        for name in self.__struct_fields__:
+            if isinstance(value := getattr(self, name), list | dict | set):
+                setattr(twin, name, value.copy())
+        return twin
+
+    def suspended(self, role: Role) -> set[PeerId]:
+        return {peer for peer, term in self.suspensions.get(role, {}).items() if term.until > self.height}
+
+    def suspend(self, peer: PeerId, role: Role, *, doubling: bool = True) -> None:
+        terms = self.suspensions.get(role, {})
+        count = terms[peer].count + 1 if doubling and peer in terms else 1
+        until = self.height + (FIRST_SUSPENSION_BLOCKS << min(count - 1, 30))
+        self.suspensions[role] = terms | {peer: Suspension(until, count)}

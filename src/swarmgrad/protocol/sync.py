@@ -1,0 +1,88 @@
+"""Comparing notes with neighbours, and fetching the blocks that I have missed."""
+
+from collections.abc import Callable
+from typing import Literal
+
+from msgspec.structs import replace
+
+from swarmgrad.protocol.blocks import Commit
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.jobs import ReadCommits
+from swarmgrad.protocol.messages import Commits, Status
+from swarmgrad.protocol.run import PeerId
+
+RETRY_SECONDS = 0.5
+REPLIES_PER_SECOND = 40
+
+
+class Sync:
+    def __init__(self, ctx: Context, status: Callable[[], Status]) -> None:
+        self._ctx, self._status = ctx, status
+        self._recent: Commit | None = None
+        self._ahead: dict[PeerId, int] = {}
+        self._waiting: PeerId | None = None
+        self._timer = ctx.forever.child()
+        self._reading: set[PeerId] = set()
+        self._replies: dict[PeerId, int] = {}
+
+    def say(self, mode: Literal["hello", "tell", "ask"], peers: list[PeerId]) -> None:
+        self._ctx.send(peers, replace(self._status(), mode=mode))
+
+    def committed(self, commit: Commit) -> None:
+        self._recent = commit
+
+    def refill(self) -> None:
+        self._replies.clear()
+
+    def may_reply(self, peer: PeerId) -> bool:
+        self._replies[peer] = self._replies.get(peer, 0) + 1
+        return self._replies[peer] <= REPLIES_PER_SECOND
+
+    def notice(self, peer: PeerId, height: int) -> None:
+        """A peer claims to be at a later height. A false claim costs me one request to it."""
+        self._ahead[peer] = height
+        if self._waiting is None:
+            self._pursue()
+
+    def _pursue(self) -> None:
+        ctx = self._ctx
+        self._timer.close()
+        self._ahead = {
+            p: height for p, height in self._ahead.items() if height > ctx.view.height and p in ctx.links
+        }
+        self._waiting = None
+        if self._ahead:
+            peer = min(ctx.random.sample(sorted(self._ahead), min(3, len(self._ahead))), key=self._strikes)
+            self._waiting = peer
+            self.say("ask", [peer])
+            self._timer = ctx.forever.child()
+            self._timer.after(min(RETRY_SECONDS, ctx.step_seconds), lambda: self._abandon(peer))
+
+    def _strikes(self, peer: PeerId) -> int:
+        return self._ctx.strikes["sync", peer]
+
+    def _abandon(self, peer: PeerId) -> None:
+        self._ctx.strikes["sync", peer] += 1
+        self._ahead.pop(peer, None)
+        self._pursue()
+
+    def answered(self, peer: PeerId) -> None:
+        if peer == self._waiting:
+            self._pursue()
+
+    def send_commits(self, peer: PeerId, start: int) -> None:
+        ctx = self._ctx
+        behind = ctx.view.height - start
+
+        def send(commits: list[Commit]) -> None:
+            self._reading.discard(peer)
+            if commits:
+                ctx.send([peer], Commits(start, tuple(commits)))
+            if start + len(commits) < ctx.view.height:
+                self.say("tell", [peer])
+
+        if behind == 1 and self._recent:
+            send([self._recent])
+        elif peer not in self._reading:
+            self._reading.add(peer)
+            ctx.forever.run(ReadCommits(max(start, 1)), send)

@@ -1,0 +1,87 @@
+"""An owner's duty: clip a row's inputs into a tile, have it audited, and hand it to the column."""
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.blocks import Signed
+from swarmgrad.protocol.cases import CHALLENGE_BLOCKS
+from swarmgrad.protocol.gather import JITTER_SECONDS, Gather
+from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
+from swarmgrad.protocol.messages import Inspect
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.stage import Stage
+from swarmgrad.protocol.statements import Attestation, Input, Tile
+
+INPUT_SLACK = 1.0
+
+
+class TileOwner:
+    def __init__(self, stage: Stage, row: int) -> None:
+        self._stage, self._row = stage, row
+        ctx = stage.ctx
+        self._senders = set(stage.grid.row_members[row]) - stage.view.benched
+        self._inputs: dict[PeerId, tuple[Signed, Blob]] = {}
+        self.gather = Gather(ctx, stage.scope, "input", sorted(self._senders), INPUT_SLACK, self._clip)
+        self._auditors = stage.grid.tile_auditors(row, stage.column, stage.view.state.beacon)
+        self._asked: dict[PeerId, float] = {}
+        self._tile: Signed | None = None
+        self._attested = False
+
+    def on_input(self, signed: Signed, given: Input, blob: Blob) -> None:
+        stage = self._stage
+        wanted = stage.step, stage.column, stage.grid.columns, stage.model.state_hash, blob.digest
+        found = given.step, given.column, given.columns, given.state_hash, given.digest
+        if signed.signer not in self._senders or found != wanted or blob.size != stage.codec.size("input"):
+            return
+        stage.verify(signed, given)
+        if not self.gather.closed:
+            self._inputs.setdefault(signed.signer, (signed, blob))
+        self.gather.arrive(signed.signer)
+
+    def _clip(self) -> None:
+        stage, ctx = self._stage, self._stage.ctx
+        stage.mark("inputs")
+        inputs = [self._inputs.pop(peer) for peer in sorted(self._inputs)]
+        statements = tuple(signed for signed, _ in inputs)
+
+        def publish(result: Clipping) -> None:
+            bundle = result.parts[0]
+            for part in result.parts:
+                ctx.hold(part, stage.height + CHALLENGE_BLOCKS)
+            tile = Tile(
+                stage.height, stage.step, self._row, stage.column, stage.grid.columns, stage.view.radius,
+                stage.model.state_hash, statements, bundle.digest, result.outcome,
+            )  # fmt: skip
+            self._tile = ctx.sign(tile)
+            self._ask_auditor(self._tile, bundle)
+            stage.post(stage.grid.column_members[stage.column], self._tile, result.blob)
+            if ctx.options.archive:
+                ctx.forever.run(Archive(stage.step, self._tile, bundle))
+
+        stage.scope.run(ClipTile(stage.view, self._row, stage.column, [blob for _, blob in inputs]), publish)
+
+    def _ask_auditor(self, tile: Signed, bundle: Blob) -> None:
+        stage, ctx = self._stage, self._stage.ctx
+        untried = [peer for peer in self._auditors if peer not in self._asked]
+        if self._attested or not untried:
+            return
+        for late in self._asked:
+            ctx.strikes["attest", late] += 1
+        auditor = min(untried, key=self._unreliability)
+        self._asked[auditor] = ctx.now
+        stage.post([auditor], Inspect(stage.height, tile), bundle)
+        patience = JITTER_SECONDS + 2 * ctx.pace.typical("attest", stage.elapsed)
+        stage.scope.after(patience, lambda: self._ask_auditor(tile, bundle))
+
+    def _unreliability(self, peer: PeerId) -> tuple[bool, int]:
+        ctx = self._stage.ctx
+        return not ctx.is_lively(peer), ctx.strikes["attest", peer] + ctx.strikes["tile", peer]
+
+    def on_attestation(self, signed: Signed, attestation: Attestation) -> None:
+        """The owner passes it on, since an auditor behind NAT has no link to much of the column."""
+        stage, ctx = self._stage, self._stage.ctx
+        if self._tile and attestation.tile == self._tile.digest and signed.signer in self._asked:
+            stage.verify(signed, attestation)
+            ctx.strikes.pop(("attest", signed.signer), None)
+            if not self._attested:
+                self._attested = True
+                ctx.pace.record("attest", ctx.now - self._asked[signed.signer])
+                stage.post([p for p in stage.grid.column_members[stage.column] if p != ctx.me], signed)

@@ -1,0 +1,67 @@
+"""Getting a step's whole aggregate onto my disk, for a vote or for catching up."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.blocks import Work
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.fetch import Fetcher
+from swarmgrad.protocol.jobs import SaveBlobs
+from swarmgrad.protocol.run import PeerId
+
+Hint = Callable[[int, bytes], tuple[list[PeerId], float]]
+"""For a column and its slice's digest: who is likely to have it, and how long to wait before asking."""
+
+
+@dataclass
+class _Deposit:
+    scope: Scope
+    blobs: dict[bytes, Blob] = field(default_factory=dict)
+    waiting: dict[Callable[[], None], None] = field(default_factory=dict)
+    """Ordered, and without repeats."""
+    saved: bool = False
+
+
+class Vault:
+    def __init__(self, ctx: Context, fetcher: Fetcher) -> None:
+        self._ctx, self._fetcher = ctx, fetcher
+        self._deposits: dict[tuple[int, tuple[bytes, ...]], _Deposit] = {}
+
+    def expects(self, step: int, work: Work) -> bool:
+        return (step, work.digests) in self._deposits
+
+    def saved(self, step: int, work: Work) -> bool:
+        return self.expects(step, work) and self._deposits[step, work.digests].saved
+
+    def secure(self, step: int, work: Work, then: Callable[[], None], hint: Hint | None = None) -> None:
+        """Call `then` once every slice is durable."""
+        key, ctx = (step, work.digests), self._ctx
+        if known := self._deposits.get(key):
+            return then() if known.saved else known.waiting.update({then: None})
+        deposit = self._deposits[key] = _Deposit(ctx.forever.child(), waiting={then: None})
+        columns = {digest: column for column, digest in enumerate(work.digests)}
+
+        def finish(_: None) -> None:
+            deposit.saved = True
+            deposit.blobs.clear()
+            waiting, deposit.waiting = deposit.waiting, {}
+            for waiter in waiting:
+                waiter()
+
+        def collect(blob: Blob) -> None:
+            deposit.blobs[blob.digest] = blob
+            if step >= ctx.view.state.step:
+                ctx.hold(blob, ctx.view.height + 1)
+            if len(deposit.blobs) == len(columns):
+                deposit.scope.run(SaveBlobs("aggregate", step, list(deposit.blobs.values())), finish)
+
+        size = ctx.view.codec(len(work.slices)).size("slice")
+        for digest, column in columns.items():
+            sources, delay = hint(column, digest) if hint and not ctx.held(digest) else ([], 0)
+            self._fetcher.get(digest, size, deposit.scope, collect, sources, delay=delay)
+        return None
+
+    def forget(self, unwanted: Callable[[int, tuple[bytes, ...]], bool]) -> None:
+        for key in [key for key in self._deposits if unwanted(*key)]:
+            self._deposits.pop(key).scope.close()

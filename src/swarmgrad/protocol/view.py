@@ -1,0 +1,176 @@
+"""The swarm as it stands for one height: who votes, who leads, and which signatures count."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from functools import cached_property
+from math import sqrt
+
+from swarmgrad.crypto import draws
+from swarmgrad.crypto.hashing import derive, digest
+from swarmgrad.crypto.keys import Verifier
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.protocol import bitmap
+from swarmgrad.protocol.blocks import Certificate, Phase, Signed, require
+from swarmgrad.protocol.grid import Grid, Layout, grid_of, majority, quorum
+from swarmgrad.protocol.run import PeerId, Run
+from swarmgrad.protocol.signing import NO_SUBJECT, Domain
+from swarmgrad.protocol.state import News, State
+from swarmgrad.protocol.statements import AuditNote, Certified, Charge, read_as
+
+MIN_EXPECTED_AUDITS = 4
+MAX_REQUIRED_AUDITS = 4
+FAVOURED_ROUNDS = 4
+
+
+@dataclass(eq=False)
+class View:
+    """Read-only, so worker threads and simulated peers may share one."""
+
+    run: Run
+    domain: Domain
+    verifier: Verifier
+    state: State
+    news: tuple[News, ...] = ()
+    """What the last block did."""
+    successors: dict[bytes, "View"] = field(default_factory=dict)
+    """Blocks that have passed `ledger.extend`, by digest."""
+    proven: set[tuple[Phase, bytes, Certificate]] = field(default_factory=set)
+    parent_proofs: set[tuple[Phase, bytes, Certificate]] = field(default_factory=set)
+    """The previous view's `proven`, which spares a second check of the parent's certificate."""
+
+    @property
+    def height(self) -> int:
+        """The height that is being decided."""
+        return self.state.height + 1
+
+    @cached_property
+    def grid(self) -> Grid:
+        return self.grid_for(self.state.layout)
+
+    def grid_for(self, layout: Layout) -> Grid:
+        state = self.state
+        hidden = {peer for peer in layout.seats if not state.members[peer].address}
+        unfit = hidden | state.suspended("owner") | state.away | state.resting.keys()
+        return grid_of(layout, frozenset(state.banned), frozenset(unfit))
+
+    @property
+    def quorum(self) -> int:
+        return quorum(len(self.grid.voters))
+
+    @property
+    def meshed(self) -> bool:
+        return len(self.grid.place) <= self.run.rules.mesh_peers
+
+    def codec(self, columns: int | None = None) -> Codec:
+        return Codec(self.run.calibration.floats, columns or self.grid.columns, self.run.precision)
+
+    @property
+    def radius(self) -> float:
+        return self.state.radius / sqrt(self.grid.columns)
+
+    @property
+    def settled(self) -> bool:
+        """Nothing is left for an empty block to do."""
+        return self.state.hashed_step == self.state.step and not self.state.cases
+
+    @property
+    def trusting(self) -> bool:
+        """Accusations act before their trial, unless one has lately proved empty."""
+        return self.state.height >= self.state.wary_until
+
+    @cached_property
+    def benched(self) -> frozenset[PeerId]:
+        """Seated peers whose gradients are not wanted."""
+        cases = self.state.cases.values() if self.trusting else ()
+        accused = {case.accused[0] for case in cases if case.charge is Charge.GRADIENT and case.gross}
+        return frozenset(accused | self.state.suspended("contributor"))
+
+    @cached_property
+    def min_contributors(self) -> int:
+        """More than twice the hostile share, so that fast attackers are never most of a slice."""
+        return len(self.grid.voters) // 3 + 1
+
+    @cached_property
+    def _leaders(self) -> tuple[list[PeerId], list[PeerId]]:
+        state, voters = self.state, sorted(self.grid.voters)
+        able = [peer for peer in voters if state.members[peer].address and peer not in state.away] or voters
+        signers = set(bitmap.unpack(state.signers))
+        alive = [peer for peer in able if peer in signers] or able
+        return draws.sample(alive, FAVOURED_ROUNDS, derive("leaders", state.beacon)), able
+
+    def leader(self, round: int) -> PeerId:
+        """Recent voters lead first, so the dead rarely do. Later rounds go through everybody."""
+        favoured, able = self._leaders
+        if round < len(favoured):
+            return favoured[round]
+        return able[(draws.below(len(able), derive("leader", self.state.beacon)) + round) % len(able)]
+
+    @property
+    def alert(self) -> bool:
+        return self.state.height < self.state.alert_until
+
+    def audit_share(self, round: int) -> float:
+        """The share of voters drawn to audit a gradient. Each failed round doubles it."""
+        calm = max(self.run.rules.audit_rate, MIN_EXPECTED_AUDITS / len(self.grid.voters))
+        return 1.0 if self.alert else min(1.0, calm * (1 << min(round, 32)))
+
+    @property
+    def min_audits(self) -> int:
+        return max(1, min(MAX_REQUIRED_AUDITS, int(self.audit_share(0) * len(self.grid.voters)) // 4))
+
+    @property
+    def ticket_message(self) -> bytes:
+        return self.domain.ticket(self.height, self.state.beacon)
+
+    def is_drawn(self, ticket: bytes, round: int) -> bool:
+        return draws.fraction(digest(ticket)) < self.audit_share(round)
+
+    def check_audit(self, signed: Signed, round: int) -> AuditNote:
+        note = read_as(signed, AuditNote)
+        require(note.height == self.height and signed.signer in self.grid.voters, "an audit from elsewhere")
+        require(note.target != signed.signer or len(self.grid.place) - len(self.benched) < 3, "a self-audit")
+        require(self.is_drawn(note.ticket, round), "an audit by a peer that was not drawn")
+        self.check_signed(signed)
+        self.check_bls([signed.signer], self.ticket_message, note.ticket)
+        return note
+
+    def check_signed(self, signed: Signed) -> None:
+        require(signed.signer < len(self.state.members), "an unknown signer")
+        key = self.state.members[signed.signer].key
+        require(self.verifier.verify(key, self.domain.statement(signed), signed.signature), "a bad signature")
+
+    def verify_bls(self, signers: Collection[PeerId], message: bytes, signature: bytes) -> bool:
+        return self.verifier.bls_verify(
+            [self.state.members[peer].bls_key for peer in signers], message, signature
+        )
+
+    def check_bls(self, signers: Collection[PeerId], message: bytes, signature: bytes) -> None:
+        require(self.verify_bls(signers, message, signature), "a bad BLS signature")
+
+    def suffices(self, phase: Phase, signers: Collection[PeerId]) -> bool:
+        """A quorum. To prove an audit, it must also hold a majority of each column."""
+        if len(signers) < self.quorum:
+            return False
+        return phase is not Phase.AUDITED or all(
+            sum(peer in signers for peer in column) >= majority(len(column))
+            for column in self.grid.column_voters
+        )
+
+    def check_certificate(self, phase: Phase, subject: bytes, certificate: Certificate | None) -> None:
+        if certificate is None:
+            return require(False, f"a missing {phase.name} certificate")
+        if (phase, subject, certificate) not in self.proven:
+            signers = set(bitmap.unpack(certificate.signers))
+            require(signers <= self.grid.voters, "a certificate signed by a non-voter")
+            require(self.suffices(phase, signers), f"too few signers for a {phase.name} certificate")
+            message = self.domain.vote(self.height, certificate.round, phase, subject)
+            self.check_bls(signers, message, certificate.signature)
+            self.proven.add((phase, subject, certificate))
+        return None
+
+    def check_certified(self, certified: Certified) -> None:
+        require(certified.height == self.height, "a certificate for another height")
+        require(certified.phase is not Phase.WISH or certified.subject == NO_SUBJECT, "a wish for a block")
+        self.check_certificate(certified.phase, certified.subject, certified.certificate)
+        if certified.phase is Phase.REPEATED:
+            self.check_certificate(Phase.AUDITED, certified.subject, certified.audit)
