@@ -43,7 +43,7 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     pass
 
 
-class Signed(Record, tag="signed"):
+class Signed(Record, tag="signed", frozen=True):
     """A member's statement. The signature also covers the run's id."""
 
     signer: Annotated[PeerId, Meta(ge=0)]
@@ -69,13 +69,13 @@ class Phase(IntEnum):
     """I would like to leave this round. It binds the signer to nothing."""
 
 
-class Certificate(Record):
+class Certificate(Record, frozen=True):
     round: Count
     signers: Bitmap
     signature: BlsSignature
 
 
-class Outcome(Record):
+class Outcome(Record, frozen=True):
     """The result of one run of the clipping rule."""
 
     digest: Digest
@@ -83,7 +83,7 @@ class Outcome(Record):
     norm: Length
 
 
-class SliceResult(Record):
+class SliceResult(Record, frozen=True):
     rows: Bitmap
     contributors: Bitmap
     recipe: Digest
@@ -92,7 +92,7 @@ class SliceResult(Record):
     """How far a typical contributor's input lies from the others."""
 
 
-class Work(Record):
+class Work(Record, frozen=True):
     """One training step."""
 
     radius: Length
@@ -111,18 +111,18 @@ class Finding(IntEnum):
     GUILTY = 2
 
 
-class Verdict(Record, tag="verdict"):
+class Verdict(Record, tag="verdict", frozen=True):
     case: Digest
     finding: Finding
     certificate: Certificate
 
 
-class Equivocation(Record, tag="equivocation"):
+class Equivocation(Record, tag="equivocation", frozen=True):
     first: Signed
     second: Signed
 
 
-class Invitation(Record):
+class Invitation(Record, frozen=True):
     """A one-time key that the run's inviter has signed, and that key's signature on the newcomer's."""
 
     key: Digest
@@ -130,7 +130,7 @@ class Invitation(Record):
     use: Signature
 
 
-class Application(Record, tag="application"):
+class Application(Record, tag="application", frozen=True):
     member: Member
     signature: Signature
     invitation: Invitation | None
@@ -140,7 +140,7 @@ Entry = Signed | Verdict | Equivocation | Application
 """A signed entry is an accusation or a presence."""
 
 
-class Block(Record):
+class Block(Record, frozen=True):
     height: Count
     round: Count
     """The round in which it was first proposed."""
@@ -163,7 +163,7 @@ class Block(Record):
         return self.step - (self.work is not None)
 
 
-class Commit(Record):
+class Commit(Record, frozen=True):
     """A block with its proofs: one record of the ledger."""
 
     block: BlockBytes

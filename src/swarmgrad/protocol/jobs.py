@@ -134,7 +134,7 @@ class Restore(Job[ModelState | list[bytes]]):
     manifest: bytes
 
 
-class Promises(Record):
+class Promises(Record, frozen=True):
     """What a voter must not forget within a height."""
 
     height: int

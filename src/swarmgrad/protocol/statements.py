@@ -36,7 +36,7 @@ TileList = Annotated[tuple[tuple[Count, Fingerprint], ...], Meta(max_length=1 <<
 """Rows with the start of their signed tile's digest. Full digests bind the result, in `Recipe`."""
 
 
-class Certified(Record, tag="certified"):
+class Certified(Record, tag="certified", frozen=True):
     """A quorum's votes."""
 
     height: Count
@@ -57,7 +57,7 @@ class Certified(Record, tag="certified"):
         return self.certificate if self.phase is Phase.AUDITED else self.audit
 
 
-class Recipe(Record):
+class Recipe(Record, frozen=True):
     """Everything that decides a slice."""
 
     height: Count
@@ -72,7 +72,7 @@ class Recipe(Record):
         return digest(encode(self))
 
 
-class Statement(Record, tag=True):
+class Statement(Record, tag=True, frozen=True):
     height: Count
 
     @property
@@ -81,7 +81,7 @@ class Statement(Record, tag=True):
         return None
 
 
-class Input(Statement):
+class Input(Statement, frozen=True):
     """One quantized slice of my gradient."""
 
     step: Count
@@ -96,7 +96,7 @@ class Input(Statement):
         return (self.column,)
 
 
-class Tile(Statement):
+class Tile(Statement, frozen=True):
     """I clipped these inputs, whose bytes in order make up `bundle`, into `outcome`."""
 
     step: Count
@@ -118,27 +118,27 @@ def tile_seed(height: int, row: int, column: int) -> bytes:
     return derive("tile", height, row, column)
 
 
-class Attestation(Statement):
+class Attestation(Statement, frozen=True):
     """I recomputed this signed tile, bit for bit."""
 
     row: Count
     tile: Digest
 
 
-class Holdings(Statement):
+class Holdings(Statement, frozen=True):
     """The attested tiles of my column that I hold."""
 
     tiles: TileList
 
 
-class AuditNote(Statement):
+class AuditNote(Statement, frozen=True):
     """I was drawn, as my ticket shows, and I recomputed this peer's gradient and found it right."""
 
     ticket: BlsSignature
     target: PeerId
 
 
-class Plan(Statement):
+class Plan(Statement, frozen=True):
     round: Count
     columns: Annotated[tuple[TileList, ...], Meta(max_length=MAX_COLUMNS)]
 
@@ -147,7 +147,7 @@ class Plan(Statement):
         return (self.round,)
 
 
-class Claim(Statement):
+class Claim(Statement, frozen=True):
     """I clipped my column's planned tiles into this slice."""
 
     plan: Digest
@@ -158,7 +158,7 @@ def plan_digest(tiles: TileList) -> bytes:
     return digest(encode(tiles))
 
 
-class Proposal(Statement):
+class Proposal(Statement, frozen=True):
     round: Count
     block: BlockBytes
     justification: Certified | None
@@ -168,7 +168,7 @@ class Proposal(Statement):
         return (self.round,)
 
 
-class Vote(Statement):
+class Vote(Statement, frozen=True):
     round: Count
     phase: Phase
     subject: Digest
@@ -189,7 +189,7 @@ class Charge(IntEnum):
     """A challenge to a tile's owner, to show inputs that it would not give to an auditor."""
 
 
-class Accusation(Statement):
+class Accusation(Statement, frozen=True):
     charge: Charge
     statement: Signed
     gross: bool = True
@@ -200,18 +200,18 @@ class Accusation(Statement):
     """In a challenge, the place in the tile of the input that I wanted to audit."""
 
 
-class Presence(Statement):
+class Presence(Statement, frozen=True):
     address: Address
     leaving: bool = False
 
 
-class Ballot(Record):
+class Ballot(Record, frozen=True):
     case: Digest
     finding: Finding
     signature: BlsSignature
 
 
-class Docket(Statement):
+class Docket(Statement, frozen=True):
     """What I would like the next block to include."""
 
     entries: Annotated[tuple[Entry, ...], Meta(max_length=MAX_ENTRIES)]
