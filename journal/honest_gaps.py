@@ -8,6 +8,7 @@ import multiprocessing
 import os
 import sys
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -27,8 +28,9 @@ FIELDS = "step share difference gap_4 gap_32 bias_0.1% bias_1%"
 
 def serve(pipe, spec, folder, threads):
     task = load_task(spec, Machine(lambda digest: folder / digest.hex(), threads))
-    while True:
-        pipe.send(task.gradient(*pipe.recv()))
+    with suppress(EOFError):
+        while True:
+            pipe.send(task.gradient(*pipe.recv()))
 
 
 def start(spec, folder, threads, environment):
@@ -78,7 +80,7 @@ def main(folder, name, options, rate, steps, out, *data):
         optimizer.param_groups[0]["lr"] = float(rate) * min((step + 1) / 50, 1 - 0.9 * step / int(steps))
         optimizer.step()
         parameters[trainable:] -= full[trainable:]
-        if step % 100 == 99:
+        if step % 10 == 9:
             np.save(out, rows)
     print(f"held-out loss {task.loss(parameters):.4f}; columns of {out}: {FIELDS}")
 

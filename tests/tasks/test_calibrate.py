@@ -10,8 +10,10 @@ import pytest
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.evidence import ACCUSER_MARGIN
 from swarmgrad.tasks.calibrate import calibrate, self_test
 from swarmgrad.tasks.synthetic import SyntheticOptions, SyntheticTask
+from swarmgrad.tasks.twin import OLD_PROCESSOR, Twin
 
 
 class Altered(SyntheticTask):
@@ -21,7 +23,7 @@ class Altered(SyntheticTask):
 
     def __init__(self, alter=lambda task, gradient, parameters: gradient):
         super().__init__(SyntheticOptions(floats=5000), 1)
-        self.alter, self.calls, self.factor = alter, 0, np.random.default_rng().random()
+        self.alter, self.calls = alter, 0
 
     def gradient(self, parameters, seed, share):
         self.calls += 1
@@ -57,9 +59,7 @@ def test_calibration_holds_no_gradients(founder):
 @pytest.mark.parametrize(
     ("alter", "cause"),
     [
-        (lambda task, g, p: g * np.random.default_rng().random(), "gradient uses unseeded"),
-        (lambda task, g, p: g * task.factor, "factory uses unseeded"),
-        (lambda task, g, p: g * task.calls, "keeps state"),
+        (lambda task, g, p: g * task.calls, "unseeded randomness or keeps state"),
         (lambda task, g, p: g * np.inf, "not finite"),
         (lambda task, g, p: g * 0, "is zero"),
         (lambda task, g, p: g[1:], "5000 floats"),
@@ -69,7 +69,59 @@ def test_calibration_holds_no_gradients(founder):
 )
 def test_a_task_that_cannot_be_audited_is_refused_with_the_cause(alter, cause):
     with pytest.raises(UserError, match=cause):
-        calibrate(Altered(alter), Precision(), 1, rebuild=lambda: Altered(alter))
+        calibrate(Altered(alter), Precision(), 1)
+
+
+FLAWED = """
+import os, numpy as np
+from swarmgrad.tasks import task_factory
+from swarmgrad.tasks.synthetic import SyntheticOptions, SyntheticTask
+
+class Flawed(SyntheticTask):
+    def gradient(self, parameters, seed, share):
+        print("chatter")
+        self.calls += 1
+        old = os.environ.get("MKL_CBWR") == "COMPATIBLE"
+        return super().gradient(parameters, seed, share) * (FLAW)
+
+@task_factory
+def make(setup):
+    task = Flawed(SyntheticOptions(floats=5000), 1)
+    task.calls, task.weights, task.bit_reproducible = 0, random(), setup.options["exact"]
+    return task
+
+def random():
+    return np.random.default_rng().random(5000, np.float32)
+"""
+
+
+@pytest.fixture
+def calibrate_flawed(founder, install):
+    def run(flaw, exact=False):
+        install("flawed.py", FLAWED.replace("FLAW", flaw))
+        spec = founder.prepare("flawed:make", exact=exact)
+        return calibrate(founder.load(spec), Precision(), 1, twin=Twin(spec, founder.folder))
+
+    return run
+
+
+@pytest.mark.parametrize(
+    ("flaw", "exact", "cause"),
+    [
+        ("random()", False, "gradient uses unseeded"),
+        ("self.weights", False, "factory uses unseeded"),
+        ("1 + self.calls / 1000", False, "it keeps state"),
+        ("1 + old * 1e-6", True, "do not declare"),
+        ("1 / (1 - old)", False, "second process: ZeroDivisionError"),
+    ],
+)
+def test_a_second_process_tells_the_causes_apart(calibrate_flawed, flaw, exact, cause):
+    with pytest.raises(UserError, match=cause):
+        calibrate_flawed(flaw, exact)
+
+
+def test_the_threshold_covers_a_steady_difference_between_processors(calibrate_flawed):
+    assert 5e-3 < calibrate_flawed("1 + old * 5e-4").suspend_gap < 0.02
 
 
 def test_the_self_test_allows_rounding_but_not_one_wrong_float():
@@ -124,11 +176,10 @@ def test_another_machine_passes_audits_and_lies_do_not(founder, activation):
     spec = founder.prepare("text", width=64, layers=2, activation=activation, dropout=0.1)
     task = founder.load(spec)
     found = calibrate(task, Precision(), 1)
-    portable = {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE", "ONEDNN_MAX_CPU_ISA": "SSE41"}
     output = subprocess.check_output(
         [sys.executable, "-c", OTHER_MACHINE, founder.folder],
         input=msgspec.msgpack.encode((spec, found)),
-        env=os.environ | portable,
+        env=os.environ | OLD_PROCESSOR,
     )
     initial, theirs = np.frombuffer(output, np.float32).reshape(2, -1)
     assert initial.tobytes() == task.initial().tobytes()
@@ -136,7 +187,8 @@ def test_another_machine_passes_audits_and_lies_do_not(founder, activation):
     bias = np.random.default_rng(0).standard_normal(len(ours), np.float32) * ours.std()
     for precision in Precision(), Precision(input_bits=8):
         assert max(gaps(theirs, ours, precision)) < found.suspend_gap / 10
-        assert min(gaps(-ours, ours, precision) + gaps(0 * ours, ours, precision)) > 2 * found.ban_gap
+        assert min(gaps(-ours, ours, precision)) > ACCUSER_MARGIN * found.ban_gap
+        assert min(gaps(0 * ours, ours, precision)) > max(ACCUSER_MARGIN * found.suspend_gap, found.ban_gap)
         if activation == "gelu":
-            assert min(gaps(ours + bias / 1000, ours, precision)) > 2 * found.suspend_gap
+            assert min(gaps(ours + bias / 1000, ours, precision)) > ACCUSER_MARGIN * found.suspend_gap
     assert (found.suspend_gap > 0.01) == (activation == "relu")

@@ -119,3 +119,14 @@ def test_the_text_model_cannot_see_ahead(founder, story):
         one, other = model(torch.tensor([[1, 2, 3, 4], [1, 2, 3, 5]]))
     assert torch.allclose(one[:3], other[:3], atol=1e-6)
     assert not torch.allclose(one[3], other[3], atol=1e-2)
+
+
+def test_the_language_loss_is_cross_entropy(founder, story):
+    from swarmgrad.tasks.corpus import Corpus
+
+    spec = founder.prepare("text", story, width=32, layers=1, context=8, batch=2)
+    task = founder.load(spec)
+    windows = torch.from_numpy(Corpus(spec.shards, founder.fetch, 9).held_out(16))
+    with task.model_at(task.initial()) as model:
+        expected = nn.functional.cross_entropy(model(windows[:, :-1]).transpose(1, 2), windows[:, 1:])
+    assert task.loss(task.initial()) == pytest.approx(float(expected), rel=1e-5)

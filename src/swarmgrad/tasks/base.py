@@ -27,7 +27,7 @@ class Task(ABC):
     """A model as one flat vector. A peer calls one method at a time."""
 
     bit_reproducible: bool = False
-    """True promises the same gradient bytes on every machine, so that audits tolerate no difference."""
+    """True promises the same initial and gradient bytes on every machine. Audits then allow no difference."""
 
     @abstractmethod
     def initial(self) -> Vector:

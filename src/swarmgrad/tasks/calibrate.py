@@ -2,18 +2,17 @@
 
 import math
 import statistics
-from collections.abc import Callable
-from typing import NamedTuple
 
 import numpy as np
 
-from swarmgrad.crypto.hashing import derive, digest
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.run import FULL_EFFORT, Calibration
 from swarmgrad.tasks.base import Task, Vector
-from swarmgrad.tasks.sketch import Sketch, length, sketch
+from swarmgrad.tasks.sketch import Sketch, Summary, length, sketch, summarize, vector_digest
 from swarmgrad.tasks.thresholds import EXACT, measure_thresholds
+from swarmgrad.tasks.twin import Twin
 
 BATCHES = 4
 BATCHES_FOR_FEW_FLOATS = 32
@@ -23,20 +22,9 @@ RADIUS_FLOOR, RADIUS_CAP = 1e-4, 1e2
 """As multiples of the first radius."""
 REPEAT_TOLERANCE = 1e-5
 """A GPU adds in no fixed order, so even one machine need not repeat itself exactly."""
+TWIN_TOLERANCE = 0.05
+"""Between machines, a kink can move a gradient this far."""
 REFERENCE_FLOATS = 512
-
-
-class _Gradient(NamedTuple):
-    sketch: Sketch
-    digest: bytes
-    """Empty unless the task is bit-reproducible."""
-
-    def repeats(self, other: "_Gradient") -> bool:
-        close = length(self.sketch - other.sketch) <= REPEAT_TOLERANCE * length(other.sketch)
-        return close and self.digest == other.digest
-
-    def reference(self) -> bytes:
-        return self.digest or self.sketch.reshape(-1, REFERENCE_FLOATS).sum(axis=0).astype("<f4").tobytes()
 
 
 def calibrate(
@@ -45,12 +33,12 @@ def calibrate(
     seed: int,
     *,
     initial: Vector | None = None,
-    rebuild: Callable[[], Task] | None = None,
+    twin: Twin | None = None,
 ) -> Calibration:
     """Measure the first radius and the audit thresholds, or refuse a task that auditors could not repeat.
 
-    `initial` saves a call of `task.initial()`. `rebuild` loads the same task afresh, which exposes
-    randomness in the factory and tells it apart from state kept between calls.
+    `initial` saves a call of `task.initial()`. `twin` repeats one gradient as another machine would, which
+    exposes randomness in the factory and rounding errors that no test within one process can.
     """
     del precision  # The thresholds bound distances before rounding, and no precision's gap is much larger.
     initial = _checked(task.initial() if initial is None else initial, "initial()")
@@ -59,22 +47,22 @@ def calibrate(
         raise UserError("the task has no trainable parameters: check its initial() and buffer_floats")
     if not np.isfinite(sketch(initial)).all():
         raise UserError("the task's initial parameters are not all finite: fix its initial()")
-    initial_digest = digest(initial.data.cast("B"))
+    initial_digest = vector_digest(initial)
 
     batches = BATCHES if len(initial) > FEW_FLOATS else BATCHES_FOR_FEW_FLOATS
     gradients = [_finite_gradient(task, initial, _batch(seed, number)) for number in range(batches)]
     _finite_gradient(task, initial, _batch(seed, batches), 1 / FULL_EFFORT)
     if not math.isfinite(task.loss(initial)):
         raise UserError("the task's held-out loss is not finite at the start: check its data and loss")
-    if digest(initial.data.cast("B")) != initial_digest:
+    if vector_digest(initial) != initial_digest:
         raise UserError("the task writes to the parameters that it is given: make it work on a copy")
-    _check_repeats(task, initial, _batch(seed, 0), gradients[0], rebuild)
+    seen = _check_repeats(task, initial, _batch(seed, 0), gradients[0], twin)
 
     radius = _radius([gradient.sketch for gradient in gradients])
     thresholds = EXACT
     if not task.bit_reproducible:
         thresholds = measure_thresholds(
-            lambda at: _gradient(task, at, _batch(seed, 0)).sketch, initial, trainable
+            lambda at: _gradient(task, at, _batch(seed, 0)).sketch, initial, trainable, seen
         )
     return Calibration(
         floats=len(initial),
@@ -85,14 +73,14 @@ def calibrate(
         radius_cap=radius * RADIUS_CAP,
         suspend_gap=thresholds.suspend_gap,
         ban_gap=thresholds.ban_gap,
-        reference=gradients[0].reference(),
+        reference=_reference(gradients[0]),
     )
 
 
 def self_test(task: Task, initial_parameters: Vector, calibration: Calibration, seed: int) -> None:
     """Refuse to take part from a machine whose honest gradients would fail an audit."""
     remedy = "use the founder's library versions, and the cpu device if another one fails"
-    own = _gradient(task, initial_parameters, _batch(seed, 0)).reference()
+    own = _reference(_gradient(task, initial_parameters, _batch(seed, 0)))
     if own == calibration.reference:
         return
     if task.bit_reproducible or len(own) != len(calibration.reference):
@@ -110,20 +98,24 @@ def _batch(seed: int, number: int) -> bytes:
     return derive("calibration", seed, number)
 
 
+def _reference(gradient: Summary) -> bytes:
+    return gradient.digest or gradient.sketch.reshape(-1, REFERENCE_FLOATS).sum(0).astype("<f4").tobytes()
+
+
 def _checked(vector: object, source: str) -> Vector:
     if not (isinstance(vector, np.ndarray) and vector.dtype == np.float32 and vector.ndim == 1):
         raise UserError(f"the task's {source} must return a one-dimensional float32 NumPy array")
     return np.ascontiguousarray(vector)
 
 
-def _gradient(task: Task, parameters: Vector, batch: bytes, share: float = 1.0) -> _Gradient:
+def _gradient(task: Task, parameters: Vector, batch: bytes, share: float = 1.0) -> Summary:
     gradient = _checked(task.gradient(parameters, batch, share), "gradient()")
     if len(gradient) != len(parameters):
         raise UserError(f"the task's gradient() must return {len(parameters)} floats, not {len(gradient)}")
-    return _Gradient(sketch(gradient), digest(gradient.data.cast("B")) if task.bit_reproducible else b"")
+    return summarize(gradient, task.bit_reproducible)
 
 
-def _finite_gradient(task: Task, parameters: Vector, batch: bytes, share: float = 1.0) -> _Gradient:
+def _finite_gradient(task: Task, parameters: Vector, batch: bytes, share: float = 1.0) -> Summary:
     gradient = _gradient(task, parameters, batch, share)
     if not np.isfinite(gradient.sketch).all():
         cause = "check its data and loss" if share == 1 else "round the batch's size up"
@@ -131,22 +123,24 @@ def _finite_gradient(task: Task, parameters: Vector, batch: bytes, share: float 
     return gradient
 
 
-def _check_repeats(
-    task: Task, initial: Vector, batch: bytes, first: _Gradient, rebuild: Callable[[], Task] | None
-) -> None:
-    repeats = _gradient(task, initial, batch).repeats(first)
-    repeats_afresh = _gradient(rebuild(), initial, batch).repeats(first) if rebuild else None
-    match repeats, repeats_afresh:
-        case True, False:
-            cause = "its factory uses unseeded randomness: derive it from setup.seed"
-        case False, False:
-            cause = "its gradient uses unseeded randomness: derive it from the batch's seed"
-        case False, True:
-            cause = "it keeps state between calls: compute each gradient from the arguments alone"
-        case False, None:
+def _check_repeats(task: Task, initial: Vector, batch: bytes, first: Summary, twin: Twin | None) -> float:
+    """Refuse a task that does not repeat `first`. Return how far the twin's gradient is from it."""
+    again = _gradient(task, initial, batch)
+    afresh = twin.gradient(initial, batch) if twin else first
+    here, elsewhere = again.difference(first), afresh.difference(first)
+    if not here <= REPEAT_TOLERANCE or again.digest != first.digest:
+        if afresh is first:
             cause = "it uses unseeded randomness or keeps state between calls: use the arguments alone"
-        case _:
-            return
+        elif elsewhere < here / 100:
+            cause = "it keeps state between calls: compute each gradient from the arguments alone"
+        else:
+            cause = "its gradient uses unseeded randomness: derive it from the batch's seed"
+    elif not elsewhere <= TWIN_TOLERANCE:
+        cause = "its factory uses unseeded randomness: derive it from setup.seed"
+    elif afresh.digest != first.digest:
+        cause = "another processor gets other bytes: do not declare it bit_reproducible"
+    else:
+        return elsewhere
     raise UserError(f"auditors could not repeat this task, because {cause}")
 
 

@@ -5,7 +5,6 @@ from collections.abc import Callable
 
 import torch
 from torch import Tensor
-from torch.nn import functional
 
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.corpus import Corpus, Windows
@@ -49,9 +48,10 @@ class LanguageModelTask(TorchTask[Model]):
 
     def _row_losses(self, model: Model, windows: Windows) -> Tensor:
         tokens = torch.from_numpy(windows).to(self.device)
-        scores = self.logits(model, tokens[:, :-1]).flatten(0, 1)
-        losses = functional.cross_entropy(scores, tokens[:, 1:].flatten(), reduction="none")
-        return losses.view(len(tokens), -1).mean(1)
+        scores = self.logits(model, tokens[:, :-1])
+        # Not `cross_entropy`: it adds up a large vocabulary so carelessly that processors disagree by 5e-4.
+        scores = scores - scores.detach().amax(2, keepdim=True)
+        return (scores.logsumexp(2) - scores.gather(2, tokens[:, 1:, None])[..., 0]).mean(1)
 
 
 def printable(text: str) -> str:

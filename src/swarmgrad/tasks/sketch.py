@@ -6,10 +6,12 @@ sample of coordinates they cannot miss the few busy ones that make up much of a 
 
 from collections.abc import Iterator
 from functools import cache
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.draws import draw_integers
 
@@ -17,6 +19,26 @@ WIDTH = 1 << 14
 WINDOWS = 1 << 16
 
 Sketch = NDArray[np.float64]
+
+
+class Summary(NamedTuple):
+    """What is kept of a gradient."""
+
+    sketch: Sketch
+    digest: bytes
+    """Empty unless the task is bit-reproducible."""
+
+    def difference(self, other: "Summary") -> float:
+        """The distance to `other`, relative to its length."""
+        return length(self.sketch - other.sketch) / (length(other.sketch) or 1)
+
+
+def summarize(gradient: Vector, exact: bool) -> Summary:
+    return Summary(sketch(gradient), vector_digest(gradient) if exact else b"")
+
+
+def vector_digest(vector: Vector) -> bytes:
+    return digest(np.ascontiguousarray(vector).data.cast("B"))
 
 
 def sketch(vector: Vector) -> Sketch:

@@ -1,4 +1,4 @@
-"""How far an honest machine's gradient can be from an auditor's, judged on the founder's machine alone.
+"""How far an honest machine's gradient can be from an auditor's.
 
 Rounding moves a smooth model's gradient by a millionth. But where a model has kinks (ReLU, max-pooling),
 rounding now and then tips an activation over one, and the gradient jumps by thousands of times as much.
@@ -19,12 +19,7 @@ NUDGES = (1e-4, 1e-3, 1e-2)
 """Relative to each parameter. A small model has so few kinks that only a large nudge crosses one."""
 SMALL_MODEL_FLOATS = 1_000_000
 
-SMOOTH_MARGIN = 10
-KINK_MARGIN = 30
-LOWEST_SUSPEND_GAP, HIGHEST_SUSPEND_GAP = 5e-5, 0.2
-LOWEST_BAN_GAP, HIGHEST_BAN_GAP = 0.1, 0.5
-"""A gradient of zero, or of another batch, has a gap above 1, so the highest still bans it."""
-BAN_MARGIN = 10
+SMOOTH_MARGIN = 20
 
 
 class Thresholds(NamedTuple):
@@ -33,19 +28,22 @@ class Thresholds(NamedTuple):
 
 
 EXACT = Thresholds(0.0, 1e-9)
+SMOOTH = Thresholds(5e-5, 0.1)
+KINKED = Thresholds(0.2, 0.5)
+"""A gradient of zero has a gap of 1, and one with its sign flipped about 1.85."""
 
 
 def measure_thresholds(
-    gradient_at: Callable[[Vector], Sketch], initial: Vector, trainable: int
+    gradient_at: Callable[[Vector], Sketch], initial: Vector, trainable: int, seen: float
 ) -> Thresholds:
-    """`gradient_at` sketches the gradient of one fixed batch."""
-    suspend = min(
-        max(_honest_bound(gradient_at, initial, trainable), LOWEST_SUSPEND_GAP), HIGHEST_SUSPEND_GAP
-    )
-    return Thresholds(suspend, min(max(BAN_MARGIN * suspend, LOWEST_BAN_GAP), HIGHEST_BAN_GAP))
+    """`gradient_at` sketches one fixed batch's gradient. `seen` is how far another machine's was."""
+    bound = max(SMOOTH.suspend_gap, SMOOTH_MARGIN * max(seen, _roughness(gradient_at, initial, trainable)))
+    # Whatever its cause, so large an error needs more room below a ban than SMOOTH leaves.
+    return SMOOTH._replace(suspend_gap=bound) if 5 * bound < SMOOTH.ban_gap else KINKED
 
 
-def _honest_bound(gradient_at: Callable[[Vector], Sketch], initial: Vector, trainable: int) -> float:
+def _roughness(gradient_at: Callable[[Vector], Sketch], initial: Vector, trainable: int) -> float:
+    """The share of the gradient that the smallest nudge leaves unexplained. Infinite with kinks."""
     weights, point = initial[:trainable], initial.copy()
     typical = math.sqrt(np.einsum("i,i", weights, weights, dtype=np.float64) / trainable) or 1.0
 
@@ -66,5 +64,5 @@ def _honest_bound(gradient_at: Callable[[Vector], Sketch], initial: Vector, trai
         bends.append(bend / length(centre))
         # Smooth models bend by up to 20 x nudge of their slope, and a kink by about all of it.
         if bend > min(200 * nudge, 0.3) * length(ahead - behind):
-            return KINK_MARGIN * bends[-1]
-    return SMOOTH_MARGIN * bends[0]
+            return math.inf
+    return bends[0]

@@ -1,0 +1,61 @@
+# Tasks that a stranger can repeat
+
+Times are for one thread of a busy 32-core AMD EPYC, with NumPy 2.4 and torch 2.13.
+
+## Synthetic gradients from tables
+
+Benchmarks run this task in up to 1,000 processes, so it must cost less than the protocol that they measure,
+and library random streams may change between releases. Each chunk of the optimum, the steepness and the noise
+is therefore a seeded window into a table of 400 KB. Two peers share a chunk's noise once in 65,536 times.
+
+For 10M floats, chunks of 16K, 32K and 64K floats took 10.4, 9.0 and 8.8 ms. We took 32K, for smaller caches. A
+gradient of 100 floats takes 16 us, and one of 1.3B takes 1.0 s.
+
+## Calibrating on sketches
+
+The radius needs distances between gradients, and at 1.3B floats each gradient is 5 GB. A sample of coordinates
+would miss the busy ones. Folding the vector into 16,384 sums with random signs keeps every coordinate's
+contribution. Calibrating `synthetic` takes 0.3 s at 10M floats, and 40 s at 1.3B with a peak of 5.2 GB, which is
+the task's own output. Folded again to 512 floats, the sketch is the self-test's reference.
+
+## The default text model
+
+300 steps, 8 batches of 16 x 64 bytes each, on the 225 KB of prose in Python's language reference. One seed.
+
+| Width x layers | Floats | Rate | ms per gradient, 4 runs at once | Held-out loss |
+|---|---|---|---|---|
+| 64 x 2 | 132K | 2e-2 | 38 | 1.406 |
+| **96 x 3** | 382K | **1e-2** | 96 | 1.351 |
+| 96 x 3 | 382K | 2e-2 | 90 | 1.334 |
+| 128 x 3 | 657K | 1e-2 | 111 | 1.347 |
+
+All four wrote mostly real words. The fastest of 30 gradients of the chosen model took 51 ms. We kept the lower
+rate because these runs had no quantization noise.
+
+## Dropout
+
+Seeding torch is not enough, since its masks come from a different generator on each kind of device. Swapping
+the `nn.Dropout` layers misses attention code that calls the function directly, so the function itself is
+replaced for the length of a gradient, with masks from BLAKE3. That is also faster: 1.5 ms for 1M floats against
+torch's 8.1. No second kind of device was on hand to confirm it.
+
+## Which buffers are state
+
+Putting every float buffer in the vector would send causal masks (whose "old minus new" is NaN at infinity)
+and position tables through the quantizer. So one probe batch decides: buffers that it changes go in the vector,
+and all others are reset before each call.
+
+## Hugging Face models travel as shards
+
+Letting each volunteer load the model by name fails for a founder's private folder, and lets revisions and
+tokenizer versions differ, which an audit would take for lies. Delivering only the trainable vector leaves frozen
+weights out. So the founder ships the weights, the tokenizer and already tokenized data as shards: 87 for
+DistilGPT2 and a small text, written in 5 s. The cost is one more copy of the weights on each disk. A model's
+configuration can name attention kernels to download, so such keys are dropped before it is used.
+
+## Custom code is checked before it is imported
+
+A marker tested after the import comes too late, as the import has already run the module. Even
+`importlib.util.find_spec` on a dotted name imports the parents. So the source is found one level at a time, parsed
+for `@task_factory`, and hashed with its whole package. A digest alone would not do: a stranger can compute the
+digest of any module in the standard library.
