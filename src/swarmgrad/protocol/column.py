@@ -163,7 +163,7 @@ class Column:
         self._pull(plan, attempt=0)
 
     def _pull(self, plan: TileList, attempt: int) -> None:
-        """Ask the column for planned tiles that I lack. At first I skip those whose bytes seem to be coming."""
+        """Ask the column for planned tiles that I lack, at first only for those that are not on their way."""
         stage, ctx = self._stage, self._stage.ctx
         lacking = [fingerprint for _, fingerprint in plan if not self._attested(fingerprint)]
         if plan != self._plan or not lacking:

@@ -56,6 +56,7 @@ class Context:
         self.view = view
         self.me = NOBODY
         self.now = 0.0
+        self.committed_at = 0.0
         self.effects: list[Effect] = []
         self.loopback: deque[tuple[Message, Blob | None]] = deque()
         self.random = random.Random(derive("choices", options.secret))
@@ -130,6 +131,7 @@ class Context:
 
     def sweep(self) -> None:
         """Forget what the last commit made useless."""
+        self.committed_at = self.now
         self._blobs = {digest: entry for digest, entry in self._blobs.items() if entry[1] >= self.view.height}
         self.timers = [timer for timer in self.timers if timer[2].open]
         heapq.heapify(self.timers)

@@ -50,7 +50,7 @@ class Fetcher:
         delay: float = 0,
         exclusive: bool = False,
     ) -> None:
-        """`delay` gives a blob that is probably on its way time to arrive. `exclusive` asks only `preferred`."""
+        """`delay` lets a blob that is probably on its way arrive. `exclusive` asks only `preferred`."""
         sizes = size if isinstance(size, range) else range(size, size + 1)
         if (blob := self._ctx.held(digest)) and blob.size in sizes:
             return then(blob)
