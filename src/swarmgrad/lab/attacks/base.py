@@ -1,0 +1,115 @@
+"""What an attacker can override, and what it knows."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from math import sqrt
+from typing import Any, ClassVar
+
+import numpy as np
+from msgspec import Struct
+
+from swarmgrad.crypto.hashing import Blob, Buffer
+from swarmgrad.node.engine import Engine
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.effects import Received, Send
+from swarmgrad.protocol.jobs import Job
+from swarmgrad.protocol.messages import Message
+from swarmgrad.protocol.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.statements import Statement
+from swarmgrad.protocol.view import View
+from swarmgrad.tasks.base import Vector
+
+
+@dataclass(frozen=True)
+class Scene:
+    """What an attacker knows as it makes its gradient. Batches are public, so that is nearly everything."""
+
+    view: View
+    engine: Engine
+    parameters: Vector
+    me: PeerId
+    effort: int
+    allies: frozenset[PeerId]
+
+    @property
+    def step(self) -> int:
+        return self.view.state.step + 1
+
+    @cached_property
+    def honest_peers(self) -> list[PeerId]:
+        return sorted(self.view.grid.place.keys() - self.allies - {self.me})
+
+    def gradient_of(self, peer: int, parameters: Vector | None = None) -> Vector:
+        """The true gradient of any peer's batch at this step."""
+        point = self.parameters if parameters is None else parameters
+        effort = self.effort if peer == self.me else FULL_EFFORT
+        return np.array(self.engine.gradient(point, self.step, peer, effort))
+
+    def noise(self, honest: Vector) -> float:
+        """How far one batch's gradient lies from the mean of all, judged from mine and one other."""
+        other = self.honest_peers[self.step % len(self.honest_peers)] if self.honest_peers else self.me + 1
+        return float(np.linalg.norm(honest - self.gradient_of(other))) / sqrt(2)
+
+
+class Attack(Struct, dict=True, forbid_unknown_fields=True):
+    """A hostile peer: an honest one with hooks. Annotated class attributes are its settings.
+
+    The hooks run from the attack's first step on. `gradient`, `inputs` and `result` run on worker threads.
+    """
+
+    covers: ClassVar[bool] = True
+    """It passes whatever an ally signed, votes its allies' way, and drops messages that would harm them."""
+    punishable: ClassVar[bool] = True
+    """It signs something false, and so should end up banned."""
+
+    def enlist(self, ctx: Context, allies: frozenset[PeerId], emit: Callable[[Send], None]) -> None:
+        self.ctx, self.allies, self._emit = ctx, allies, emit
+        self.start()
+
+    def start(self) -> None:
+        """Set up any state here, since a subclass cannot have an `__init__`."""
+
+    def current(self) -> "Attack":
+        """The attack whose hooks apply now."""
+        return self
+
+    def gradient(self, honest: Vector, scene: Scene) -> Vector:
+        """The gradient to send in place of the true one."""
+        return honest
+
+    def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
+        """The bytes to sign and send for each column."""
+        return packed
+
+    def result(self, job: Job[Any], result: Any) -> Any:
+        """The result to report for any job, such as clipping a tile."""
+        return result
+
+    def statement(self, statement: Statement) -> Statement:
+        """What to sign in place of an honest statement."""
+        return statement
+
+    def hears(self, received: Received) -> bool:
+        """Whether the honest code gets to see a message."""
+        return True
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        """What to send in place of an honest message."""
+        return [send]
+
+    def on_height(self) -> None:
+        """Called after each block."""
+
+    def send(self, to: Iterable[PeerId], message: Message, blob: Blob | None = None) -> None:
+        """Send a message of the attack's own. It does not pass through `sends`."""
+        peers = [peer for peer in to if peer in self.ctx.links]
+        self._emit(Send(peers, message, blob, "step" if blob else "control"))
+
+    def send_later(self, delay: float, send: Send) -> None:
+        self.ctx.forever.after(delay, lambda: self._emit(send))
+
+    @property
+    def victims(self) -> list[PeerId]:
+        """The honest peers to which I have a link."""
+        return sorted(peer for peer in self.ctx.links - self.allies if peer >= 0)

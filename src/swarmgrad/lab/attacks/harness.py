@@ -1,0 +1,145 @@
+"""Wraps an honest peer and its engine in an attack's hooks. The honest code knows nothing of them."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from math import inf
+from typing import Any
+
+import numpy as np
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.attacks.base import Attack, Scene
+from swarmgrad.node.engine import Engine
+from swarmgrad.protocol import cases, jobs
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.blocks import Entry, Equivocation, Finding, Signed
+from swarmgrad.protocol.context import Options
+from swarmgrad.protocol.messages import Message, Routed, Submit
+from swarmgrad.protocol.peer import Memory, Peer
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.statements import Accusation, AnyStatement, Ballot, Docket, Statement, read
+from swarmgrad.tasks.base import Vector
+
+
+def statement_in(message: Message) -> AnyStatement | None:
+    """The statement that a message carries, directly or for relaying."""
+    signed = message.signed if isinstance(message, Routed) else message
+    try:
+        return read(signed) if isinstance(signed, Signed) else None
+    except Invalid:
+        return None
+
+
+class HostilePeer(Peer):
+    def __init__(
+        self, options: Options, memory: Memory, attack: Attack, first_step: int, allies: frozenset[PeerId]
+    ) -> None:
+        super().__init__(options, memory)
+        self._attack, self._first_step, self._allies = attack, first_step, allies
+        self._extra: list[fx.Effect] = []
+        self._hooked_height = 0
+        self._sign = self.ctx.sign
+        self.ctx.sign = self._sign_instead  # type: ignore[method-assign]
+        attack.enlist(self.ctx, allies, self._extra.append)
+
+    @property
+    def attack(self) -> Attack | None:
+        return self._attack.current() if self.ctx.view.state.step + 1 >= self._first_step else None
+
+    def _sign_instead(self, statement: Statement) -> Signed:
+        return self._sign(attack.statement(statement) if (attack := self.attack) else statement)
+
+    def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
+        self.ctx.now, attack = now, self.attack
+        if attack and isinstance(event, fx.Received):
+            heard = attack.hears(event) and not (attack.covers and self._harms_ally(event.message))
+            event = event if heard else fx.Tick()
+        effects = super().handle(event, now)
+        if not (attack := self.attack):
+            return effects
+        if self._hooked_height != self.ctx.view.height and self.ctx.seated:
+            self._hooked_height = self.ctx.view.height
+            attack.on_height()
+            effects += super().handle(fx.Tick(), now)
+        kept: list[fx.Effect] = []
+        for effect in effects:
+            if not isinstance(effect, fx.Send):
+                kept.append(effect)
+            elif not (attack.covers and self._harms_ally(effect.message)):
+                kept += attack.sends(effect)
+        kept += self._extra
+        self._extra.clear()
+        return kept
+
+    def _harms_ally(self, message: Message) -> bool:
+        if isinstance(message, Submit):
+            return self._against_ally(message.entry)
+        docket = statement_in(message)
+        return isinstance(docket, Docket) and (
+            any(map(self._against_ally, docket.entries)) or any(map(self._convicts_ally, docket.ballots))
+        )
+
+    def _against_ally(self, entry: Entry) -> bool:
+        if isinstance(entry, Equivocation):
+            return entry.first.signer in self._allies
+        if not isinstance(entry, Signed) or entry.signer in self._allies:
+            return False
+        accusation = statement_in(entry)
+        return isinstance(accusation, Accusation) and accusation.statement.signer in self._allies
+
+    def _convicts_ally(self, ballot: Ballot) -> bool:
+        case = self.ctx.view.state.cases.get(ballot.case)
+        if case is None:
+            return False
+        return (case.accuser if ballot.finding is Finding.INNOCENT else case.accused[0]) in self._allies
+
+
+class HostileEngine(Engine):
+    peer: HostilePeer
+
+    def own_gradient(self, job: jobs.Contribute, parameters: Vector) -> Vector:
+        honest, attack = super().own_gradient(job, parameters), self.peer.attack
+        if attack is None:
+            return honest
+        scene = Scene(job.view, self, parameters, job.peer, job.effort, attack.allies)
+        return np.asarray(attack.gradient(np.array(honest), scene), np.float32)
+
+    def perform(self, job: Any) -> Any:  # type: ignore[override]
+        attack = self.peer.attack
+        if attack is None:
+            return super().perform(job)
+        if (
+            attack.covers
+            and isinstance(job, jobs.Measure)
+            and (gap := _partisan_gap(job, attack)) is not None
+        ):
+            return gap
+        result = super().perform(job)
+        if isinstance(job, jobs.Contribute) and result:
+            packed = attack.inputs([blob.data for blob in result.inputs], job.view)
+            result = replace(result, inputs=[Blob.of(data) for data in packed])
+        return attack.result(job, result)
+
+
+def _partisan_gap(job: jobs.Measure, attack: Attack) -> float | None:
+    """Allies are innocent, and whoever they have brought to trial is guilty."""
+    if job.accusation.statement.signer in attack.allies:
+        return 0.0
+    theirs = (case for case in job.view.state.cases.values() if case.accuser in attack.allies)
+    return inf if any(cases.accusation_of(case) == job.accusation for case in theirs) else None
+
+
+class Workshop:
+    """Makes the two halves of each hostile peer. A host asks for the engine, and then for its peer."""
+
+    def __init__(self, attack: Callable[[], Attack], first_step: int, allies: frozenset[PeerId]) -> None:
+        self._attack, self._first_step, self._allies = attack, first_step, allies
+
+    def engine(self, *arguments: Any, **options: Any) -> Engine:
+        self._engine = HostileEngine(*arguments, **options)
+        return self._engine
+
+    def peer(self, options: Options, memory: Memory) -> Peer:
+        self._engine.peer = HostilePeer(options, memory, self._attack(), self._first_step, self._allies)
+        return self._engine.peer
