@@ -1,0 +1,66 @@
+"""`swarmgrad local`: a whole swarm on this machine, one process for each peer."""
+
+import argparse
+import os
+import time
+from contextlib import closing
+from pathlib import Path
+
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.launcher import Launcher
+from swarmgrad.lab.plan import add_options
+from swarmgrad.lab.report import Report, build_report, summary, write_report
+from swarmgrad.lab.sites import Loopback
+from swarmgrad.lab.swarm import open_swarm
+from swarmgrad.node.engine import regenerate
+from swarmgrad.node.history import History
+from swarmgrad.node.home import Home
+from swarmgrad.node.shelf import Shelf
+from swarmgrad.node.store import Store
+from swarmgrad.tasks.base import Machine, Task
+from swarmgrad.tasks.registry import load_task
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    add_options(parser)
+
+
+def _inspect_model(home: Home, report: Report) -> str | None:
+    """Return the model's sample, and measure the last loss if the peer that should have done so was down."""
+    run, step = home.run(), report["steps"]
+    measured = bool(report["losses"]) and report["losses"][-1][0] == step
+    task = load_task(run.task, Machine(Shelf(home.shards).path))
+    if measured and type(task).sample is Task.sample:
+        return None
+    with closing(Store(home.path, readonly=True)) as store:
+        model = History(store, run, lambda: regenerate(task, run)).model_at(step)
+    if model and not measured:
+        report["last_loss"] = task.loss(model.parameters)
+        report["losses"].append((step, report["last_loss"]))
+    return task.sample(model.parameters) if model else None
+
+
+def run(options: argparse.Namespace) -> int:
+    options.dir = options.dir or Path("runs", f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}")
+    with open_swarm(options, Loopback()) as swarm:
+        plan, path, launcher = swarm.plan, options.dir / "report.json", Launcher(swarm)
+        size = f"{swarm.run.calibration.floats:,} floats"
+        print(f"{len(swarm.numbers)} peers train {plan.task} ({size}) in {options.dir}", flush=True)
+        try:
+            launcher.run()
+        except KeyboardInterrupt:
+            print(f"Stopped at step {launcher.trace.last_step}. Add `--dir {options.dir}` to resume.")
+            raise
+        finally:
+            witness, chronicle = launcher.chronicle()
+            report = build_report(launcher.trace, chronicle, launcher.joiner_keys(), launcher.startup_seconds)
+            report["violations"] += launcher.crashes
+            write_report(path, report)
+        sample = _inspect_model(swarm.home(witness), report)
+        write_report(path, report)
+    print(f"{summary(report)}\nreport: {path}")
+    if sample:
+        print(f"\nThe model writes:\n\n{sample}")
+    if report["violations"]:
+        raise Invalid(f"the run broke a promise: {'; '.join(report['violations'][:3])}")
+    return 0

@@ -1,0 +1,95 @@
+"""Where a lab run's peers live: which are on this machine, and their keys and addresses."""
+
+import random
+import secrets
+import socket
+from collections.abc import Sequence
+from typing import Protocol
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import UserError
+
+LOOPBACK_PORTS = range(16384, 32768)
+"""Below the ports that the system gives to outgoing connections."""
+SPREAD_PORTS = range(10000, 16384)
+
+
+class Site(Protocol):
+    listen_host: str
+    linger_seconds: float
+    """How long finished peers stay, for the sake of peers that this launcher cannot see."""
+
+    def holds(self, number: int) -> bool: ...
+
+    def key_seed(self, number: int) -> bytes: ...
+
+    def address(self, number: int, before: str = "") -> str: ...
+
+    def close(self) -> None: ...
+
+
+class Loopback:
+    """Every peer on this machine."""
+
+    listen_host = "127.0.0.1"
+    linger_seconds = 0.0
+
+    def __init__(self) -> None:
+        self._claims: dict[int, socket.socket] = {}
+        self._candidates = iter(random.sample(LOOPBACK_PORTS, len(LOOPBACK_PORTS)))
+
+    def holds(self, number: int) -> bool:
+        return True
+
+    def key_seed(self, number: int) -> bytes:
+        return secrets.token_bytes(32)
+
+    def address(self, number: int, before: str = "") -> str:
+        """The address from `before` if its port is free."""
+        if number not in self._claims and not (before and self._claim(number, int(before.split(":")[-1]))):
+            while not self._claim(number, port := next(self._candidates, 0)):
+                if not port:
+                    raise UserError("this machine has too few free ports: use fewer peers")
+        return f"{self.listen_host}:{self._claims[number].getsockname()[1]}"
+
+    def _claim(self, number: int, port: int) -> bool:
+        """Holding the UDP port keeps other launchers off the TCP port, even while its peer is down."""
+        if not port:
+            return False
+        claim = socket.socket(type=socket.SOCK_DGRAM)
+        try:
+            claim.bind((self.listen_host, port))
+            socket.create_server((self.listen_host, port)).close()
+        except OSError:
+            claim.close()
+            return False
+        self._claims[number] = claim
+        return True
+
+    def close(self) -> None:
+        for claim in self._claims.values():
+            claim.close()
+
+
+class Spread:
+    """One of several machines that derive the same run. Anyone can compute these keys: use it in a lab only."""
+
+    listen_host = "0.0.0.0"
+
+    def __init__(self, hosts: Sequence[str], index: int, seed: int, first_port: int, linger_seconds: float):
+        self._hosts, self._index, self._seed, self._first_port = hosts, index, seed, first_port
+        self.linger_seconds = linger_seconds
+
+    def holds(self, number: int) -> bool:
+        return number % len(self._hosts) == self._index
+
+    def key_seed(self, number: int) -> bytes:
+        return derive("lab key", self._seed, number)
+
+    def address(self, number: int, before: str = "") -> str:
+        if (port := self._first_port + number) not in SPREAD_PORTS:
+            raise UserError(f"peer {number} would need port {port}: keep to 10000 to 16383")
+        return f"{self._hosts[number % len(self._hosts)]}:{port}"
+
+    def close(self) -> None:
+        pass
