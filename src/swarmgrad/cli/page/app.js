@@ -1,0 +1,185 @@
+// Polls overview.json and draws it.
+
+import { barChart, lineChart } from "./charts.js";
+import { count, element, figure, percent, plural, size, span } from "./text.js";
+
+const POLL_MILLISECONDS = 1000;
+const PATIENCE_MILLISECONDS = 15000;
+const PHASES = {
+  apply: "Saving the last block and applying its step",
+  gradient: "Computing this peer's gradient",
+  tiles: "Waiting for other gradients, and clipping them by row",
+  slices: "Combining tiles into slices, by column",
+  audit: "Checking the step and saving it, until a quorum has",
+  agreement: "The final vote",
+};
+
+const byId = (id) => document.getElementById(id);
+const quiet = (...children) => element("span", "quiet", ...children);
+const badge = (kind, text = kind) => element("span", `badge ${kind}`, text);
+const digest = (hex) => element("code", "digest", hex);
+const pairs = (rows) =>
+  element("dl", "pairs", rows.flatMap(([name, ...value]) => [element("dt", "", name), element("dd", "", ...value)]));
+
+// Redraws a part only if its data changed, so that selected text and opened details stay.
+const drawn = new Map();
+function fill(id, data, build) {
+  const key = JSON.stringify(data);
+  if (drawn.get(id) !== key) byId(id).replaceChildren(...build(data));
+  drawn.set(id, key);
+}
+
+function meter(share) {
+  const bar = element("span");
+  bar.style.width = percent(Math.min(1, share));
+  return element("span", "meter", bar);
+}
+
+function figures(seen) {
+  const { losses, audits, radius, step_seconds: seconds } = seen;
+  const standing = (name) => seen.peers.filter((row) => row.standing === name).length;
+  const left = seen.condition === "training" && seconds ? `, ${span((seen.steps - seen.step) * seconds)} left` : "";
+  const loss = seen.loss?.toPrecision(4) ?? (losses.length ? "not finite" : "–");
+  return [
+    ["Step", count(seen.step), `of ${count(seen.steps)}${left}`, meter(seen.step / seen.steps)],
+    ["Held-out loss", loss, losses.length ? `from ${losses[0][1].toPrecision(4)}` : "not measured yet"],
+    ["Step time", seconds === null ? "–" : span(seconds), `${figure(seen.gradients ?? 0)} gradients used`],
+    ["Voters", count(standing("voting")), `${count(standing("away"))} away, ${count(standing("banned"))} banned`],
+    ["Radius", figure(radius.now), `between ${figure(radius.floor, 2)} and ${figure(radius.cap, 2)}`],
+    [
+      "Voters auditing",
+      percent(audits.share),
+      audits.alert ? "on alert after a case" : `${count(audits.passed)} logged in ${plural(audits.steps, "step")}`,
+    ],
+  ].map(([name, value, note, extra = null]) =>
+    element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(note), extra)),
+  );
+}
+
+function phaseItem([phase, seconds]) {
+  const item = element("li", phase, `${phase} `, quiet(span(seconds)));
+  item.title = PHASES[phase];
+  return item;
+}
+
+function peerRow(row, me) {
+  const suspensions = Object.entries(row.suspended).map(([role, until]) => {
+    const mark = badge("suspended", `suspended ${role}`);
+    mark.title = `Until block ${count(until)}`;
+    return mark;
+  });
+  const number = element("td", "", String(row.peer), row.peer === me ? quiet(" you") : null);
+  number.title = `Key ${row.key}`;
+  return element(
+    "tr",
+    "",
+    number,
+    element("td", "", badge(row.standing), suspensions),
+    element("td", "", row.seat ? row.seat.join(", ") : quiet("–")),
+    element("td", "address", row.address ? element("bdi", "", row.address) : quiet("dials out")),
+    element("td", "used", row.used === null ? quiet("–") : [meter(row.used), percent(row.used)]),
+    element("td", "number", count(row.audited)),
+  );
+}
+
+function openCase({ charge, accused, accuser, opened, jury, votes_needed: needed }) {
+  const trial = jury ? `${needed} of ${jury} jurors must agree` : "waiting for a jury";
+  return element(
+    "article",
+    "",
+    element("h3", "", badge("waiting", "open"), `Peer ${accused[0]}: ${charge}`),
+    quiet(`Brought by peer ${accuser} at block ${count(opened)}; ${trial}.`),
+  );
+}
+
+function statement(quote) {
+  const fields = Object.entries(quote.fields).map(([name, value]) => [
+    name.replace("_", " "),
+    element("code", "", typeof value === "string" ? value : JSON.stringify(value)),
+  ]);
+  const proof = [["statement", digest(quote.digest)], ["signature", digest(quote.signature)]];
+  const title = `${quote.kind} for block ${count(quote.fields.height)}, signed by peer ${quote.signer}`;
+  return element("details", "", element("summary", "", title), pairs([...fields, ...proof]));
+}
+
+function ban(record) {
+  const rows = [["Statement", record.statements.map(statement)]];
+  if (record.case) {
+    const votes = `${record.signers.length}${record.jury ? ` of ${record.jury}` : ""} signed`;
+    rows.unshift(["Charge", `${record.charge}, brought by peer ${record.accuser}`]);
+    rows.push(["Exhibits", record.exhibits.map(digest)], ["Case", digest(record.case)]);
+    rows.push(["Jury", votes, quiet(`: peers ${record.signers.join(", ")}`)]);
+  }
+  const when = quiet(`step ${count(record.step)}, block ${count(record.height)}`);
+  const title = element("h3", "", badge("banned"), `Peer ${record.peer}: ${record.reason}`, when);
+  return element("article", "", title, pairs(rows));
+}
+
+function happening({ time, event, peer, reason }) {
+  const clock = element("time", "quiet", new Date(1000 * time).toLocaleTimeString([], { hourCycle: "h23" }));
+  clock.title = new Date(1000 * time).toLocaleString();
+  const text = `${peer === null ? "" : `peer ${peer} `}${event}`;
+  return element("li", "", clock, element("span", "", text, reason ? quiet(": ", element("bdi", "", reason)) : null));
+}
+
+function notify(text) {
+  byId("notice").hidden = !text;
+  fill("notice", text, () => [text]);
+}
+
+function drawCharts(seen) {
+  const flags = seen.bans.map(({ step, peer }) => [step, `peer ${peer} banned`]);
+  lineChart(byId("loss"), "Held-out loss by step", seen.losses, (loss) => figure(loss, 4), flags);
+  lineChart(byId("radius"), "Clipping radius by step", seen.radius.recent, figure);
+  barChart(byId("timing"), "Time of each recent step", seen.recent_steps, span);
+}
+
+function draw(seen) {
+  const { resources, condition } = seen;
+  const who = seen.me === null ? "" : ` · seen by peer ${seen.me}`;
+  const texts = {
+    name: seen.name,
+    about: `${seen.task} · ${count(seen.floats)} floats · run ${seen.run_id.slice(0, 12)}${who}`,
+    grid: `grid of ${seen.rows} × ${seen.columns}, quorum ${seen.quorum}`,
+    resources:
+      seen.running && resources
+        ? `${plural(resources.links, "link")} · ${size(resources.memory_bytes)} in memory · ` +
+          `${size(resources.uploaded_bytes)} uploaded`
+        : "",
+  };
+  document.title = `Step ${count(seen.step)} · ${seen.name} · swarmgrad`;
+  document.querySelector("main").hidden = false;
+  for (const [id, text] of Object.entries(texts)) fill(id, text, () => [text]);
+  notify(seen.reason && `${condition[0].toUpperCase()}${condition.slice(1)}: ${seen.reason}`);
+  fill("condition", condition, () => [badge(condition)]);
+  fill("figures", seen, figures);
+  fill("phases", seen.phases, (phases) => Object.entries(phases).map(phaseItem));
+  fill("peers", seen.peers, (rows) => rows.map((row) => peerRow(row, seen.me)));
+  fill("cases", seen.cases, (cases) => cases.map(openCase));
+  fill("bans", seen.bans, (bans) =>
+    bans.length ? bans.map(ban).reverse() : [element("p", "empty", "Nobody has been banned.")],
+  );
+  fill("happenings", seen.happenings, (items) => items.map(happening).reverse());
+  drawCharts(seen);
+  window.onresize = () => drawCharts(seen);
+}
+
+function lose(text) {
+  notify(text);
+  fill("condition", "unknown", () => [badge("unknown", "no data")]);
+}
+
+async function poll() {
+  let seen;
+  try {
+    const reply = await fetch("overview.json", { signal: AbortSignal.timeout(PATIENCE_MILLISECONDS) });
+    if (reply.ok) seen = await reply.json();
+    else lose(await reply.text());
+  } catch {
+    lose("The dashboard's server does not answer. This is the last that it said.");
+  }
+  setTimeout(poll, POLL_MILLISECONDS);
+  if (seen) draw(seen);
+}
+
+poll();

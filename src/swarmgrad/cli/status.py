@@ -1,0 +1,114 @@
+"""`swarmgrad status`: one look at a peer, for a person or a script."""
+
+import argparse
+import json
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import closing
+from datetime import timedelta
+from pathlib import Path
+
+import msgspec
+
+from swarmgrad.node.home import Home
+from swarmgrad.node.overview.report import Ban, Overview, PeerRow
+from swarmgrad.node.overview.watcher import Watcher
+
+LISTED_PEERS = 32
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("home", type=Path, metavar="HOME", help="the peer's folder")
+    parser.add_argument("--json", action="store_true", help="print everything, as one JSON object")
+
+
+def run(arguments: argparse.Namespace) -> None:
+    with closing(Watcher(Home(arguments.home))) as watcher:
+        overview = watcher.look()
+    if arguments.json:
+        # Unlike msgspec, this escapes every character that a terminal might obey.
+        print(json.dumps(msgspec.to_builtins(overview)))
+    else:
+        print(render(overview))
+
+
+def render(overview: Overview) -> str:
+    sections = [
+        [f"{label:<10}{text}" for label, text in _summary(overview)],
+        list(_peer_table(overview)),
+        [
+            f"Open case {case.case[:16]}: {case.charge}, against peer {case.accused[0]}, "
+            f"by peer {case.accuser} at block {case.opened}"
+            for case in overview.cases
+        ],
+        *(list(_ban(ban)) for ban in overview.bans),
+    ]
+    return "\n\n".join("\n".join(map(_inert, lines)) for lines in sections if lines)
+
+
+def _inert(line: str) -> str:
+    """Names and addresses come from strangers, and must neither start a line nor steer the terminal."""
+    return "".join(char if char.isprintable() else ascii(char)[1:-1] for char in line).rstrip()
+
+
+def _span(seconds: float) -> str:
+    if seconds < 1:
+        return f"{seconds * 1000:.0f} ms"
+    return f"{seconds:.2f} s" if seconds < 60 else str(timedelta(seconds=round(seconds)))
+
+
+def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
+    yield "Run", f"{overview.name} ({overview.task}, {overview.floats:,} floats, id {overview.run_id[:12]})"
+    who = "This peer" if overview.me is None else f"Peer {overview.me}"
+    process = " (not running)" if not overview.running and overview.condition != "stopped" else ""
+    yield "State", f"{who}: {overview.condition}{process}" + (overview.reason and f": {overview.reason}")
+    progress = f"{overview.step:,} of {overview.steps:,}, block {overview.height:,}"
+    if overview.last_commit_time:
+        progress += f", {_span(max(0, overview.time - overview.last_commit_time))} ago"
+    yield "Step", progress
+    if overview.losses:
+        (first_step, first), (last_step, last) = overview.losses[0], overview.losses[-1]
+        now = f"{last:.4f} at step {last_step:,}" if overview.loss is not None else "not finite"
+        yield "Loss", f"{now}, from {first:.4f} at step {first_step:,}"
+    if overview.step_seconds is not None:
+        parts = ", ".join(f"{phase} {_span(seconds)}" for phase, seconds in overview.phases.items())
+        yield "Step time", f"{_span(overview.step_seconds)}: {parts}"
+    if overview.gradients is not None:
+        yield "Gradients", f"{overview.gradients:.1f} used in the last step"
+    radius, audits = overview.radius, overview.audits
+    yield "Radius", f"{radius.now:.3g}, between {radius.floor:.3g} and {radius.cap:.3g}"
+    drawn = f"{audits.share:.0%} of voters are drawn" + (" (on alert)" if audits.alert else "")
+    yield "Audits", f"{audits.passed:,} recorded in the last {audits.steps} steps, {drawn}"
+    standings = Counter(row.standing for row in overview.peers)
+    counts = ", ".join(f"{count} {standing}" for standing, count in standings.most_common())
+    yield "Peers", f"{counts}; a grid of {overview.rows} by {overview.columns}, quorum {overview.quorum}"
+
+
+def _peer_table(overview: Overview) -> Iterator[str]:
+    def rank(row: PeerRow) -> tuple[bool, bool]:
+        return row.peer != overview.me, row.standing == "voting" and not row.suspended
+
+    yield "Peer   Standing   Seat    Used  Audits  Address"
+    for row in sorted(sorted(overview.peers, key=rank)[:LISTED_PEERS], key=lambda row: row.peer):
+        name = f"{row.peer}{'*' * (row.peer == overview.me)}"
+        seat = "{},{}".format(*row.seat) if row.seat else "-"
+        used = "-" if row.used is None else f"{row.used:.0%}"
+        yield f"{name:<7}{row.standing:<11}{seat:<7}{used:>5}{row.audited:>8}  {row.address or '(dials out)'}"
+        for role, until in row.suspended.items():
+            yield f"       suspended as {role} until block {until:,}"
+    if len(overview.peers) > LISTED_PEERS:
+        yield f"and {len(overview.peers) - LISTED_PEERS:,} more, which --json lists"
+
+
+def _ban(ban: Ban) -> Iterator[str]:
+    yield f"Peer {ban.peer} was banned at step {ban.step:,}, block {ban.height:,}: {ban.reason}"
+    if ban.case:
+        yield f"  case       {ban.case}: {ban.charge}, brought by peer {ban.accuser}"
+    for quote in ban.statements:
+        place = f"{quote.kind} by peer {quote.signer} at block {quote.fields['height']:,}"
+        yield f"  statement  {quote.digest}: {place}"
+    for exhibit in ban.exhibits:
+        yield f"  exhibit    {exhibit}"
+    if ban.signers:
+        size = f" of {ban.jury}" if ban.jury else ""
+        yield f"  jury       {len(ban.signers)}{size} signed: {', '.join(map(str, ban.signers))}"

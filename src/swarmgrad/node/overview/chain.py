@@ -1,0 +1,141 @@
+"""Follows a stored ledger, and describes the swarm that it implies."""
+
+from collections import Counter, deque
+from collections.abc import Sequence
+from math import sqrt
+
+from msgspec import Struct
+
+from swarmgrad.crypto.keys import Verifier
+from swarmgrad.node.history import commits, latest_view
+from swarmgrad.node.overview.bans import BanFinder
+from swarmgrad.node.overview.log import RECENT_STEPS
+from swarmgrad.node.overview.report import Audits, OpenCase, PeerRow, Radius, Standing
+from swarmgrad.node.store import Store
+from swarmgrad.protocol import bitmap, ledger
+from swarmgrad.protocol.blocks import Block, Work, decode_block
+from swarmgrad.protocol.cases import votes_needed
+from swarmgrad.protocol.run import PeerId, Run
+from swarmgrad.protocol.statements import AuditNote, read_as
+from swarmgrad.protocol.view import View
+
+REPLAY_BLOCKS = 2000
+"""Further behind than this, jump to the peer's snapshot of its state."""
+
+
+class _Trusting(Verifier):
+    """The peer checked every signature before it stored the block. `swarmgrad verify` checks them again."""
+
+    def verify(self, key: bytes, message: bytes, signature: bytes) -> bool:
+        return True
+
+    def verify_possession(self, bls_key: bytes, proof: bytes) -> bool:
+        return True
+
+    def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
+        return True
+
+
+class _Summary(Struct):
+    step: int
+    radius: float
+    shares: dict[PeerId, float]
+    """Of the step's slices that took each peer's gradient."""
+    audited: list[PeerId]
+
+
+def _summarize(block: Block, work: Work) -> _Summary:
+    used = Counter(peer for result in work.slices for peer in bitmap.unpack(result.contributors))
+    shares = {peer: count / len(work.slices) for peer, count in used.items()}
+    audited = [read_as(audit, AuditNote).target for audit in work.audits]
+    return _Summary(block.step, work.radius * sqrt(len(work.slices)), shares, audited)
+
+
+class Chain:
+    def __init__(self, run: Run, run_id: bytes) -> None:
+        self.view = ledger.genesis(run, run_id, _Trusting())
+        self.bans = BanFinder()
+        self.juries: dict[int, int] = {}
+        """The size of the jury that banned each peer, where the replay saw it."""
+        self._recent: deque[_Summary] = deque(maxlen=RECENT_STEPS)
+
+    def refresh(self, store: Store) -> None:
+        before = self.view.state.height
+        if store.height() - before > REPLAY_BLOCKS:
+            view = latest_view(store, self.view)
+        else:
+            view = self._replay(store)
+        start = max(before, view.state.height - RECENT_STEPS) + 1
+        blocks = (decode_block(commit.block) for commit in commits(store, start))
+        self._recent += [_summarize(b, b.work) for b in blocks if b.work and b.height <= view.state.height]
+        self.view = view
+        self.bans.refresh(store, view)
+
+    def _replay(self, store: Store) -> View:
+        view = self.view
+        for commit in commits(store, view.height):
+            previous, view = view, ledger.extend(view, commit.block)
+            previous.successors.clear()
+            for news in view.news:
+                if news.event == "banned" and news.case:
+                    self.juries[news.peer] = len(news.case.panels[-1])
+        return view
+
+    def gradients(self) -> float | None:
+        return sum(self._recent[-1].shares.values()) if self._recent else None
+
+    def radius(self) -> Radius:
+        calibration = self.view.run.calibration
+        recent = [(summary.step, summary.radius) for summary in self._recent]
+        return Radius(self.view.state.radius, calibration.radius_floor, calibration.radius_cap, recent)
+
+    def audits(self) -> Audits:
+        passed = sum(len(summary.audited) for summary in self._recent)
+        return Audits(len(self._recent), passed, self.view.audit_share(0), self.view.alert)
+
+    def _standing(self, peer: PeerId) -> Standing:
+        state = self.view.state
+        if peer in state.banned:
+            return "banned"
+        if peer in state.away:
+            return "away"
+        if peer in self.view.grid.voters:
+            return "voting"
+        return "probation" if peer in state.probation else "unseated"
+
+    def peers(self) -> list[PeerRow]:
+        state, recent = self.view.state, self._recent
+        audited = Counter(peer for summary in recent for peer in summary.audited)
+        used = [0.0] * len(state.members)
+        for summary in recent:
+            for peer, share in summary.shares.items():
+                if peer < len(used):
+                    used[peer] += share
+        roles = {role: state.suspended(role) for role in state.suspensions}
+        return [
+            PeerRow(
+                peer,
+                state.members[peer].key.hex(),
+                state.members[peer].address,
+                self._standing(peer),
+                self.view.grid.place.get(peer),
+                {role: state.suspensions[role][peer].until for role in roles if peer in roles[role]},
+                used[peer] / len(recent) if recent else None,
+                audited[peer],
+            )
+            for peer in map(PeerId, range(len(state.members)))
+        ]
+
+    def cases(self) -> list[OpenCase]:
+        return [
+            OpenCase(
+                key.hex(),
+                case.charge.name.lower(),
+                case.accused,
+                case.accuser,
+                case.opened,
+                len(case.panels[-1]) if case.panels else 0,
+                votes_needed(case, case.panels[-1]) if case.panels else 0,
+            )
+            for key, case in self.view.state.cases.items()
+        ]

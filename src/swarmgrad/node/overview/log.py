@@ -1,0 +1,151 @@
+"""Follows events.jsonl across restarts and rotations, in bounded memory."""
+
+import os
+import re
+from collections import deque
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from swarmgrad.node.events import Event, parse_events
+from swarmgrad.node.overview.report import Condition, Happening, Resources, Step
+from swarmgrad.node.overview.timing import Stopwatch
+
+RECENT_STEPS = 120
+CURVE_POINTS = 600
+HAPPENINGS = 30
+DETAILED_BYTES = 1 << 20
+"""Further back than this, the lines that every step writes are skipped unparsed, except for the loss."""
+CHUNK_BYTES = 4 << 20
+DISK_COMPLAINT_SECONDS = 15
+"""A peer that cannot write says so every ten seconds."""
+
+_ROUTINE = ("applied", "replayed", "committed", "computed", "round")
+_NOT_ROUTINE = re.compile(rb'\n(\{"event":"(?!%b).*)' % "|".join(_ROUTINE).encode())
+_CONDITIONS: dict[str, Condition] = {
+    "started": "starting",
+    "downloading": "starting",
+    "resumed": "training",
+    "finished": "finished",
+    "failed": "failed",
+}
+
+
+class Curve:
+    """At most `CURVE_POINTS` evenly spaced points, and the latest."""
+
+    def __init__(self) -> None:
+        self._stride = 1
+        self._kept: dict[int, tuple[int, float]] = {}
+        self._latest: list[tuple[int, float]] = []
+
+    def add(self, step: int, value: float) -> None:
+        self._latest = [(step, value)]
+        self._kept.setdefault(step // self._stride, (step, value))
+        if len(self._kept) > CURVE_POINTS:
+            self._stride *= 2
+            points = sorted(self._kept.values(), reverse=True)
+            self._kept = {point[0] // self._stride: point for point in points}
+
+    def points(self) -> list[tuple[int, float]]:
+        return sorted(dict([*self._kept.values(), *self._latest]).items())
+
+
+class Log:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._inode: int | None = None
+        self._offset = 0
+        self._stopwatch = Stopwatch()
+        self._condition: tuple[Condition, str] = "training", ""
+        self._paused = ""
+        self._disk: Happening | None = None
+        self.loss: float | None = None
+        self.curve = Curve()
+        self.steps: deque[Step] = deque(maxlen=RECENT_STEPS)
+        self.happenings: deque[Happening] = deque(maxlen=HAPPENINGS)
+        self.resources: Resources | None = None
+        self.last_commit_time: float | None = None
+        self.juries: dict[int, int] = {}
+        """The size of the jury that banned each peer."""
+
+    def condition(self, now: float) -> tuple[Condition, str]:
+        """What the peer last said of itself."""
+        if self._condition[0] in ("finished", "failed"):
+            return self._condition
+        if self._disk and now - self._disk.time < DISK_COMPLAINT_SECONDS:
+            return "paused", self._disk.reason
+        return ("paused", self._paused) if self._paused else self._condition
+
+    def refresh(self) -> None:
+        with suppress(FileNotFoundError), self._path.open("rb") as file:
+            status = os.fstat(file.fileno())
+            if status.st_ino != self._inode or status.st_size < self._offset:
+                self._finish_rotated(status.st_size)
+                self._inode, self._offset = status.st_ino, 0
+            self._read(file, following=0)
+
+    def _finish_rotated(self, following: int) -> None:
+        with suppress(FileNotFoundError), self._path.with_suffix(".jsonl.1").open("rb") as file:
+            if os.fstat(file.fileno()).st_ino != self._inode:
+                self._offset = 0
+            self._read(file, following)
+
+    def _read(self, file: BinaryIO, following: int) -> None:
+        """`following` bytes of the log come after this file."""
+        detail_from = os.fstat(file.fileno()).st_size + following - DETAILED_BYTES
+        for data in self._whole_lines(file, detail_from):
+            for event in parse_events(data):
+                # Somebody may have edited the file.
+                with suppress(KeyError, TypeError, ValueError, msgspec.ValidationError):
+                    self._observe(event)
+
+    def _whole_lines(self, file: BinaryIO, detail_from: int) -> Iterator[bytes]:
+        file.seek(self._offset)
+        while True:
+            old = max(0, min(CHUNK_BYTES, detail_from - self._offset))
+            data = file.read(old or CHUNK_BYTES) + file.readline()
+            # The peer may be in the middle of the last line.
+            if not (whole := data[: data.rfind(b"\n") + 1]):
+                return
+            self._offset += len(whole)
+            yield b"\n".join(_NOT_ROUTINE.findall(b"\n" + whole)) if old else whole
+            if old:
+                self._stopwatch = Stopwatch()
+            if len(whole) < len(data):
+                return
+
+    def _observe(self, event: Event) -> None:
+        name = event["event"]
+        if name == "loss":
+            # JSON has no NaN or infinity, so they were written as null.
+            self.loss = None if event["loss"] is None else float(event["loss"])
+            if self.loss is not None:
+                self.curve.add(int(event["step"]), self.loss)
+            return
+        if name == "committed":
+            self.last_commit_time = float(event["time"])
+        if step := self._stopwatch.observe(event):
+            self.steps.append(step)
+        if name == "applied":
+            self.resources = msgspec.convert(event, Resources)
+        elif name not in _ROUTINE:
+            reason = event.get("reason") or event.get("charge") or ""
+            self._note(msgspec.convert({"peer": None} | event | {"reason": reason}, Happening))
+            if name == "banned" and event.get("jury"):
+                self.juries[event["peer"]] = int(event["jury"])
+
+    def _note(self, happening: Happening) -> None:
+        name, reason = happening.event, happening.reason
+        self.happenings.append(happening)
+        if name in ("started", "paused", "unpaused"):
+            self._paused = reason
+        if name == "disk":
+            self._disk = happening
+        elif name in _CONDITIONS:
+            self._condition = _CONDITIONS[name], "fetching a checkpoint" if name == "downloading" else reason
+        elif name in ("refused", "unreachable") and self._condition[0] in ("starting", "waiting"):
+            self._condition = "waiting", reason

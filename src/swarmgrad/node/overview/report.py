@@ -1,0 +1,143 @@
+"""What an overview holds. `status --json` prints exactly this. Digests and keys are hexadecimal."""
+
+from typing import Any, Literal
+
+from msgspec import Struct
+
+FORMAT = 1
+
+Condition = Literal["starting", "waiting", "training", "paused", "finished", "failed", "stopped"]
+Standing = Literal["voting", "probation", "unseated", "away", "banned"]
+
+
+class Step(Struct, frozen=True):
+    """One step, as this peer lived it."""
+
+    step: int
+    seconds: float
+    phases: dict[str, float]
+
+
+class Resources(Struct, frozen=True):
+    """The peer's process at its last step. The counters start again when it restarts."""
+
+    links: int
+    memory_bytes: int
+    uploaded_bytes: int
+    cpu_seconds: float
+
+
+class Happening(Struct, frozen=True):
+    time: float
+    event: str
+    peer: int | None
+    reason: str
+
+
+class PeerRow(Struct, frozen=True):
+    peer: int
+    key: str
+    address: str
+    """Empty for a peer that cannot be dialled."""
+    standing: Standing
+    seat: tuple[int, int] | None
+    """Its row and column."""
+    suspended: dict[str, int]
+    """The height at which it regains each role that it has lost."""
+    used: float | None
+    """The share of recent slices that took its gradient."""
+    audited: int
+    """Recent recorded audits that its gradient passed."""
+
+
+class Audits(Struct, frozen=True):
+    steps: int
+    """How many steps count as recent."""
+    passed: int
+    """Recorded in those steps. A block keeps a few, so more were made."""
+    share: float
+    """Of the voters, who are drawn to audit a gradient in the next step."""
+    alert: bool
+
+
+class Radius(Struct, frozen=True):
+    now: float
+    floor: float
+    cap: float
+    recent: list[tuple[int, float]]
+
+
+class OpenCase(Struct, frozen=True):
+    case: str
+    charge: str
+    accused: tuple[int, ...]
+    accuser: int
+    opened: int
+    jury: int
+    """Zero while the case waits in line."""
+    votes_needed: int
+
+
+class Quote(Struct, frozen=True):
+    """A signed statement, decoded for reading."""
+
+    kind: str
+    signer: int
+    digest: str
+    signature: str
+    fields: dict[str, Any]
+
+
+class Ban(Struct, frozen=True, kw_only=True):
+    peer: int
+    height: int
+    step: int
+    reason: str
+    statements: list[Quote]
+    """What the peer signed. For a false accusation, that accusation and the statement that it attacked."""
+    # The rest is empty for two versions of one message, which needs no trial.
+    case: str | None = None
+    charge: str | None = None
+    accuser: int | None = None
+    exhibits: list[str] = []
+    jury: int | None = None
+    """No block records a jury's size, so it is unknown if neither the log nor a short replay has it."""
+    signers: list[int] = []
+
+
+class Overview(Struct, frozen=True, kw_only=True):
+    format: int = FORMAT
+    name: str
+    run_id: str
+    task: str
+    floats: int
+    me: int | None
+    running: bool
+    condition: Condition
+    reason: str
+    time: float
+    last_commit_time: float | None
+
+    step: int
+    steps: int
+    height: int
+    loss: float | None
+    losses: list[tuple[int, float]]
+    """The whole log, thinned to a few hundred points."""
+    step_seconds: float | None
+    """The mean of the last few steps, which `phases` adds up to."""
+    phases: dict[str, float]
+    recent_steps: list[Step]
+    gradients: float | None
+    """In the last step, as a mean over its slices."""
+    radius: Radius
+    audits: Audits
+    resources: Resources | None
+
+    rows: int
+    columns: int
+    quorum: int
+    peers: list[PeerRow]
+    cases: list[OpenCase]
+    bans: list[Ban]
+    happenings: list[Happening]

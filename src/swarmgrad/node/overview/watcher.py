@@ -1,0 +1,146 @@
+"""Joins the ledger, the log and the process into one overview."""
+
+import time
+from contextlib import suppress
+from statistics import fmean
+
+import psutil
+from msgspec.structs import replace
+
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.home import Home
+from swarmgrad.node.overview.chain import Chain
+from swarmgrad.node.overview.log import Log
+from swarmgrad.node.overview.report import Condition, Overview
+from swarmgrad.node.overview.timing import PHASES
+from swarmgrad.node.store import Store
+
+AVERAGED_STEPS = 20
+
+
+def _process_status(home: Home) -> str | None:
+    """None unless the peer runs. Process ids are reused and folders are copied, so its ledger must be open."""
+    try:
+        process = psutil.Process(int(home.pid_file.read_text()))
+        try:
+            ledger = str((home.path / "ledger.sqlite").resolve())
+            ours = any(file.path == ledger for file in process.open_files())
+        except psutil.AccessDenied:
+            ours = process.create_time() <= home.pid_file.stat().st_mtime + 1
+        return process.status() if ours and process.status() != psutil.STATUS_ZOMBIE else None
+    except (OSError, ValueError, OverflowError, psutil.Error):
+        return None
+
+
+class Watcher:
+    """Each `look` reads only what is new. It writes nothing, and takes no lock that a peer would wait for.
+
+    Use it from one thread at a time, and outside the peer's process: SQLite shares a database's index between
+    the connections of one process, so a reader that came first would make the peer's read-only.
+    """
+
+    def __init__(self, home: Home) -> None:
+        self._home = home
+        self._store: Store | None = None
+        self._opened_as: object = None
+        self._begin()
+
+    def _begin(self) -> None:
+        home = self._home
+        self._chain = Chain(home.run(), home.run_blob().digest)
+        self._log = Log(home.events_file)
+        self._key: bytes | None = None
+        with suppress(UserError, OSError):
+            self._key = home.identity().key
+
+    def close(self) -> None:
+        if self._store:
+            self._store.close()
+        self._store = None
+
+    def _open(self) -> Store:
+        """A connection is made for a database that is either live or at rest, and is blind to the other."""
+        found = {path.name: path for path in self._home.path.glob("ledger.sqlite*")}
+        live = "ledger.sqlite-wal" in found
+        files = {name: (path.stat().st_ino, live or path.stat().st_mtime_ns) for name, path in found.items()}
+        if self._store is None or files != self._opened_as:
+            self.close()
+            self._store, self._opened_as = Store(self._home.path, readonly=True), files
+            if self._home.run_blob().digest != self._chain.view.domain.run_id:
+                self._begin()
+        return self._store
+
+    def _refresh(self) -> None:
+        store = self._open()
+        if store.height() < self._chain.view.state.height:
+            self._begin()
+        self._chain.refresh(store)
+        self._log.refresh()
+
+    def look(self) -> Overview:
+        try:
+            self._refresh()
+        except (Invalid, OSError):
+            # The peer may have started or stopped in the middle of the read.
+            self.close()
+            self._refresh()
+        return self._describe(_process_status(self._home))
+
+    def _condition(self, status: str | None, me: int | None) -> tuple[Condition, str]:
+        view = self._chain.view
+        condition, reason = self._log.condition(time.time())
+        if condition == "failed":
+            return condition, reason
+        if view.state.step >= view.run.steps:
+            return "finished", ""
+        if me in view.state.banned:
+            return ("paused" if status else "stopped"), "this peer is banned"
+        if status is None:
+            return "stopped", ""
+        if status == psutil.STATUS_STOPPED:
+            return "paused", "its process was suspended by a signal"
+        if condition in ("starting", "training"):
+            voters, needed = len(view.grid.voters), view.run.rules.min_peers
+            if me not in view.grid.place and self._key:
+                return "waiting", "for admission" if me is None else "for a seat"
+            if view.state.step == 0 and voters < needed:
+                return "waiting", f"{voters} of the {needed} peers that the run needs have joined"
+        return condition, reason
+
+    def _describe(self, status: str | None) -> Overview:
+        chain, log, view = self._chain, self._log, self._chain.view
+        me = next((peer for peer, member in enumerate(view.state.members) if member.key == self._key), None)
+        condition, reason = self._condition(status, me)
+        steps = list(log.steps)[-AVERAGED_STEPS:]
+        juries = log.juries | chain.juries
+        return Overview(
+            name=view.run.name,
+            run_id=view.domain.run_id.hex(),
+            task=view.run.task.name,
+            floats=view.run.calibration.floats,
+            me=me,
+            running=status is not None,
+            condition=condition,
+            reason=reason,
+            time=time.time(),
+            last_commit_time=log.last_commit_time,
+            step=view.state.step,
+            steps=view.run.steps,
+            height=view.state.height,
+            loss=log.loss,
+            losses=log.curve.points(),
+            step_seconds=fmean(step.seconds for step in steps) if steps else None,
+            phases={phase: fmean(step.phases[phase] for step in steps) for phase in PHASES if steps},
+            recent_steps=list(log.steps),
+            gradients=chain.gradients(),
+            radius=chain.radius(),
+            audits=chain.audits(),
+            resources=log.resources,
+            rows=view.grid.rows,
+            columns=view.grid.columns,
+            quorum=view.quorum,
+            peers=chain.peers(),
+            cases=chain.cases(),
+            bans=[replace(ban, jury=juries.get(peer)) for peer, ban in chain.bans.found.items()],
+            happenings=list(log.happenings),
+        )
