@@ -34,6 +34,8 @@ class Contributor:
             # This shows that I audit, but not whom: the target may be in any row.
             stage.post(owners, Abstain(stage.height))
             self._misses -= 1
+            if ctx.me not in view.benched:
+                ctx.note("abstained", step=stage.step)
             return then()
 
         def computed(result: Contribution | None) -> None:
