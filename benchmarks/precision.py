@@ -17,12 +17,11 @@ from itertools import product
 from pathlib import Path
 
 import numpy as np
-from precision_rivals import make_codec
 
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model, learning_rate
-from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.tasks import Machine, Task, Vector
 from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
 
@@ -70,7 +69,7 @@ def train_in_fp32(case: Case, task: Task, spec: OptimizerSpec) -> Vector:
 def train_in_swarm(case: Case, task: Task, spec: OptimizerSpec) -> Vector:
     initial = task.initial().copy()
     model = Model(spec, len(initial), initial)
-    codec = make_codec(len(initial), COLUMNS[case.peers], case.bits)
+    codec = Codec(len(initial), COLUMNS[case.peers], Precision(*map(int, case.bits)))
     radius = 0.0
     for step in range(case.steps):
         vectors = gradients(case, task, model.parameters, step)

@@ -1,9 +1,12 @@
+import mmap
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from numpy.linalg import norm
 
+from swarmgrad.numeric import _kernels
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 
@@ -47,12 +50,51 @@ def test_a_short_vector_is_still_spread_over_the_columns(columns):
     assert max(codec.take(j, vector).sum() for j in range(columns)) <= 1.1 * 1000 / columns
 
 
-def test_rounding_is_unbiased():
-    codec, gradient = Codec(512, 1, Precision()), normal(512) ** 3
+@pytest.mark.parametrize("bits", [1, 3, 8])
+@pytest.mark.parametrize("power", [1, 9], ids=["even", "spiky"])
+def test_rounding_is_unbiased(bits, power):
+    codec, gradient = Codec(512, 1, Precision(input_bits=bits)), normal(512) ** power
     errors = np.array(
         [codec.decode("input", 0, item) - gradient for item in pack_all(codec, [gradient] * 900)]
     )
-    assert norm(errors.mean(axis=0)) < 1.3 * norm(errors, axis=1).mean() / 30
+    chance, last_tick = 1 / 30, 2.0 ** (bits - 13)
+    assert norm(errors.mean(axis=0)) < 1.3 * np.hypot(chance, last_tick) * norm(errors, axis=1).mean()
+
+
+@pytest.mark.parametrize("bits", range(1, 9))
+@pytest.mark.parametrize("shape", ["even", "spiky", "constant"])
+def test_rounding_error_is_that_of_uniform_noise(bits, shape):
+    """The largest of 128 normal values has a mean square of 8.2, and uniform noise a variance of 1/12."""
+    gradient = {
+        "even": normal(20_000),
+        "spiky": normal(20_000) ** 5,
+        "constant": np.ones(20_000, np.float32),
+    }[shape]
+    codec = Codec(20_000, 1, Precision(input_bits=bits))
+    error = codec.decode("input", 0, codec.encode(gradient, b"")[0]) - codec.take(0, gradient)
+    assert (norm(error) / norm(gradient)) ** 2 < 1.1 * 8.2 * (2 / (2**bits - 1)) ** 2 / 12
+
+
+def test_any_array_of_the_right_shape_is_a_gradient():
+    codec, gradient = Codec(300, 2, Precision()), normal(300)
+    unaligned = np.frombuffer(b"x" + gradient.tobytes(), np.float32, offset=1)
+    for other in unaligned, gradient.astype(np.float64), gradient.repeat(2)[::2]:
+        assert codec.encode(other, b"") == codec.encode(gradient, b"")
+
+
+def test_offsets_past_32_bits_do_not_wrap():
+    """Only the last column's few pages are ever touched."""
+    floats, columns = 2**32 + 2**23, 2**16
+    try:
+        gradient = np.frombuffer(mmap.mmap(-1, 4 * floats, mmap.MAP_PRIVATE), np.float32)
+    except OSError:
+        pytest.skip("this machine will not reserve 17 GB of addresses")
+    codec = Codec(floats, columns, Precision())
+    nothing = bytes(codec.size("input"))
+    gradient[-1] = 3
+    assert _kernels.gap(codec.shape, columns - 1, codec.bits["input"], nothing, gradient) == pytest.approx(
+        (3, 3)
+    )
 
 
 def test_values_that_are_not_finite_count_as_zero():
@@ -107,7 +149,7 @@ def test_the_aggregate_stays_within_half_the_radius():
 @settings(deadline=None)
 @given(st.data(), st.integers(1, 600), st.sampled_from([0.0, 1e-30, 1.0, 1e300]))
 def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
-    codec = Codec(floats, 2, Precision())
+    codec = Codec(floats, 2, Precision(*(data.draw(st.integers(1, 8)) for _ in range(3))))
 
     def hostile(stage):
         size = codec.size(stage)
@@ -134,6 +176,10 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
         lambda codec: codec.decode("slice", 0, bytes(codec.size("slice") - 1)),
         lambda codec: codec.aggregate([bytes(codec.size("slice"))], 1.0),
         lambda codec: Codec(100, 2, Precision(input_bits=9)),
+        lambda codec: codec.tile(2, [bytes(codec.size("input"))], 1.0, b""),
+        lambda codec: codec.tile(0, [bytes(codec.size("input"))], float("nan"), b""),
+        lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [2**64], 1.0, b""),
+        lambda codec: codec.take(-1, normal(100)),
         lambda codec: Codec(0, 2, Precision()),
     ],
 )

@@ -1,54 +1,64 @@
 """Peers agree only if these digests are the same on every machine. Changing one changes the run format."""
 
-import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from blake3 import blake3
 
+from swarmgrad.errors import UserError
+from swarmgrad.numeric import _kernels, model, selftest
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
-    (1, 3, (4, 4, 8), "adamw"): "54100cd94cb941fb",
-    (100, 2, (4, 4, 4), "sgd"): "6776f804c6807cd6",
-    (40_001, 3, (4, 4, 8), "adamw"): "412b9254c8e570e1",
-    (40_001, 1, (8, 8, 8), "sgd"): "99c7d0770107c4e2",
+    (1, 3, (4, 4, 8), "adamw"): "5d32c2ee69165cf6",
+    (100, 2, (3, 3, 3), "sgd"): "ca4f0f0074cee78b",
+    (40_001, 3, (3, 3, 4), "adamw"): "d7cb76fa0512cacb",
+    (40_001, 1, (1, 2, 5), "sgd"): "fbae34c25ae3ac3d",
+    (40_001, 2, (6, 7, 8), "adamw"): "a734b7084a83935a",
 }
 
 
-def vector(floats, label):
-    """Heavy tails, a run of zeros and a run of subnormal numbers, from no library's random stream."""
-    values = np.frombuffer(blake3(label).digest(2 * floats), "<i2").astype(np.float32) / 32768
-    values *= values * values
-    values[1000:1700] = 0
-    values[2000:2700] *= np.float32(2.0**-130)
-    return values
-
-
 def transcript(floats, columns, bits, optimizer):
-    codec, record = Codec(floats, columns, Precision(*bits)), blake3()
     spec = OptimizerSpec(optimizer, warmup_steps=2, decay_steps=4)
-    model = Model(spec, floats - floats // 10, vector(floats, b"initial"))
-    for step, radius in enumerate([1e9, 30.0, 0.25, 1e9]):
-        gradients = [vector(floats, b"%d %d" % (step, peer)) * np.float32(peer + 1) for peer in range(6)]
-        inputs = [codec.encode(gradient, b"%d" % peer) for peer, gradient in enumerate(gradients)]
-        slices = []
-        for j in range(columns):
-            held = [packed[j] for packed in inputs] + [blake3(b"%d" % j).digest(codec.size("input"))]
-            tiles = [codec.tile(j, row, radius, b"tile") for row in (held[:1], held[1:3], held[3:])]
-            final = codec.slice(j, [tile.data for tile in tiles], [1, 2, 4], radius, b"slice")
-            for result in (*tiles, final):
-                record.update(bytes(result.data) + struct.pack("<dd", result.spread, result.norm))
-            record.update(b"".join(held) + struct.pack("<d", codec.gap(j, gradients[1], held[0], b"0")))
-            slices.append(final.data)
-        record.update(model.apply(codec, slices, radius))
-    for array in model.arrays:
-        record.update(array.astype("<f4").tobytes())
-    return record.hexdigest(8)
+    return selftest.transcript(floats, columns, Precision(*bits), spec)
+
+
+@pytest.fixture(params=_kernels.builds())
+def build(request):
+    _kernels.use_build(request.param)
+    yield
+    _kernels.use_build(_kernels.builds()[-1])
 
 
 @pytest.mark.parametrize("case", CASES, ids=str)
-def test_four_steps_give_the_published_bytes(case):
+def test_every_build_gives_the_published_bytes(build, case):
     assert transcript(*case) == CASES[case]
+
+
+def test_threads_do_not_disturb_each_other():
+    with ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(lambda case: transcript(*case), [*CASES] * 3)) == [*CASES.values()] * 3
+
+
+def test_a_library_that_flushes_subnormal_numbers_changes_nothing():
+    torch = pytest.importorskip("torch")
+    codec, subnormal = Codec(128, 1, Precision()), np.full(128, 1e-39, np.float32)
+    expected = codec.encode(subnormal, b"")
+    assert expected != codec.encode(np.zeros(128, np.float32), b"")
+    torch.set_flush_denormal(True)
+    try:
+        assert codec.encode(subnormal, b"") == expected
+    finally:
+        torch.set_flush_denormal(False)
+
+
+def test_the_self_test_passes_a_sound_build(build):
+    selftest.check_arithmetic()
+
+
+def test_the_self_test_notices_a_small_error(monkeypatch):
+    exact = model.learning_rate
+    monkeypatch.setattr(model, "learning_rate", lambda spec, step: exact(spec, step) * (1 + 2e-7))
+    with pytest.raises(UserError, match="reinstall"):
+        selftest.check_arithmetic()

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.codec import KEY_BYTES, Codec
 from swarmgrad.numeric.specs import Precision
 
 FLOATS = 200_000
@@ -51,8 +51,18 @@ def test_anything_but_zero_is_far_from_a_zero_gradient():
     assert 1 < gap(np.zeros(FLOATS, np.float32), normal(0) * np.float32(1e-9)) < np.inf
 
 
-def test_a_huge_scale_does_not_hide_a_withheld_gradient():
-    forged = bytearray(CODEC.size("input"))
-    scales = 2 * len(CODEC.take(1, normal(0))) // 128
-    forged[:scales] = b"\xff" * scales
-    assert CODEC.gap(1, normal(0), forged, SEED) > 1
+@pytest.mark.parametrize("inflation", [2, 1000])
+def test_wide_intervals_do_not_hide_a_lie(inflation):
+    """The forger sends the levels of a zero gradient, with steps wide enough to cover the true one."""
+    bits = Precision().input_bits
+    block = np.dtype([("step", "<u2"), ("levels", "u1", 16 * bits)])
+    forged, wide = (bytearray(CODEC.encode(normal(0) * factor, SEED)[1]) for factor in (0, inflation))
+    steps = np.frombuffer(wide, block, offset=KEY_BYTES)["step"]
+    np.frombuffer(forged, block, offset=KEY_BYTES)["step"] = steps
+    assert CODEC.gap(1, normal(0), forged, SEED) > 0.9 * (inflation - 1)
+
+
+def test_one_changed_level_has_a_gap():
+    forged = bytearray(CODEC.encode(normal(0), SEED)[1])
+    forged[1000] ^= 1
+    assert CODEC.gap(1, normal(0), forged, SEED) > 0

@@ -38,18 +38,19 @@ def pack(codec, vectors):
     return [codec.encode(vector, b"%d" % index)[0] for index, vector in enumerate(vectors)]
 
 
-@pytest.mark.parametrize(("precision", "tolerance"), [(Precision(8, 8, 8), 0.015), (Precision(), 0.3)])
+@pytest.mark.parametrize("bits", [3, 4, 8])
 @pytest.mark.parametrize("count", [2, 7, 33, 99])
 @pytest.mark.parametrize("radius", [30.0, 1e9])
-def test_a_tile_agrees_with_byzfl(centered_clipping, precision, tolerance, count, radius):
-    codec, vectors = Codec(FLOATS, 1, precision), gradients(count, signal=1)
+def test_a_tile_agrees_with_byzfl(centered_clipping, bits, count, radius):
+    codec, vectors = Codec(FLOATS, 1, Precision(bits, bits, bits)), gradients(count, signal=1)
     vectors[: count // 6] *= -1000
     oracle, centre = centered_clipping(), np.zeros(FLOATS)
     for _ in range(3):
         oracle.tau = min(radius, 1.5 * float(np.sort(norm(vectors - centre, axis=1))[(count - 1) // 2]))
         centre = oracle(vectors.astype(np.float64))
     tile = codec.tile(0, pack(codec, vectors), radius, b"")
-    assert norm(codec.decode("tile", 0, tile.data) - centre) < tolerance * norm(centre)
+    two_roundings = np.sqrt(2 * 8.2 / 12) * 2 / (2**bits - 1)  # As in test_codec.py.
+    assert norm(codec.decode("tile", 0, tile.data) - centre) < 1.1 * two_roundings * norm(centre)
 
 
 ATTACKS = {

@@ -1,13 +1,12 @@
 """The state that all peers share, and the optimizer that advances it to the same bytes everywhere."""
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
 
 from swarmgrad.crypto.hashing import Buffer, digest
-from swarmgrad.numeric.blocks import Floats
-from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric import _kernels
+from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.specs import OptimizerSpec
 
 
@@ -31,30 +30,15 @@ class Model:
 
     def apply(self, codec: Codec, slices: Sequence[Buffer], radius: float) -> bytes:
         """Take one step with the committed aggregate, and return the new state hash."""
-        if codec.floats != len(self.parameters):
-            raise ValueError(f"the codec has {codec.floats} floats and the model {len(self.parameters)}")
-        whole = codec.aggregate(slices, radius)
-        spec, rate = self.spec, learning_rate(self.spec, self.step)
-        weights, gradient = self.parameters[: self.trainable], whole[: self.trainable]
+        spec = self.spec
+        aggregate = codec.shape, codec.bits["slice"], tuple(slices), radius / 2
+        settings = learning_rate(spec, self.step), spec.weight_decay, spec.momentum, spec.beta2, spec.epsilon
+        _kernels.apply(*aggregate, settings, self.step + 1, self.trainable, *self.arrays)
         self.step += 1
-        mean = self._moments[0]
-        mean *= spec.momentum
-        if spec.name == "adamw":
-            square = self._moments[1]
-            mean += gradient * (1 - spec.momentum)
-            square *= spec.beta2
-            square += gradient * gradient * (1 - spec.beta2)
-            spread = np.sqrt(square) * (1 / math.sqrt(1 - _power(spec.beta2, self.step))) + spec.epsilon
-            weights *= 1 - rate * spec.weight_decay
-            weights -= mean / spread * (rate / (1 - _power(spec.momentum, self.step)))
-        else:
-            mean += gradient + weights * spec.weight_decay
-            weights -= mean * rate
-        self.parameters[self.trainable :] -= whole[self.trainable :]
         return self.state_hash()
 
     def state_hash(self) -> bytes:
-        return digest(self.parameters.astype("<f4", copy=False).view(np.uint8).data)
+        return digest(self.parameters.view(np.uint8).data)
 
 
 def learning_rate(spec: OptimizerSpec, step: int) -> float:
@@ -67,14 +51,3 @@ def learning_rate(spec: OptimizerSpec, step: int) -> float:
     if step < spec.decay_steps:
         progress = (step - spec.warmup_steps) / (spec.decay_steps - spec.warmup_steps)
     return spec.learning_rate * (1 - progress * (1 - spec.final_rate_share))
-
-
-def _power(base: float, exponent: int) -> float:
-    """Repeated squaring, since `pow` differs between machines."""
-    result = 1.0
-    while exponent:
-        if exponent & 1:
-            result *= base
-        base *= base
-        exponent >>= 1
-    return result

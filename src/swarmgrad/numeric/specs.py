@@ -10,9 +10,9 @@ Fraction = Annotated[float, Meta(ge=0, lt=1)]
 class Precision(Struct, frozen=True, forbid_unknown_fields=True):
     """Bits for each float at the three stages of a step."""
 
-    input_bits: int = 4
-    tile_bits: int = 4
-    slice_bits: int = 8
+    input_bits: int = 3
+    tile_bits: int = 3
+    slice_bits: int = 3
 
 
 class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):

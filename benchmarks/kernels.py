@@ -1,0 +1,76 @@
+"""The CPU time of one peer's arithmetic in one step: an encode, two tiles, a slice and an apply.
+
+    python benchmarks/kernels.py --floats 10000000 --rows 21 --columns 6 --processes 32
+
+With several processes, all run at once and compete for the memory bus.
+"""
+
+import argparse
+import multiprocessing
+import statistics
+import time
+from collections import defaultdict
+from threading import Barrier
+
+import numpy as np
+
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.model import Model
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+
+STEP = {"encode": 1, "tile": 2, "slice": 1, "apply": 1}
+"""How often a peer makes each call in a step."""
+RADIUS = 1e9
+
+
+def run_peer(args: argparse.Namespace, start: Barrier) -> dict[str, list[float]]:
+    if args.build:
+        from swarmgrad.numeric import _kernels
+
+        _kernels.use_build(args.build)
+    codec = Codec(args.floats, args.columns, Precision(*map(int, args.bits)))
+    gradient = np.random.default_rng(0).standard_normal(args.floats, np.float32)
+    model = Model(OptimizerSpec(), args.floats, gradient.copy())
+    inputs = [codec.encode(gradient, b"%d" % peer)[0] for peer in range(args.columns)]
+    tiles = [codec.tile(0, inputs, RADIUS, b"%d" % row).data for row in range(args.rows)]
+    weights = [args.columns] * args.rows
+    slices = [bytearray(codec.slice(0, tiles, weights, RADIUS, b"").data) for _ in range(args.columns)]
+    model.apply(codec, slices, RADIUS)
+    calls = {
+        "encode": lambda: codec.encode(gradient, b""),
+        "tile": lambda: codec.tile(0, inputs, RADIUS, b""),
+        "slice": lambda: codec.slice(0, tiles, weights, RADIUS, b""),
+        "apply": lambda: model.apply(codec, slices, RADIUS),
+        "hash alone": model.state_hash,
+        "gap": lambda: codec.gap(0, gradient, inputs[0], b"0"),
+    }
+    seconds = defaultdict(list)
+    start.wait()
+    for _ in range(args.steps):
+        for name, call in calls.items():
+            before = time.process_time()
+            call()
+            seconds[name].append(time.process_time() - before)
+    return seconds
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--floats", type=int, default=10_000_000)
+    parser.add_argument("--rows", type=int, default=21)
+    parser.add_argument("--columns", type=int, default=6)
+    parser.add_argument("--bits", default="", help="input, tile and slice bits, such as 444")
+    parser.add_argument("--build", help="scalar, vector128, avx2 or avx512; the fastest by default")
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--steps", type=int, default=20)
+    args = parser.parse_args()
+    with multiprocessing.Manager() as manager, multiprocessing.Pool(args.processes) as pool:
+        start = manager.Barrier(args.processes)
+        peers = pool.starmap(run_peer, [(args, start)] * args.processes, chunksize=1)
+    medians = {name: statistics.median(t for peer in peers for t in peer[name]) for name in peers[0]}
+    medians["step"] = sum(count * medians[name] for name, count in STEP.items())
+    print("CPU ms:", ", ".join(f"{name} {1e3 * value:.3g}" for name, value in medians.items()))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,119 @@
+/* Python buffers as kernel arguments. Every length is checked here, so no call can reach outside one. */
+#pragma once
+
+#include <Python.h>
+
+#include "kernels.h"
+
+/* No product of these overflows 64 bits. */
+#define MAX_FLOATS ((int64_t)1 << 40)
+#define MAX_COUNT ((int64_t)1 << 16)
+
+static bool refuse(const char *message) {
+    PyErr_SetString(PyExc_ValueError, message);
+    return false;
+}
+
+/* A converter for "O&", from the tuple (floats, columns). */
+static int to_layout(PyObject *shape, void *target) {
+    long long floats, columns;
+    if (!PyArg_Parse(shape, "(LL)", &floats, &columns)) return false;
+    if (floats < 1 || floats > MAX_FLOATS || columns < 1 || columns > MAX_COUNT) {
+        return refuse("a codec takes 1 to 2**40 floats and 1 to 65536 columns");
+    }
+    int64_t share = (floats + columns - 1) / columns, width = share < BLOCK ? share : BLOCK;
+    *(Layout *)target = (Layout){floats, columns, width, (share + width - 1) / width};
+    return true;
+}
+
+static int to_bits(PyObject *number, void *target) {
+    if (!PyArg_Parse(number, "i", target)) return false;
+    return (*(int *)target >= 1 && *(int *)target <= MAX_BITS) || refuse("each stage takes 1 to 8 bits");
+}
+
+static int to_radius(PyObject *number, void *target) {
+    if (!PyArg_Parse(number, "d", target)) return false;
+    return *(double *)target >= 0 || refuse("a radius cannot be negative or NaN");
+}
+
+/* The buffers that one call has borrowed. They cannot move or shrink while the GIL is released. */
+typedef struct Loan {
+    Py_buffer view;
+    struct Loan *earlier;
+} Loan;
+
+static Py_buffer *borrow(Loan **loans, PyObject *owner, int flags) {
+    Loan *loan = PyMem_Malloc(sizeof(Loan));
+    if (!loan) return (Py_buffer *)PyErr_NoMemory();
+    if (PyObject_GetBuffer(owner, &loan->view, flags) < 0) {
+        PyMem_Free(loan);
+        return NULL;
+    }
+    loan->earlier = *loans;
+    *loans = loan;
+    return &loan->view;
+}
+
+static void give_back(Loan *loans) {
+    while (loans) {
+        Loan *earlier = loans->earlier;
+        PyBuffer_Release(&loans->view);
+        PyMem_Free(loans);
+        loans = earlier;
+    }
+}
+
+static bool borrow_floats(Loan **loans, PyObject *owner, int64_t count, int flags, float **floats) {
+    Py_buffer *view = borrow(loans, owner, flags | PyBUF_C_CONTIGUOUS | PyBUF_FORMAT);
+    if (!view) return false;
+    *floats = view->buf;
+    if (view->ndim == 1 && !strcmp(view->format, "f") && view->len == count * (int64_t)sizeof(float))
+        return true;
+    PyErr_Format(PyExc_ValueError, "expected a flat vector of %lld float32 values", (long long)count);
+    return false;
+}
+
+static bool check_column(const Layout *layout, int64_t column) {
+    return (column >= 0 && column < layout->columns) || refuse("there is no such column");
+}
+
+static bool borrow_slice(Loan **loans, PyObject *owner, const Layout *layout, int64_t column, int bits,
+                         Slice *slice) {
+    Py_buffer *view = check_column(layout, column) ? borrow(loans, owner, PyBUF_SIMPLE) : NULL;
+    if (!view) return false;
+    *slice = (Slice){view->buf, column, bits};
+    long long size = packed_bytes(layout->blocks, bits);
+    if (view->len != size)
+        PyErr_Format(PyExc_ValueError, "expected %lld packed bytes, not %zd", size, view->len);
+    return view->len == size;
+}
+
+/* Memory that lasts as long as the loans. */
+static void *scratch(Loan **loans, int64_t count, size_t size) {
+    PyObject *owner = PyByteArray_FromStringAndSize(NULL, count * (Py_ssize_t)size);
+    Py_buffer *view = owner ? borrow(loans, owner, PyBUF_WRITABLE) : NULL;
+    Py_XDECREF(owner);
+    return view ? view->buf : NULL;
+}
+
+/* One slice for each column, in order. */
+static Slice *borrow_columns(Loan **loans, PyObject *owners, const Layout *layout, int bits) {
+    if (PyTuple_Size(owners) != layout->columns) {
+        refuse("expected one slice for each column");
+        return NULL;
+    }
+    Slice *slices = scratch(loans, layout->columns, sizeof(Slice));
+    for (int64_t i = 0; slices && i < layout->columns; i++) {
+        if (!borrow_slice(loans, PyTuple_GetItem(owners, i), layout, i, bits, &slices[i])) return NULL;
+    }
+    return slices;
+}
+
+/* A bytes object that holds `key`, for a kernel to fill before anyone else sees it. */
+static PyObject *new_slice(const Layout *layout, int64_t column, int bits, uint64_t key, Slice *slice) {
+    PyObject *packed = PyBytes_FromStringAndSize(NULL, packed_bytes(layout->blocks, bits));
+    if (!packed) return NULL;
+    *slice = (Slice){(uint8_t *)PyBytes_AsString(packed), column, bits};
+    for (int i = 0; i < KEY_BYTES; i++) slice->bytes[i] = (uint8_t)(key >> 8 * i);
+    return packed;
+}

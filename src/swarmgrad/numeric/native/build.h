@@ -1,0 +1,6 @@
+/* One build of all the kernels. The including file defines WIDTH, NAME and KERNELS. */
+#include "clipping.h"
+#include "inputs.h"
+#include "update.h"
+
+const Kernels KERNELS = {NAME, encode, clip, gap, decode, aggregate, apply};

@@ -1,0 +1,23 @@
+#include "kernels.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#ifdef __clang__
+#pragma clang attribute push(__attribute__((target("avx512f,avx512bw,avx512dq,avx512vl"))),                  \
+                             apply_to = function)
+#else
+#pragma GCC target("avx512f,avx512bw,avx512dq,avx512vl")
+#endif
+
+#define WIDTH 16
+#define NAME "avx512"
+#define KERNELS avx512_kernels
+#define WIDEN_BYTES(source) _mm512_cvtepu8_epi32(_mm_loadu_si128((const __m128i *)(source)))
+#define MULTIPLY_PAIRS(a, b) _mm512_madd_epi16((__m512i)(a), (__m512i)(b))
+#include "build.h"
+
+#ifdef __clang__
+#pragma clang attribute pop
+#endif
+#endif

@@ -1,0 +1,56 @@
+"""A few steps with a known outcome. A peer that computed other bytes would sign them, and be banned."""
+
+import struct
+
+import numpy as np
+from blake3 import blake3
+
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.codec import Codec, Floats
+from swarmgrad.numeric.model import Model
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+
+EXPECTED = "b74c6d3d05df9d59"
+_RADII = (1e9, 30.0, 0.25, 1e9)
+
+
+def check_arithmetic() -> None:
+    """Call once before signing anything. It takes a few milliseconds."""
+    if transcript(4001, 2, Precision(3, 4, 8), OptimizerSpec(warmup_steps=2, decay_steps=4)) != EXPECTED:
+        raise UserError(
+            "this build's arithmetic differs from other peers': reinstall swarmgrad with CFLAGS unset"
+        )
+
+
+def transcript(floats: int, columns: int, precision: Precision, spec: OptimizerSpec) -> str:
+    """A digest of all that is computed in four steps with six honest inputs and one of random bytes."""
+    codec, record = Codec(floats, columns, precision), blake3()
+    model = Model(spec, floats - floats // 10, _awkward_vector(floats, b"initial", 1))
+    for step, radius in enumerate(_RADII):
+        gradients = [_awkward_vector(floats, b"%d %d" % (step, peer), peer + 1) for peer in range(6)]
+        inputs = [codec.encode(gradient, b"%d" % peer) for peer, gradient in enumerate(gradients)]
+        slices = []
+        for j in range(columns):
+            held = [packed[j] for packed in inputs] + [blake3(b"%d" % j).digest(codec.size("input"))]
+            tiles = [codec.tile(j, row, radius, b"tile") for row in (held[:1], held[1:3], held[3:])]
+            final = codec.slice(j, [tile.data for tile in tiles], [1, 2, 4], radius, b"slice")
+            for result in (*tiles, final):
+                record.update(bytes(result.data) + struct.pack("<dd", result.spread, result.norm))
+            record.update(b"".join(held) + struct.pack("<d", codec.gap(j, gradients[1], held[0], b"0")))
+            slices.append(final.data)
+        record.update(model.apply(codec, slices, radius))
+    for array in model.arrays:
+        record.update(array.tobytes())
+    return record.hexdigest(8)
+
+
+def _awkward_vector(floats: int, label: bytes, scale: int) -> Floats:
+    """Heavy tails, zeros, subnormal numbers and some that are not finite, from no library's random stream."""
+    values: Floats = np.frombuffer(blake3(label).digest(2 * floats), "<i2") / np.float32(32768)
+    values *= values * values * scale
+    values[1000:1700] = 0
+    bits = values.view(np.uint32)
+    bits[2000:2700] &= 0x807FFFFF
+    bits[3000:3020] |= 0x7F800000
+    values[3020:3021] = np.inf
+    return values
