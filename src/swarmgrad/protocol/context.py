@@ -73,6 +73,8 @@ class Context:
         self.timers: list[tuple[float, int, Scope, Callable[[], None]]] = []
         self._order = itertools.count()
         self._blobs: dict[bytes, tuple[Blob, int]] = {}
+        self.unhurried: set[bytes] = set()
+        """Held blobs for which no step waits."""
         self.forever = Scope(self)
 
     @property
@@ -133,6 +135,7 @@ class Context:
         """Forget what the last commit made useless."""
         self.committed_at = self.now
         self._blobs = {digest: entry for digest, entry in self._blobs.items() if entry[1] >= self.view.height}
+        self.unhurried &= self._blobs.keys()
         self.timers = [timer for timer in self.timers if timer[2].open]
         heapq.heapify(self.timers)
 

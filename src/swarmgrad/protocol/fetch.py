@@ -13,6 +13,7 @@ from swarmgrad.protocol.run import PeerId
 REPEATS = 3
 """How often one peer may have the same blob from me within a minute."""
 READS_PER_PEER = 8
+PICKY_SWEEPS = 4
 
 
 @dataclass(eq=False)
@@ -110,16 +111,21 @@ class Fetcher:
         pull.scope.after(delay, fire)
 
     def _choose(self, pull: _Pull) -> PeerId | None:
+        """Asking a silent peer costs a timeout, so the responsive get a few sweeps first."""
         ctx = self._ctx
         choices = [peer for peer in pull.preferred if peer in ctx.links and peer not in pull.tried]
+        picky = not pull.exclusive and pull.sweeps % PICKY_SWEEPS != PICKY_SWEEPS - 1
+        if picky:
+            choices = [peer for peer in choices if self._is_responsive(peer)]
         if not choices and not pull.exclusive and len(pull.tried) < len(pull.preferred) + 4:
             choices = sorted(ctx.links - pull.tried)
+            if picky and any(map(self._is_responsive, ctx.links)):
+                choices = [peer for peer in choices if self._is_responsive(peer)]
         busy = Counter(other.source for pulls in self._pulls.values() for other in pulls if other.scope.open)
-        return min(
-            ctx.random.sample(choices, min(4, len(choices))),
-            key=lambda peer: (not ctx.is_lively(peer), ctx.strikes["fetch", peer] + busy[peer]),
-            default=None,
-        )
+        return min(ctx.random.sample(choices, min(3, len(choices))), key=busy.__getitem__, default=None)
+
+    def _is_responsive(self, peer: PeerId) -> bool:
+        return self._ctx.is_lively(peer) and not self._ctx.strikes["fetch", peer]
 
     def _ask(self, pull: _Pull) -> None:
         ctx = self._ctx
@@ -167,7 +173,7 @@ class Server:
             answer(blobs[0], fresh=False)
 
         if (blob := ctx.held(digest)) or self._reading[sender] >= READS_PER_PEER:
-            answer(blob, fresh=sender in ctx.view.grid.place)
+            answer(blob, fresh=sender in ctx.view.grid.place and digest not in ctx.unhurried)
         else:
             self._reading[sender] += 1
             ctx.forever.run(ReadBlobs([digest]), read)

@@ -37,7 +37,7 @@ class Gather:
         tardy = sorted(
             (p for p in reachable if p != ctx.me and self._strikes(p) >= STRIKES), key=self._strikes
         )
-        self._missing = set(reachable).difference(tardy[::-1][: len(reachable) // 2])
+        self._missing = set(reachable).difference(tardy[::-1][: (len(reachable) + 1) // 3])
         self._others = len(self._missing - {ctx.me})
         scope.after(0, self._review)
 

@@ -44,6 +44,8 @@ class TileOwner:
 
         def publish(result: Clipping) -> None:
             bundle = result.parts[0]
+            if len(inputs) > 1:
+                ctx.unhurried.add(bundle.digest)
             for part in result.parts:
                 ctx.hold(part, stage.height + CHALLENGE_BLOCKS)
             tile = Tile(
