@@ -1,7 +1,7 @@
 """Making a run: measure the task, and write the file that every peer will hold."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
@@ -26,8 +26,8 @@ class Charter:
     steps: int
     task: TaskSpec
     optimizer: OptimizerSpec
-    precision: Precision = Precision()
-    rules: Rules = Rules()
+    precision: Precision = field(default_factory=Precision)
+    rules: Rules = field(default_factory=Rules)
 
 
 def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[Run, list[Blob]]:

@@ -1,10 +1,12 @@
 """A peer's folder: its key, the run file and its own settings."""
 
+import fcntl
 import os
 import secrets
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
@@ -13,15 +15,18 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.packs import sync_directory
-from swarmgrad.protocol.run import Run, decode_run
+from swarmgrad.protocol.run import Address, Run, decode_run
 
 FORMAT = 1
 _KEY_PREFIX = f"swarmgrad-key-{FORMAT}"
 
+Network = Literal["machine", "private", "internet"]
+"""Where a run's members are: on one machine's loopback, in a private network, or anywhere."""
+
 
 class Contact(Struct, frozen=True):
-    key: bytes
-    address: str
+    key: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    address: Address
 
 
 class Pass(Struct, frozen=True):
@@ -37,6 +42,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """`host:port` to accept links on, or empty to only dial out."""
     address: str = ""
     """`host:port` at which others can reach this peer, or empty behind NAT."""
+    network: Network | None = None
+    """By default, the network of the first founder that can be dialled."""
     contacts: tuple[Contact, ...] = ()
     invitation: Pass | None = None
     threads: Annotated[int, Meta(ge=1)] = 1
@@ -64,6 +71,10 @@ def write_durably(path: Path, data: bytes, mode: int = 0o644) -> None:
 @dataclass(frozen=True)
 class Home:
     path: Path
+
+    @classmethod
+    def default(cls) -> "Home":
+        return cls(Path.home() / ".swarmgrad")
 
     @property
     def key_file(self) -> Path:
@@ -95,11 +106,25 @@ class Home:
         except (FileNotFoundError, NotADirectoryError):
             raise UserError(f"{self.path} is not a peer's folder: it has no {path.name}") from None
 
-    def create_identity(self) -> Identity:
+    def refuse_if_running(self) -> None:
+        """A running peer holds the lock on its packs."""
+        with suppress(FileNotFoundError):
+            descriptor = os.open(self.path / "packs", os.O_RDONLY)
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise UserError(
+                    f"a peer is running in {self.path}: stop it, or choose another --home"
+                ) from None
+            finally:
+                os.close(descriptor)
+
+    def create_identity(self, seed: bytes | None = None) -> Identity:
         """Make a key unless there is one."""
         self.path.mkdir(parents=True, exist_ok=True)
         if not self.key_file.exists():
-            write_durably(self.key_file, f"{_KEY_PREFIX} {secrets.token_hex(32)}\n".encode(), 0o600)
+            secret = seed or secrets.token_bytes(32)
+            write_durably(self.key_file, f"{_KEY_PREFIX} {secret.hex()}\n".encode(), 0o600)
         return self.identity()
 
     def identity(self) -> Identity:

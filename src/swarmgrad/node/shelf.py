@@ -14,7 +14,7 @@ class Shelf:
     """Safe from several threads."""
 
     def __init__(self, folder: Path, request: Callable[[bytes], None] | None = None) -> None:
-        """`request` asks the swarm for a shard, which must then come to `deliver`. Without it, I am offline."""
+        """`request` asks the swarm for a shard, which then comes to `deliver`. Without it, I am offline."""
         self._folder, self._request = folder, request
         self._verified: set[bytes] = set()
         self._awaited: set[bytes] = set()
@@ -56,7 +56,8 @@ class Shelf:
     def stock(self, digests: list[bytes], limit_bytes: int) -> None:
         """Fetch shards ahead of need, so that the data outlives the founder."""
         with suppress(OSError):
-            for digest in digests:
+            # What is here counts first, or each restart would fetch another limit's worth.
+            for digest in sorted(digests, key=lambda digest: not (self._folder / digest.hex()).exists()):
                 limit_bytes -= self.path(digest).stat().st_size
                 if limit_bytes <= 0:
                     return

@@ -1,0 +1,108 @@
+"""From the options of `join` to a home that a peer can start from. A refusal leaves the home as it was."""
+
+import sys
+from argparse import Namespace
+from typing import Any
+
+from msgspec.structs import replace
+
+from swarmgrad.cli.terminal import say
+from swarmgrad.errors import UserError
+from swarmgrad.node import addresses, capacity
+from swarmgrad.node.bootstrap import fetch_run
+from swarmgrad.node.founding import settle
+from swarmgrad.node.home import Home, Settings
+from swarmgrad.node.invitations import Invite, check_admission, read_invite
+from swarmgrad.protocol.run import Run, decode_run
+from swarmgrad.tasks.custom import import_factory
+from swarmgrad.tasks.extras import require
+from swarmgrad.tasks.registry import BUILT_IN
+
+_LIBRARIES = {"text": ("torch",), "hf": ("transformers", "torch")}
+_PLACES = {"machine": "this machine", "private": "a private network", "internet": "the internet"}
+
+
+def enrol(arguments: Namespace) -> None:
+    home: Home = arguments.home
+    text = sys.stdin.read(1 << 16) if arguments.invite == ["-"] else " ".join(arguments.invite)
+    invite = read_invite(text) if arguments.invite else None
+    new = not home.run_file.exists()
+    if not new:
+        home.refuse_if_running()
+    settings = home.settings() if home.settings_file.exists() else Settings()
+    settings = _with_options(settings, arguments)
+    if invite:
+        settings = replace(
+            settings, network=invite.network, contacts=invite.callees, invitation=invite.entry_pass
+        )
+    data = _run_file(home, invite)
+    run = decode_run(data)
+    if invite:
+        check_admission(invite, run)
+    _check_address(settings, run, typed=bool(arguments.address or arguments.listen))
+    _check_installation(run)
+    capacity.check_room(run, home.path)
+    if new or arguments.disk_gb is not None:
+        settings = replace(settings, disk_bytes=_disk_budget(run, arguments.disk_gb))
+
+    had_key = home.key_file.exists()
+    home.create_identity() if new else home.identity()
+    home.save_settings(settings)
+    if new and had_key:
+        # This key may have voted from a disk that is gone. Left without a ledger, the peer allows for that.
+        home.save_run(data)
+    elif new:
+        settle(home, data)
+
+
+def _with_options(settings: Settings, arguments: Namespace) -> Settings:
+    given: dict[str, Any] = {name: getattr(arguments, name) for name in ("threads", "device", "archive")}
+    changes = {name: value for name, value in given.items() if value is not None}
+    if arguments.upload_mbit is not None:
+        changes["upload_mbit"] = arguments.upload_mbit or None
+    if arguments.behind_nat and (arguments.address or arguments.listen):
+        raise UserError("a peer behind NAT has no address: leave out --behind-nat, or --address and --listen")
+    if arguments.behind_nat or arguments.address or arguments.listen:
+        changes["address"], changes["listen"] = addresses.endpoints(arguments.address, arguments.listen)
+    return replace(settings, stop_at=arguments.steps, **changes)
+
+
+def _run_file(home: Home, invite: Invite | None) -> bytes:
+    if home.run_file.exists():
+        blob = home.run_blob()
+        if invite and invite.run_id != blob.digest:
+            raise UserError(f"{home.path} belongs to another run: choose another --home")
+        return bytes(blob.data)
+    if invite is None:
+        raise UserError(f"{home.path} holds no run: give an invitation, or the --home of a peer to resume")
+    say(f"Asking {', '.join(address for _, address in invite.contacts)} for the run file.")
+    with addresses.runner(invite.network) as runner:
+        return runner.run(fetch_run(invite.run_id, invite.callees))
+
+
+def _check_address(settings: Settings, run: Run, *, typed: bool) -> None:
+    network = addresses.run_network(settings, run)
+    if typed and not addresses.belongs(addresses.locate(settings.address), network):
+        raise UserError(
+            f"this run is on {_PLACES[network]}, where nobody can dial {settings.address}: "
+            "give the address that others see, or none to join from behind NAT"
+        )
+
+
+def _check_installation(run: Run) -> None:
+    """A peer that finds out later would have used up its invitation, and would hold a seat idle."""
+    if run.task.name in BUILT_IN:
+        require(*_LIBRARIES.get(run.task.name, ()))
+    else:
+        import_factory(run.task.name, run.task.code_digest)
+
+
+def _disk_budget(run: Run, gigabytes: float | None) -> int:
+    if gigabytes is None:
+        return capacity.store_budget(run, Settings().disk_bytes)
+    budget, needed = capacity.store_budget(run, int(gigabytes * 1e9)), capacity.history_needed(run)
+    if budget < needed:
+        raise UserError(
+            f"this run must keep {capacity.amount(needed)} of history beside its data: raise --disk-gb"
+        )
+    return budget

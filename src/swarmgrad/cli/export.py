@@ -1,0 +1,81 @@
+"""`swarmgrad export`: write the latest parameters that a peer holds."""
+
+import os
+import tempfile
+from argparse import ArgumentParser, Namespace
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import numpy as np
+from safetensors import SafetensorError
+from safetensors.numpy import save_file
+
+from swarmgrad.cli.terminal import say
+from swarmgrad.errors import UserError
+from swarmgrad.node.home import Home
+from swarmgrad.node.offline import Reader
+from swarmgrad.node.packs import sync_directory
+from swarmgrad.tasks.base import Task
+
+
+def configure(parser: ArgumentParser) -> None:
+    parser.add_argument("home", type=Path, metavar="HOME", help="a peer's folder; the peer may be running")
+    parser.add_argument(
+        "file",
+        type=Path,
+        metavar="FILE",
+        help="a .safetensors file. Under another name, the hf task writes a folder that transformers loads",
+    )
+
+
+def run(arguments: Namespace) -> None:
+    target: Path = arguments.file.resolve()
+    with closing(Reader(Home(arguments.home))) as reader:
+        task = reader.task
+        as_folder = target.suffix != ".safetensors" and type(task).export is not Task.export
+        _check_target(target, reader.home, as_folder=as_folder)
+        view = reader.view()
+        model = reader.latest_model(view)
+    state_hash = model.state_hash().hex()
+    with _atomically(target) as draft:
+        if as_folder:
+            draft.mkdir()
+            task.export(model.parameters, draft)
+        else:
+            tensors = {
+                name: np.require(array, None, "C") for name, array in task.tensors(model.parameters).items()
+            }
+            facts = {"run": reader.run_id.hex(), "step": str(model.step), "state_hash": state_hash}
+            try:
+                save_file(tensors, draft, {"format": "pt", **facts})
+            except SafetensorError as error:
+                raise UserError(f"cannot write {target} ({error}): check the disk's free space") from error
+    say(f"Wrote step {model.step}, with state hash {state_hash}, to {arguments.file}")
+    if model.step < view.state.step:
+        say(f"The ledger has reached step {view.state.step}, but this peer does not hold the later steps.")
+
+
+def _check_target(target: Path, home: Home, *, as_folder: bool) -> None:
+    if not target.parent.is_dir():
+        raise UserError(f"there is no folder {target.parent}: make it first")
+    if target.exists() and target.suffix != ".safetensors" and target.is_relative_to(home.path.resolve()):
+        raise UserError(f"{target} belongs to the peer: choose another name")
+    if as_folder and target.exists() and (not target.is_dir() or any(target.iterdir())):
+        raise UserError(f"{target} exists: remove it, or choose another name")
+    if not as_folder and target.exists() and not target.is_file():
+        raise UserError(f"{target} is not a file, and this export is one: choose another name")
+
+
+@contextmanager
+def _atomically(target: Path) -> Iterator[Path]:
+    """A path to write at, which replaces `target` once all of it is on disk."""
+    with tempfile.TemporaryDirectory(prefix=".export-", dir=target.parent) as folder:
+        draft = Path(folder, "draft")
+        yield draft
+        for path in (*draft.rglob("*"), draft):
+            descriptor = os.open(path, os.O_RDONLY)
+            os.fsync(descriptor)
+            os.close(descriptor)
+        draft.replace(target)
+    sync_directory(target.parent)

@@ -1,0 +1,67 @@
+"""`swarmgrad init`: found a run, with the organizer as its only member."""
+
+import shlex
+from argparse import ArgumentParser, Namespace
+from pathlib import Path
+
+from swarmgrad.cli.options import add_addresses, add_home
+from swarmgrad.cli.terminal import say
+from swarmgrad.errors import UserError
+from swarmgrad.node import addresses, capacity
+from swarmgrad.node.founding import found, settle
+from swarmgrad.node.home import Home, Settings
+from swarmgrad.node.runfile import TEMPLATE, RunFile
+from swarmgrad.protocol.signing import member_of
+
+
+def configure(parser: ArgumentParser) -> None:
+    parser.add_argument("file", type=Path, nargs="?", default=Path("run.toml"), metavar="RUN.toml")
+    parser.add_argument("--example", action="store_true", help="only write a commented RUN.toml to edit")
+    add_home(parser)
+    add_addresses(parser)
+
+
+def run(arguments: Namespace) -> None:
+    file: Path = arguments.file
+    home: Home = arguments.home
+    if arguments.example:
+        return _write_example(file)
+    if home.run_file.exists():
+        raise UserError(f"{home.path} holds a run already: choose another --home")
+    address, listen = addresses.endpoints(arguments.address, arguments.listen)
+    if not address:
+        raise UserError(
+            "add --address HOST:PORT with where volunteers can reach this machine, "
+            "or --address 127.0.0.1:7433 to try it on this machine alone"
+        )
+    network = addresses.locate(address)
+    charter = RunFile(file).charter(home.shards)
+    say(f"Prepared {len(charter.task.shards)} data shards. Calibrating the task.")
+    founded, initial = found(charter, home.shards, [member_of(home.create_identity(), address)])
+    budget = capacity.store_budget(founded, Settings().disk_bytes)
+    home.save_settings(Settings(listen=listen, address=address, network=network, disk_bytes=budget))
+    settle(home, founded.encode(), initial)
+
+    measured, option = (
+        founded.calibration,
+        "" if home == Home.default() else f" --home {shlex.quote(str(home.path))}",
+    )
+    say(f"Founded {founded.name!r} ({home.run_blob().digest.hex()[:12]}) in {home.path}.")
+    say(f"It trains {measured.trainable:,} parameters for {founded.steps:,} steps.")
+    say(f"Audits suspend above a gap of {measured.suspend_gap:.1g}, and ban above {measured.ban_gap:.1g}.")
+    memory, disk = capacity.memory_needed(founded), capacity.history_needed(founded)
+    say(f"A peer needs at least {capacity.amount(memory)} of memory and {capacity.amount(disk)} of disk.")
+    if network != "internet":
+        where = "on this machine" if network == "machine" else "in your network"
+        say(f"At {address}, only peers {where} can join.")
+    say(f"Start your peer:    swarmgrad join{option}")
+    return say(f"Invite a volunteer: swarmgrad invite{option}")
+
+
+def _write_example(file: Path) -> None:
+    try:
+        with file.open("x", encoding="utf-8") as output:
+            output.write(TEMPLATE)
+    except FileExistsError:
+        raise UserError(f"{file} exists: choose another name") from None
+    say(f"Wrote {file}. Edit it, then run: swarmgrad init {shlex.quote(str(file))} --address HOST:PORT")

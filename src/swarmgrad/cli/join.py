@@ -1,0 +1,47 @@
+"""`swarmgrad join`: run one peer. The same command resumes."""
+
+import os
+from argparse import ArgumentParser, BooleanOptionalAction, Namespace
+from pathlib import Path
+
+from swarmgrad.cli.options import add_addresses, add_home, between
+
+THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
+
+
+def configure(parser: ArgumentParser) -> None:
+    parser.add_argument(
+        "invite",
+        nargs="*",
+        metavar="INVITE",
+        help="needed only the first time; - reads it from standard input",
+    )
+    add_home(parser)
+    add_addresses(parser)
+    add = parser.add_argument
+    add("--behind-nat", action="store_true", help="forget the address, and only dial out, as a new peer does")
+    add("--threads", type=between(1, 4096), metavar="N", help="for computing gradients (default: 1)")
+    add("--device", help="the PyTorch device for gradients, such as cuda (default: cpu)")
+    add("--upload-mbit", type=between(0.0, 1e6), metavar="X", help="a cap in Mbit/s (default: 0, for none)")
+    add(
+        "--disk-gb",
+        type=between(0.0, 1e6),
+        metavar="X",
+        help="prune old steps to stay near this (default: 4)",
+    )
+    add("--archive", action=BooleanOptionalAction, help="keep every step and all evidence")
+    add("--steps", type=between(1, 1 << 40), metavar="K", help="leave once step K is committed")
+    add("--stay", action="store_true", help="after the last step, keep serving the model to latecomers")
+    add("--dashboard", metavar="[HOST:]PORT", help="serve the read-only dashboard, on loopback by default")
+    add("--tensorboard", type=Path, metavar="DIR", help="write TensorBoard logs there")
+    parser.epilog = "The options from --address to --archive are remembered."
+
+
+def run(arguments: Namespace) -> None:
+    home = arguments.home
+    threads = arguments.threads or (home.settings().threads if home.settings_file.exists() else 1)
+    # BLAS libraries read these once, when NumPy is first imported.
+    os.environ.update(dict.fromkeys(THREAD_VARIABLES, str(threads)))
+    from swarmgrad.cli.volunteer import take_part
+
+    take_part(arguments)

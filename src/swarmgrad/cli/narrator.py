@@ -1,0 +1,128 @@
+"""Tells a volunteer what the peer is doing, in a progress line and plain sentences."""
+
+import shutil
+import time
+from collections import deque
+from contextlib import suppress
+from typing import TextIO
+
+from swarmgrad.cli.terminal import inert
+from swarmgrad.node.events import Event
+from swarmgrad.protocol.context import Context
+
+TERMINAL_SECONDS, LOG_SECONDS = 0.2, 10.0
+REPEAT_SECONDS = 60.0
+MAX_LINE = 400
+_CLEAR_LINE = "\r\x1b[K"
+
+_SENTENCES = {
+    "paused": "Paused: {reason}. Training resumes by itself once enough are back.",
+    "unpaused": "Enough peers are back.",
+    "unreachable": "No peer can be reached ({reason}). Still trying.",
+    "refused": "Not admitted: {reason}.",
+    "downloading": "Downloading the model of step {step}.",
+    "diverged": "This machine's model differs from the swarm's at step {step}. Fetching the swarm's.",
+    "disk": "The disk is in trouble: {reason}.",
+    "resumed": "Taking part from step {step}.",
+    "banned": "{who} was banned at step {step}: {reason}.",
+    "leaving": "Leaving. Press Ctrl-C to stop at once.",
+}
+_NEWS = {
+    "joined": "{who} joined.",
+    "left": "{who} left.",
+    "evicted": "{who} lost its seat after a long absence.",
+    "readmitted": "{who} is back.",
+    "promoted": "{who} has passed probation.",
+    "suspended": "{who} was suspended for a while as {reason}.",
+}
+"""Told about others only once I take part, so that catching up does not recite the run's history."""
+
+
+class Narrator:
+    ctx: Context | None = None
+
+    def __init__(self, output: TextIO) -> None:
+        self._output, self._live = output, output.isatty()
+        self._applied: deque[Event] = deque(maxlen=20)
+        self._loss: float | None = None
+        self._shown_at = -LOG_SECONDS
+        self._last = "", 0.0
+        self._taking_part = False
+        self._line_is_open = False
+
+    def __call__(self, event: Event) -> None:
+        name, ctx = event["event"], self.ctx
+        if ctx is None:
+            return
+        if name in ("applied", "replayed"):
+            self._applied.append(event)
+            self._show_progress(ctx)
+        elif name == "loss":
+            self._loss = event["loss"]
+        elif (sentence := self._sentence(event, ctx)) and self._is_news(sentence):
+            self._last = sentence, time.monotonic()
+            self.say(sentence)
+        self._taking_part |= name == "resumed"
+
+    def _is_news(self, sentence: str) -> bool:
+        return sentence != self._last[0] or time.monotonic() > self._last[1] + REPEAT_SECONDS
+
+    def _sentence(self, event: Event, ctx: Context) -> str:
+        name, run, mine = event["event"], ctx.view.run, event.get("peer") == ctx.me
+        if name == "started":
+            address = f"at {ctx.options.address}" if ctx.options.address else "behind NAT"
+            return f"Running a peer of {run.name[:100]!r} {address}."
+        if name == "resumed" and not event["step"] and len(ctx.view.grid.voters) < run.rules.min_peers:
+            return f"Training starts once {run.rules.min_peers} peers have joined."
+        if name == "lingering":
+            until = "you press Ctrl-C" if event["stay"] else "this peer's neighbours have it too"
+            return f"The run has ended. Serving the model until {until}."
+        if name == "stopped":
+            kept = (
+                ""
+                if event["seat_released"]
+                else " This peer keeps its seat, so a small swarm may wait for it."
+            )
+            return f"Stopped.{kept} The same command resumes."
+        template = _SENTENCES.get(name) or (_NEWS.get(name) if mine or self._taking_part else None)
+        who = f"This peer (number {ctx.me})" if mine else f"Peer {event.get('peer')}"
+        return template.format_map({**event, "who": who}) if template else ""
+
+    def progress(self, ctx: Context) -> str:
+        state, parts = ctx.view.state, []
+        step = self._applied[-1]["step"] if self._applied else state.step
+        if self._loss is not None:
+            parts.append(f"loss {self._loss:.4g}")
+        if step + 1 < state.step:
+            parts.append(f"catching up with step {state.step:,}")
+        elif len(self._applied) > 1:
+            seconds = (self._applied[-1]["time"] - self._applied[0]["time"]) / (len(self._applied) - 1)
+            parts.append(f"{seconds:.2f} s a step")
+        peers = len(ctx.view.grid.voters)
+        return ", ".join(
+            [f"Step {step:,} of {ctx.view.run.steps:,}", *parts, f"{peers} peer{'s' * (peers != 1)}"]
+        )
+
+    def _show_progress(self, ctx: Context) -> None:
+        if time.monotonic() - self._shown_at < (TERMINAL_SECONDS if self._live else LOG_SECONDS):
+            return
+        self._shown_at = time.monotonic()
+        if self._live:
+            self._write(_CLEAR_LINE + self.progress(ctx)[: shutil.get_terminal_size().columns - 1])
+            self._line_is_open = True
+        else:
+            self.say(self.progress(ctx))
+
+    def say(self, sentence: str) -> None:
+        self._write(_CLEAR_LINE * self._line_is_open + inert(sentence)[:MAX_LINE] + "\n")
+        self._line_is_open = False
+
+    def close(self) -> None:
+        if self.ctx and self._applied:
+            self.say(self.progress(self.ctx))
+
+    def _write(self, text: str) -> None:
+        # A closed terminal or pipe is no reason to drop out of a step.
+        with suppress(OSError, UnicodeEncodeError):
+            self._output.write(text)
+            self._output.flush()

@@ -1,0 +1,50 @@
+"""`swarmgrad verify`: check a peer's folder, and say how much of it was recomputed."""
+
+from argparse import ArgumentParser, Namespace
+from collections.abc import Iterable
+from itertools import groupby
+from math import isfinite
+from pathlib import Path
+
+from swarmgrad.cli.terminal import say
+from swarmgrad.node.home import Home
+from swarmgrad.node.retrial import Ban
+from swarmgrad.node.verification import verify
+
+
+def configure(parser: ArgumentParser) -> None:
+    parser.add_argument("home", type=Path, metavar="HOME", help="a peer's folder; the peer may be running")
+
+
+def run(arguments: Namespace) -> None:
+    report = verify(Home(arguments.home))
+    say(f"Run {report.name!r} ({report.run_id.hex()[:12]})")
+    say(
+        f"Checked the certificates, audits and verdicts of {report.blocks} blocks, with {report.steps} steps."
+    )
+    say(f"Checked every byte of {report.files} packs and data shards.")
+    if report.replayed:
+        say(f"Recomputed the state hashes of steps {_ranges(report.replayed)}.")
+    if report.checkpoints:
+        say(f"Checked {len(report.checkpoints)} checkpoints, the last at step {report.checkpoints[-1]}.")
+    if skipped := sorted(set(range(1, report.steps + 1)) - set(report.replayed)):
+        why = report.obstacle or "this peer never held or has pruned the data"
+        say(f"Not recomputed, so resting on their certificates alone: steps {_ranges(skipped)} ({why}).")
+    for ban in report.bans:
+        say(f"Peer {ban.news.peer} was banned in block {ban.height} ({ban.news.reason}): {_grounds(ban)}.")
+    say("No fault found.")
+
+
+def _grounds(ban: Ban) -> str:
+    if ban.obstacle:
+        return f"not recomputed, so resting on the jury's certificate alone ({ban.obstacle})"
+    if ban.gap is None:
+        return "checked both signatures"
+    if ban.disputed_input and isfinite(ban.gap):
+        return f"recomputed the disputed gradient, whose gap is {ban.gap:.2g}"
+    return f"recomputed the disputed work, which is {'wrong' if ban.gap else 'right'}"
+
+
+def _ranges(numbers: Iterable[int]) -> str:
+    runs = ([number for _, number in run] for _, run in groupby(enumerate(numbers), lambda at: at[1] - at[0]))
+    return ", ".join(f"{run[0]} to {run[-1]}" if len(run) > 1 else f"{run[0]}" for run in runs)

@@ -1,0 +1,166 @@
+"""When a volunteer's peer stops: it gives up its seat first, and lets its neighbours catch up."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+from swarmgrad.errors import UserError
+from swarmgrad.node.events import Event
+from swarmgrad.node.home import Home
+from swarmgrad.node.shell import Parts, Shell
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.blocks import encode
+from swarmgrad.protocol.context import Options
+from swarmgrad.protocol.messages import Status, Want
+from swarmgrad.protocol.peer import Memory, Peer
+from swarmgrad.protocol.run import PeerId
+
+POLL_SECONDS = 0.05
+LEAVE_SECONDS, LEAVE_STEPS = 15.0, 8
+LINGER_SECONDS = 120.0
+QUIET_SECONDS = 3.0
+"""Longer than a peer that lacks something waits between two requests."""
+
+
+class _Listener(Peer):
+    """A peer that notes how far its neighbours have come, and when one last asked for data."""
+
+    def __init__(self, options: Options, memory: Memory) -> None:
+        super().__init__(options, memory)
+        self.heights: dict[PeerId, int] = {}
+        self.asked_at = 0.0
+
+    def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
+        if isinstance(event, fx.Received):
+            if isinstance(event.message, Want):
+                self.asked_at = now
+            elif isinstance(event.message, Status) and event.sender >= 0:
+                self.heights[event.sender] = event.message.height
+        return super().handle(event, now)
+
+
+class Attendance:
+    """Make it inside a running event loop."""
+
+    def __init__(self, home: Home, observers: list[Callable[[Event], None]], *, stay: bool) -> None:
+        self.shell = Shell(home, Parts(peer=self._make_peer, observers=[self._observe, *observers]))
+        self._ctx, self._stay = self._peer.ctx, stay
+        self._interrupted = False
+        self._refusal = ""
+        self._loss_is_due = False
+
+    def _make_peer(self, options: Options, memory: Memory) -> Peer:
+        self._peer = _Listener(options, memory)
+        return self._peer
+
+    def _observe(self, event: Event) -> None:
+        # Room on probation comes with time. Nothing else that the ledger objects to ever changes.
+        if event["event"] == "refused" and "probation" not in event["reason"]:
+            self._refusal = event["reason"]
+        elif event["event"] == "finished":
+            self._loss_is_due = self.shell.settings.evaluate
+        elif event["event"] == "loss" and event["step"] >= self._ctx.view.state.step:
+            self._loss_is_due = False
+
+    def interrupt(self) -> None:
+        """The first call leaves cleanly, and the second stops at once."""
+        if self._interrupted:
+            self.shell.stop()
+        self.ask_to_leave()
+
+    def ask_to_leave(self) -> None:
+        self._interrupted = True
+
+    async def run(self) -> None:
+        running, deciding = asyncio.create_task(self.shell.run()), asyncio.create_task(self._attend())
+        await asyncio.wait([running, deciding], return_when=asyncio.FIRST_COMPLETED)
+        deciding.cancel()
+        self.shell.stop()
+        await running
+        if deciding.done() and not deciding.cancelled():
+            deciding.result()
+
+    async def _attend(self) -> None:
+        ctx, last = self._ctx, self._ctx.view.run.steps
+        stop_at = min(ctx.options.stop_at, last)
+        while not (self._interrupted or self._has_finished(stop_at) or self._is_past(stop_at)):
+            self._check_standing()
+            await asyncio.sleep(POLL_SECONDS)
+        if not self._has_finished(last):
+            return await self._leave()
+        self.shell.note("lingering", step=last, stay=self._stay)
+        if self._stay:
+            await self._until(lambda: self._interrupted, float("inf"))
+        return await self._linger()
+
+    def _check_standing(self) -> None:
+        if self._ctx.me in self._ctx.view.state.banned:
+            raise UserError(
+                "this peer has been banned: `swarmgrad verify` on any peer's folder shows the evidence, "
+                "and a new invitation with a new --home starts afresh"
+            )
+        if self._refusal:
+            raise UserError(
+                f"{self._refusal}: ask the organizer for a new one, or resume your peer with its --home"
+                if "invitation" in self._refusal
+                else f"the run refuses this peer ({self._refusal}): ask its organizer"
+            )
+
+    def _has_finished(self, step: int) -> bool:
+        view = self._ctx.view
+        if view.state.step < step or not view.settled or not self._peer.replica.current:
+            return False
+        return self.shell.engine.store.height() >= view.state.height
+
+    def _is_past(self, step: int) -> bool:
+        model = self._peer.replica.model
+        return model is not None and model.step >= step and self._ctx.view.state.step > step
+
+    def _holds_seat(self) -> bool:
+        """The last voter keeps its seat, since only a voter can readmit the others."""
+        view, me = self._ctx.view, self._ctx.me
+        if me < 0 or me in view.state.banned or view.grid.voters == {me}:
+            return False
+        return me in view.grid.voters or me not in view.state.away
+
+    async def _leave(self) -> None:
+        self.shell.note("leaving")
+        if self._holds_seat():
+            self.shell.feed(fx.Leave())
+            patience = max(LEAVE_SECONDS, LEAVE_STEPS * self._ctx.step_seconds)
+            # Without links no block can come, but a peer that has only just started may get them yet.
+            await self._until(lambda: bool(self._ctx.links), QUIET_SECONDS)
+            await self._until(lambda: not self._holds_seat() or not self._ctx.links, patience)
+            # The block that released me may have come from me, and others cannot go on without it.
+            await self._neighbours_reach(self._ctx.view.height, QUIET_SECONDS)
+        self.shell.note("stopped", seat_released=self._ctx.me not in self._ctx.view.grid.voters)
+
+    async def _linger(self) -> None:
+        start = time.monotonic()
+
+        def unwanted() -> bool:
+            quiet = time.monotonic() - max(start, self._peer.asked_at) > QUIET_SECONDS
+            return self._interrupted or (quiet and not self._loss_is_due)
+
+        await self._neighbours_reach(self._ctx.view.height, LINGER_SECONDS, lambda: self._interrupted)
+        await self._until(unwanted, start + LINGER_SECONDS - time.monotonic())
+
+    async def _neighbours_reach(
+        self, height: int, seconds: float, give_up: Callable[[], bool] = lambda: False
+    ) -> None:
+        ctx, end = self._ctx, time.monotonic() + seconds
+
+        def behind() -> list[PeerId]:
+            members = (peer for peer in ctx.links if peer >= 0 and peer not in ctx.view.state.banned)
+            return [peer for peer in members if self._peer.heights.get(peer, 0) < height]
+
+        while (peers := behind()) and time.monotonic() < end and not give_up():
+            for peer in peers:
+                self.shell.transport.send(ctx.view.state.members[peer].key, encode(Status("hello", height)))
+            await self._until(lambda: not behind() or give_up(), 0.5)
+
+    @staticmethod
+    async def _until(done: Callable[[], bool], seconds: float) -> None:
+        end = time.monotonic() + seconds
+        while not done() and time.monotonic() < end:
+            await asyncio.sleep(POLL_SECONDS)
