@@ -1,62 +1,147 @@
 """Abuse of the courts."""
 
-from typing import Literal
+from collections import defaultdict, deque
+from typing import Annotated, ClassVar
 
+from msgspec import Meta, structs
+
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.protocol.blocks import Entry, Signed
+from swarmgrad.protocol import bitmap, cases
+from swarmgrad.protocol.blocks import Certificate, Entry, Equivocation, Finding, Signed, Verdict, encode
 from swarmgrad.protocol.effects import Received
-from swarmgrad.protocol.routing import Router
-from swarmgrad.protocol.statements import Accusation, Charge, Docket, Input, Tile, read
+from swarmgrad.protocol.run import FULL_EFFORT
+from swarmgrad.protocol.statements import Accusation, AnyStatement, Charge, Docket, Input, Tile, read_as
+
+KEPT_BLOCKS = 2 * cases.LIMITATION_BLOCKS
 
 
-class Petitioner(Attack):
-    """Collects what honest peers sign, and takes entries straight to the leaders."""
+class _Petitioner(Attack):
+    """Watches what honest peers sign, and takes its entries straight to the leaders."""
 
     def start(self) -> None:
-        self.seen: dict[type, list[Signed]] = {}
+        self._petitioned_at = 0
 
     def hears(self, received: Received) -> bool:
         signed, statement = received.message, statement_in(received.message)
-        if not isinstance(signed, Signed) or not statement or statement.height != self.ctx.view.height:
-            return True
-        if signed.signer not in self.allies:
-            self.seen[type(statement)] = [*self.seen.get(type(statement), [])[-7:], signed]
-            if received.blob and isinstance(statement, Input):
-                self.ctx.hold(received.blob, statement.height + 8)
-            self.witnessed(signed)
+        current = statement and statement.height == self.ctx.view.height != self._petitioned_at
+        if statement and current and isinstance(signed, Signed) and signed.signer not in self.allies:
+            self.witnessed(signed, statement, received.blob)
         return True
 
-    def witnessed(self, signed: Signed) -> None:
-        """An honest peer has sent me this statement of the current height."""
+    def witnessed(self, signed: Signed, statement: AnyStatement, blob: Blob | None) -> None:
+        """An honest peer has sent me this, at a height at which I have not yet petitioned."""
 
     def petition(self, *entries: Entry) -> None:
-        view = self.ctx.view
-        docket = self.ctx.sign(Docket(view.height, entries, ()))
-        for round in range(2):
-            Router(self.ctx).to(view.leader(round), docket)
+        self._petitioned_at = self.ctx.view.height
+        self.tell_leaders(Docket(self.ctx.view.height, entries, ()))
+
+    def accusation(self, charge: Charge, signed: Signed, *, gross: bool = True) -> Signed:
+        return self.ctx.sign(Accusation(self.ctx.view.height, charge, signed, gross))
 
 
-class CryWolf(Petitioner):
-    """Accuses an honest peer at every height. A fresh gross charge about a gradient costs the swarm most."""
+class CryWolf(_Petitioner):
+    """Accuses an honest peer's gradient at every chance, since that charge costs a jury most."""
 
-    exhibits: Literal["shown", "withheld"] = "shown"
-    """With `withheld` it names an input that it never held, so jurors must find it elsewhere or hang."""
     gross: bool = True
+    """A gross charge can veto a step, and costs a ban. A lesser one only costs the right to accuse."""
+    age: Annotated[int, Meta(ge=0, le=cases.LIMITATION_BLOCKS)] = 0
+    """How many blocks it waits. Jurors must replay steps to judge an old statement."""
+    exhibits: bool = True
+    """Whether it hands jurors the input. Without it, they must find it elsewhere or hang."""
 
     def start(self) -> None:
         super().start()
-        self._accused_at = 0
+        self._hoard: deque[tuple[int, Signed]] = deque(maxlen=self.age + 1)
 
-    def witnessed(self, signed: Signed) -> None:
-        statement, view = read(signed), self.ctx.view
-        if self._accused_at == view.height:
+    def witnessed(self, signed: Signed, statement: AnyStatement, blob: Blob | None) -> None:
+        ctx, height = self.ctx, statement.height
+        if self.exhibits and isinstance(statement, Input) and blob:
+            ctx.hold(blob, height + self.age + KEPT_BLOCKS)
+            choices = [signed]
+        elif isinstance(statement, Tile) and not (self.exhibits and ctx.view.grid.rows_owned(ctx.me)):
+            choices = [
+                given for given in statement.inputs if given.signer not in {*self.allies, signed.signer}
+            ]
+        else:
             return
-        given = [signed] if isinstance(statement, Input) and self.exhibits == "shown" else []
-        if isinstance(statement, Tile) and (self.exhibits == "withheld" or Input not in self.seen):
-            given = [other for other in statement.inputs if other.signer not in self.allies]
-        accused = {case.accused[0] for case in view.state.cases.values()}
-        if given := [other for other in given if other.signer not in accused]:
-            self._accused_at = view.height
-            target = self.ctx.random.choice(given)
-            self.petition(self.ctx.sign(Accusation(view.height, Charge.GRADIENT, target, self.gross)))
+        if choices and not (self._hoard and self._hoard[-1][0] == height):
+            self._hoard.append((height, ctx.random.choice(choices)))
+            if height - self._hoard[0][0] >= self.age:
+                self.petition(self.accusation(Charge.GRADIENT, self._hoard[0][1], gross=self.gross))
+
+
+class Sham(_Petitioner):
+    """Accuses an ally of an input whose bytes nobody has, so the jury hangs and neither is banned.
+
+    It hopes for vetoes, and to keep real cases out of court. The ally obliges by signing such inputs.
+    """
+
+    punishable: ClassVar[bool] = False
+
+    def on_height(self) -> None:
+        view = self.ctx.view
+        phantom = Input(
+            view.height, view.state.step + 1, 0, view.grid.columns, FULL_EFFORT, bytes(32), bytes(32)
+        )
+        others = sorted(self.allies & self.ctx.links)
+        self.send(self.ctx.random.sample(others, min(2, len(others))), self.sign_as_twin(phantom))
+
+    def hears(self, received: Received) -> bool:
+        signed, given = received.message, statement_in(received.message)
+        if isinstance(signed, Signed) and isinstance(given, Input) and given.digest == bytes(32):
+            self.petition(self.accusation(Charge.GRADIENT, signed))
+        return True
+
+
+class Challenger(_Petitioner):
+    """Claims at every chance that an honest owner withheld its inputs, as late as the rules allow."""
+
+    punishable: ClassVar[bool] = False
+
+    def start(self) -> None:
+        super().start()
+        self._tiles: dict[int, Signed] = {}
+
+    def witnessed(self, signed: Signed, statement: AnyStatement, blob: Blob | None) -> None:
+        if isinstance(statement, Tile):
+            self._tiles.setdefault(statement.height, signed)
+
+    def on_height(self) -> None:
+        oldest = self.ctx.view.height - cases.CHALLENGE_BLOCKS
+        self._tiles = {height: tile for height, tile in self._tiles.items() if height >= oldest}
+        if challenges := [self.accusation(Charge.WITHHOLDING, tile) for tile in self._tiles.values()]:
+            self.tell_leaders(Docket(self.ctx.view.height, tuple(challenges), ()))
+
+
+class Forger(_Petitioner):
+    """Offers evidence that is altered, misattributed, replayed or harmless, and verdicts without a jury."""
+
+    punishable: ClassVar[bool] = False
+
+    def start(self) -> None:
+        super().start()
+        self._earlier: defaultdict[int, Signed | None] = defaultdict(lambda: None)
+
+    def witnessed(self, signed: Signed, statement: AnyStatement, blob: Blob | None) -> None:
+        if not isinstance(statement, Tile):
+            return
+        ctx, given = self.ctx, statement.inputs[0]
+        altered = structs.replace(
+            given, body=encode(structs.replace(read_as(given, Input), digest=bytes(32)))
+        )
+        earlier, self._earlier[signed.signer] = self._earlier[signed.signer], signed
+        mine = self.accusation(Charge.TILE, signed)
+        entries: list[Entry] = [
+            self.accusation(Charge.GRADIENT, altered),
+            structs.replace(mine, signer=given.signer if given.signer != ctx.me else signed.signer),
+            Equivocation(given, altered),
+            Equivocation(signed, signed),
+            Equivocation(signed, earlier or given),
+        ]
+        for key, case in list(ctx.view.state.cases.items())[:3]:
+            signature = ctx.options.identity.bls_sign(ctx.view.domain.ballot(key, Finding.GUILTY))
+            jury = bitmap.pack(case.panels[-1] if case.panels else [ctx.me])
+            entries.append(Verdict(key, Finding.GUILTY, Certificate(0, jury, signature)))
+        self.petition(*entries)

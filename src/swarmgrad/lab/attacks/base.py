@@ -11,12 +11,14 @@ from msgspec import Struct
 
 from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.node.engine import Engine
+from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import Job
 from swarmgrad.protocol.messages import Message
+from swarmgrad.protocol.routing import Router
 from swarmgrad.protocol.run import FULL_EFFORT, PeerId
-from swarmgrad.protocol.statements import Statement
+from swarmgrad.protocol.statements import Statement, TileList
 from swarmgrad.protocol.view import View
 from swarmgrad.tasks.base import Vector
 
@@ -90,6 +92,10 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True):
         """What to sign in place of an honest statement."""
         return statement
 
+    def plan(self, columns: tuple[TileList, ...]) -> tuple[TileList, ...]:
+        """As leader, the tiles to plan for each column."""
+        return columns
+
     def hears(self, received: Received) -> bool:
         """Whether the honest code gets to see a message."""
         return True
@@ -99,12 +105,23 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True):
         return [send]
 
     def on_height(self) -> None:
-        """Called after each block."""
+        """Called as the peer begins work on each block."""
 
     def send(self, to: Iterable[PeerId], message: Message, blob: Blob | None = None) -> None:
         """Send a message of the attack's own. It does not pass through `sends`."""
         peers = [peer for peer in to if peer in self.ctx.links]
         self._emit(Send(peers, message, blob, "step" if blob else "control"))
+
+    def tell_leaders(self, statement: Statement) -> None:
+        """Sign a statement, and route it to this height's first two leaders."""
+        signed, view = self.ctx.sign(statement), self.ctx.view
+        for round in range(2):
+            Router(self.ctx).to(view.leader(round), signed)
+
+    def sign_as_twin(self, statement: Statement) -> Signed:
+        """Sign as another process of mine would, so that a second version proves nothing."""
+        ctx = self.ctx
+        return ctx.view.domain.sign(ctx.options.identity, ctx.me, ctx.random.randbytes(8), statement)
 
     def send_later(self, delay: float, send: Send) -> None:
         self.ctx.forever.after(delay, lambda: self._emit(send))

@@ -12,14 +12,13 @@ from msgspec import Meta
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.lab.attacks.base import Attack, Scene
-from swarmgrad.numeric.clipping import clip
 from swarmgrad.protocol.run import Run
 from swarmgrad.protocol.view import View
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.draws import draw_integers
 
 Size = Annotated[float, Meta(gt=0, le=1e12)]
-STRENGTHS = np.geomspace(0.1, 30, 16)
+STRENGTHS = np.geomspace(0.1, 30, 8)
 HONEST_PER_LIAR = 6
 
 
@@ -77,14 +76,16 @@ def _worst(scene: Scene, offset: Callable[[Vector], Vector]) -> Vector:
     honest = np.stack([scene.gradient_of(peer) for peer in peers])
     mean, away = honest.mean(axis=0), offset(honest)
 
-    def aggregate(vectors: Vector) -> Vector:
-        products = (vectors @ vectors.T).astype(np.float64)
-        shares, _, _ = clip(products, [1] * len(vectors), scene.view.state.radius)
-        return np.array(shares, np.float32) @ vectors
+    codec, seed = scene.view.codec(), b"search"
+    packed = [codec.encode(gradient, seed)[0] for gradient in honest]
 
-    clean = aggregate(honest)
+    def first_tile(*lies: Vector) -> Vector:
+        inputs = [*packed, *(codec.encode(lie, seed)[0] for lie in lies)]
+        return codec.decode("tile", 0, codec.tile(0, inputs, scene.view.radius, seed).data)
+
+    clean, aim = first_tile(), codec.take(0, away)
     lies = (mean + np.float32(strength) * away for strength in STRENGTHS)
-    worst: Vector = max(lies, key=lambda lie: float((aggregate(np.vstack([honest, lie])) - clean) @ away))
+    worst: Vector = max(lies, key=lambda lie: float((first_tile(lie) - clean) @ aim))
     return worst
 
 

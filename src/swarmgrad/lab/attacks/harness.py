@@ -17,6 +17,7 @@ from swarmgrad.protocol.blocks import Entry, Equivocation, Finding, Signed
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.messages import Message, Routed, Submit
 from swarmgrad.protocol.peer import Memory, Peer
+from swarmgrad.protocol.planner import Planner
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.statements import Accusation, AnyStatement, Ballot, Docket, Statement, read
 from swarmgrad.tasks.base import Vector
@@ -58,8 +59,9 @@ class HostilePeer(Peer):
         effects = super().handle(event, now)
         if not (attack := self.attack):
             return effects
-        if self._hooked_height != self.ctx.view.height and self.ctx.seated:
+        if self._height and self._hooked_height != self.ctx.view.height:
             self._hooked_height = self.ctx.view.height
+            _hook_planner(self._height._leader.planner, attack)
             attack.on_height()
             effects += super().handle(fx.Tick(), now)
         kept: list[fx.Effect] = []
@@ -93,6 +95,11 @@ class HostilePeer(Peer):
         if case is None:
             return False
         return (case.accuser if ballot.finding is Finding.INNOCENT else case.accused[0]) in self._allies
+
+
+def _hook_planner(planner: Planner, attack: Attack) -> None:
+    honest = planner.plan
+    planner.plan = lambda: (columns := honest()) and attack.plan(columns)  # type: ignore[method-assign]
 
 
 class HostileEngine(Engine):

@@ -1,13 +1,36 @@
-"""Abuse of a duty: owning a tile, recomputing a slice, auditing, judging or leading."""
+"""Abuse of a duty: owning a tile, recomputing a slice, auditing or judging."""
 
-from typing import Any
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import Annotated, Any, ClassVar
 
-from swarmgrad.crypto.hashing import Blob
+import numpy as np
+from msgspec import Meta, structs
+
+from swarmgrad.crypto import draws
+from swarmgrad.crypto.hashing import Blob, Buffer, derive
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.gradients import Size, drift_direction
+from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.numeric.codec import Clipped
 from swarmgrad.protocol import evidence
+from swarmgrad.protocol.blocks import Signed
+from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, Job
+from swarmgrad.protocol.messages import Give
+from swarmgrad.protocol.statements import (
+    FINGERPRINT_BYTES,
+    Attestation,
+    AuditNote,
+    Docket,
+    Holdings,
+    Input,
+    Statement,
+    Tile,
+    Vote,
+    read_as,
+    tile_seed,
+)
 from swarmgrad.protocol.view import View
 
 
@@ -43,3 +66,100 @@ class BadSlice(Attack):
         view, column = job.view, job.recipe.column
         tile = _invented_tile(view, column, 1).data
         return _swap(result, view.codec().slice(column, [tile], [1], view.radius, b"invented"))
+
+
+class _OwnTileLiar(Attack):
+    """Flips its gradient only in the slice that it clips itself, so no honest owner ever holds the lie."""
+
+    def start(self) -> None:
+        self.true_input: Buffer | None = None
+
+    def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
+        row, column = view.grid.place[self.ctx.me]
+        if view.grid.owner(row, column) != self.ctx.me:
+            return packed
+        self.true_input = packed[column]
+        lie = view.codec().encode(drift_direction(view.run) * np.float32(view.state.radius / 2), b"invented")
+        return [*packed[:column], lie[column], *packed[column + 1 :]]
+
+
+class Hoard(_OwnTileLiar):
+    """Lies in its own tile, and shows the inputs to no auditor. That cannot be proved, so it is suspended."""
+
+    punishable: ClassVar[bool] = False
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        return [] if isinstance(send.message, Give) else [send]
+
+
+class Decoy(_OwnTileLiar):
+    """Shows its column a clean tile first, for auditors to spend themselves on, and then the poisoned one."""
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        tile = statement_in(send.message)
+        if not isinstance(tile, Tile) or len(send.to) < 2 or not (decoy := self._clean_version(tile)):
+            return [send]
+        return [replace(send, message=decoy[0], blob=decoy[1]), send]
+
+    def _clean_version(self, tile: Tile) -> tuple[Signed, Blob] | None:
+        ctx, signers = self.ctx, [given.signer for given in tile.inputs]
+        bundle = ctx.held(tile.bundle)
+        if ctx.me not in signers or not bundle or not self.true_input or tile.height != ctx.view.height:
+            return None
+        parts: list[Buffer] = list(evidence.split(bundle.data, len(signers)))
+        inputs, mine, clean = list(tile.inputs), signers.index(ctx.me), Blob.of(self.true_input)
+        parts[mine] = clean.data
+        inputs[mine] = self.sign_as_twin(structs.replace(read_as(inputs[mine], Input), digest=clean.digest))
+        bundle = Blob.of(b"".join(parts))
+        for blob in bundle, clean:
+            ctx.hold(blob, tile.height + 4)
+        seed = tile_seed(tile.height, tile.row, tile.column)
+        clipped = ctx.view.codec().tile(tile.column, parts, tile.radius, seed)
+        outcome = evidence.outcome_of(clipped)
+        decoy = structs.replace(tile, inputs=tuple(inputs), bundle=bundle.digest, outcome=outcome)
+        return self.sign_as_twin(decoy), Blob(outcome.digest, clipped.data)
+
+
+class DropInputs(Attack):
+    """As owner, ignores the same honest peers at every step."""
+
+    punishable: ClassVar[bool] = False
+    share: Annotated[float, Meta(gt=0, le=1)] = 1.0
+
+    def hears(self, received: Received) -> bool:
+        chosen = (
+            received.sender not in self.allies
+            and draws.fraction(derive("dropped", received.sender)) < self.share
+        )
+        return not (chosen and isinstance(statement_in(received.message), Input))
+
+
+class Accomplice(Attack):
+    """Does nothing but cover for its allies, as auditor, juror, relay and leader."""
+
+    punishable: ClassVar[bool] = False
+
+
+class Idle(Attack):
+    """Never attests a tile, reports an audit or casts a ballot."""
+
+    punishable: ClassVar[bool] = False
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        return [] if isinstance(statement_in(send.message), Attestation | AuditNote | Docket) else [send]
+
+
+class FalseReports(Attack):
+    """Tells each leader at once that it holds tiles that do not exist, and spoils its votes' signatures."""
+
+    punishable: ClassVar[bool] = False
+
+    def on_height(self) -> None:
+        view = self.ctx.view
+        phantoms = tuple((row, bytes(FINGERPRINT_BYTES)) for row in range(view.grid.rows))
+        self.tell_leaders(Holdings(view.height, phantoms))
+
+    def statement(self, statement: Statement) -> Statement:
+        if isinstance(statement, Vote):
+            return structs.replace(statement, signature=self.ctx.options.identity.bls_sign(b"spoiled"))
+        return statement
