@@ -1,0 +1,190 @@
+"""What went into each committed step, read from a swarm whose peers kept archives. See docs/records.md."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import product
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from swarmgrad.crypto.hashing import Buffer
+from swarmgrad.errors import UserError
+from swarmgrad.lab.fakes import FakeVerifier
+from swarmgrad.node.history import commits
+from swarmgrad.node.home import Home
+from swarmgrad.node.offline import Reader
+from swarmgrad.node.store import Store
+from swarmgrad.numeric.codec import Clipped, Codec
+from swarmgrad.protocol import bitmap, evidence, ledger
+from swarmgrad.protocol.blocks import Signed, SliceResult, Work, parse
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.statements import Input, Recipe, Tile, read_as, tile_seed
+from swarmgrad.protocol.view import View
+from swarmgrad.tasks.base import Vector
+
+if TYPE_CHECKING:
+    from swarmgrad.lab.simulator import Simulation
+
+_SIGNED = msgspec.msgpack.Decoder(Signed)
+
+
+@dataclass(frozen=True)
+class InputRecord:
+    """One peer's share of one slice."""
+
+    codec: Codec
+    signed: Signed
+    packed: Buffer
+
+    @property
+    def peer(self) -> PeerId:
+        return self.signed.signer
+
+    @property
+    def statement(self) -> Input:
+        return read_as(self.signed, Input)
+
+    @property
+    def values(self) -> Vector:
+        return self.codec.decode("input", self.statement.column, self.packed)
+
+
+@dataclass(frozen=True)
+class TileRecord:
+    codec: Codec
+    signed: Signed
+    statement: Tile
+    inputs: list[InputRecord]
+
+    @property
+    def owner(self) -> PeerId:
+        return self.signed.signer
+
+    def clip(self, inputs: Sequence[InputRecord]) -> Clipped:
+        """The tile that these inputs would have made."""
+        tile = self.statement
+        seed = tile_seed(tile.height, tile.row, tile.column)
+        return self.codec.tile(tile.column, [given.packed for given in inputs], tile.radius, seed)
+
+    @property
+    def values(self) -> Vector:
+        """Recomputed from the inputs, so it is what the owner sent only if the tile is `sound`."""
+        return self.codec.decode("tile", self.statement.column, self.clip(self.inputs).data)
+
+    @property
+    def sound(self) -> bool:
+        return evidence.outcome_of(self.clip(self.inputs)) == self.statement.outcome
+
+
+@dataclass(frozen=True)
+class SliceRecord:
+    column: int
+    result: SliceResult
+    tiles: list[TileRecord]
+    packed: Buffer
+
+    @property
+    def inputs(self) -> list[InputRecord]:
+        return [given for tile in self.tiles for given in tile.inputs]
+
+
+@dataclass(frozen=True)
+class StepRecord:
+    view: View
+    """The swarm as it stood while the step was made."""
+    radius: float
+    """The published radius of each slice."""
+    slices: list[SliceRecord]
+
+    @property
+    def step(self) -> int:
+        return self.view.state.step + 1
+
+    @property
+    def codec(self) -> Codec:
+        return self.view.codec()
+
+    @cached_property
+    def aggregate(self) -> Vector:
+        """The whole vector that the optimizer received."""
+        return self.codec.aggregate([part.packed for part in self.slices], self.radius)
+
+
+class Records:
+    def __init__(self, genesis: View, stores: Sequence[Store]) -> None:
+        self.run, self._genesis, self._stores = genesis.run, genesis, stores
+
+    def steps(self, first: int = 1) -> Iterator[StepRecord]:
+        """Each committed step from `first` on. The ledger's certificates are checked on the way."""
+        view = self._genesis
+        for commit in commits(max(self._stores, key=lambda store: store.height())):
+            block, after = ledger.accept(view, commit)
+            if block.work and block.step >= first:
+                yield self._step(view, block.work)
+            view.successors.clear()  # Or the first view would keep every later one in memory.
+            view = after
+
+    def _step(self, view: View, work: Work) -> StepRecord:
+        step, tiles = view.state.step + 1, self._tiles(view)
+        slices = []
+        for column, result in enumerate(work.slices):
+            versions = [tiles[row, column] for row in bitmap.unpack(result.rows)]
+            # An owner that restarts may make a tile twice. The recipe's digest says which one counted.
+            used = next((made for made in product(*versions) if _recipe(made).digest == result.recipe), None)
+            blob = next(filter(None, (store.read(result.outcome.digest) for store in self._stores)), None)
+            if used is None or blob is None:
+                raise UserError(
+                    f"the archives lack part of step {step}: run with --archive and lose no disk, "
+                    "or begin at a later step"
+                )
+            slices.append(SliceRecord(column, result, list(used), blob.data))
+        return StepRecord(view, work.radius, slices)
+
+    def _tiles(self, view: View) -> defaultdict[tuple[int, int], list[TileRecord]]:
+        """By row and column, all that were made at this height."""
+        codec, found = view.codec(), defaultdict(list)
+        for store in self._stores:
+            for signed in _headers(store, view.state.step + 1):
+                tile = read_as(signed, Tile)
+                if tile.height == view.height and (bundle := store.read(tile.bundle)):
+                    parts = evidence.split(bundle.data, len(tile.inputs))
+                    inputs = [InputRecord(codec, *pair) for pair in zip(tile.inputs, parts, strict=True)]
+                    found[tile.row, tile.column].append(TileRecord(codec, signed, tile, inputs))
+        return found
+
+
+def _headers(store: Store, step: int) -> Iterator[Signed]:
+    """An archive writes each signed tile and then its bundle, unless it holds that bundle already."""
+    bundles = set()
+    for name in store.pack_digests("tile", step):
+        if name not in bundles and (blob := store.read(name)):
+            signed = parse(_SIGNED, bytes(blob.data))
+            bundles.add(read_as(signed, Tile).bundle)
+            yield signed
+
+
+def _recipe(made: Sequence[TileRecord]) -> Recipe:
+    tiles = [tile.statement for tile in made]
+    digests, weights = tuple(t.outcome.digest for t in tiles), tuple(len(t.inputs) for t in tiles)
+    return Recipe(tiles[0].height, tiles[0].column, tiles[0].columns, tiles[0].radius, digests, weights)
+
+
+@contextmanager
+def open_records(directory: str | Path) -> Iterator[Records]:
+    """The records of `swarmgrad local --archive --dir DIRECTORY`."""
+    homes = [Home(file.parent) for file in sorted(Path(directory).glob("peers/*/ledger.sqlite"))]
+    if not homes:
+        raise UserError(f"{directory} holds no swarm: give the --dir of `swarmgrad local --archive`")
+    with ExitStack() as opened:
+        readers = [opened.enter_context(closing(Reader(home))) for home in homes]
+        yield Records(readers[0].genesis(), [reader.store for reader in readers])
+
+
+def simulated_records(simulation: "Simulation") -> Records:
+    """The records of a `Simulation(archive=True)`."""
+    genesis = ledger.genesis(simulation.run, simulation.run_id, FakeVerifier())
+    return Records(genesis, [host.store for host in simulation.hosts])

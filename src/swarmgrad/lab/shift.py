@@ -1,0 +1,49 @@
+"""How far hostile peers moved each slice, measured from outside."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+
+import numpy as np
+
+from swarmgrad.crypto.hashing import Buffer
+from swarmgrad.lab.records import SliceRecord, StepRecord
+from swarmgrad.tasks.base import Vector
+
+
+@dataclass(frozen=True)
+class Shift:
+    step: int
+    column: int
+    radius: float
+    distance: float
+    """Between the committed slice and the one that its honest inputs alone would have made."""
+    spread: float
+    """The median distance of the honest inputs from their mean."""
+    hostile_inputs: int
+
+
+def honest_aggregate(record: StepRecord, hostile: Collection[int]) -> Vector:
+    """The same rule, radius and rounding seeds, without the hostile peers' inputs and false tiles."""
+    slices = [_honest_slice(record, part, hostile) for part in record.slices]
+    return record.codec.aggregate(slices, record.radius)
+
+
+def _honest_slice(record: StepRecord, part: SliceRecord, hostile: Collection[int]) -> Buffer:
+    tiles, weights = [], []
+    for tile in part.tiles:
+        if inputs := [given for given in tile.inputs if given.peer not in hostile]:
+            tiles.append(tile.clip(inputs).data)
+            weights.append(len(inputs))
+    return record.codec.slice(part.column, tiles, weights, record.radius, part.result.recipe).data
+
+
+def shifts(record: StepRecord, hostile: Collection[int]) -> list[Shift]:
+    moved = record.aggregate - honest_aggregate(record, hostile)
+    found = []
+    for part in record.slices:
+        honest = np.stack([given.values for given in part.inputs if given.peer not in hostile])
+        spread = float(np.median(np.linalg.norm(honest - honest.mean(axis=0), axis=1)))
+        distance = float(np.linalg.norm(record.codec.take(part.column, moved)))
+        lies = len(part.inputs) - len(honest)
+        found.append(Shift(record.step, part.column, record.radius, distance, spread, lies))
+    return found
