@@ -185,8 +185,10 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> None:
+    home = Home(arguments.home)
+    home.run()
     with _listen(*split_address(arguments.listen)) as listener:
-        server = _Server(Home(arguments.home), listener)
+        server = _Server(home, listener)
         server.overview()
         print(f"Dashboard at {_url(listener)} and metrics at {_url(listener)}metrics", flush=True)
         server.serve_forever()

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from swarmgrad.cli.terminal import inert
 from swarmgrad.node.home import Home
 from swarmgrad.node.overview.report import Ban, Overview, PeerRow
 from swarmgrad.node.overview.watcher import Watcher
@@ -43,12 +44,7 @@ def render(overview: Overview) -> str:
         ],
         *(list(_ban(ban)) for ban in overview.bans),
     ]
-    return "\n\n".join("\n".join(map(_inert, lines)) for lines in sections if lines)
-
-
-def _inert(line: str) -> str:
-    """Names and addresses come from strangers, and must neither start a line nor steer the terminal."""
-    return "".join(char if char.isprintable() else ascii(char)[1:-1] for char in line).rstrip()
+    return "\n\n".join("\n".join(map(inert, lines)) for lines in sections if lines)
 
 
 def _span(seconds: float) -> str:

@@ -25,7 +25,7 @@ _TAGS = {
 
 
 class _Scalars:
-    """TensorBoard's own threaded writer dies at its first error and loses its queue at exit. This does not."""
+    """Writes each point at once. TensorBoard's threaded writer dies at an error, and loses its queue."""
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
@@ -69,9 +69,7 @@ class _Scalars:
 def observer(folder: Path) -> Callable[[Event], None]:
     """For `Parts.observers`. A log that cannot be written loses points, and never stops the peer."""
     if find_spec("tensorboard") is None:
-        raise UserError(
-            "TensorBoard logs need the module tensorboard: install swarmgrad's `tensorboard` extra"
-        )
+        raise UserError("TensorBoard logs need the module tensorboard: run pip install tensorboard")
     # Now, and not in the middle of the first step.
     import_module("tensorboard.summary.writer.record_writer")
     folder.mkdir(parents=True, exist_ok=True)

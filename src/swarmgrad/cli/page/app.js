@@ -45,12 +45,8 @@ function figures(seen) {
     ["Held-out loss", loss, losses.length ? `from ${losses[0][1].toPrecision(4)}` : "not measured yet"],
     ["Step time", seconds === null ? "–" : span(seconds), `${figure(seen.gradients ?? 0)} gradients used`],
     ["Voters", count(standing("voting")), `${count(standing("away"))} away, ${count(standing("banned"))} banned`],
-    ["Radius", figure(radius.now), `between ${figure(radius.floor, 2)} and ${figure(radius.cap, 2)}`],
-    [
-      "Voters auditing",
-      percent(audits.share),
-      audits.alert ? "on alert after a case" : `${count(audits.passed)} logged in ${plural(audits.steps, "step")}`,
-    ],
+    ["Clipping radius", figure(radius.now), `capped at ${figure(radius.cap)}`],
+    ["Audits", percent(audits.share), audits.alert ? "of voters, on alert" : "of voters, each step"],
   ].map(([name, value, note, extra = null]) =>
     element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(note), extra)),
   );
@@ -95,7 +91,7 @@ function openCase({ charge, accused, accuser, opened, jury, votes_needed: needed
 function statement(quote) {
   const fields = Object.entries(quote.fields).map(([name, value]) => [
     name.replace("_", " "),
-    element("code", "", typeof value === "string" ? value : JSON.stringify(value)),
+    typeof value === "string" ? digest(value) : element("code", "", JSON.stringify(value)),
   ]);
   const proof = [["statement", digest(quote.digest)], ["signature", digest(quote.signature)]];
   const title = `${quote.kind} for block ${count(quote.fields.height)}, signed by peer ${quote.signer}`;

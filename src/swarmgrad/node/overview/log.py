@@ -23,7 +23,7 @@ CHUNK_BYTES = 4 << 20
 DISK_COMPLAINT_SECONDS = 15
 """A peer that cannot write says so every ten seconds."""
 
-_ROUTINE = ("applied", "replayed", "committed", "computed", "round")
+_ROUTINE = ("applied", "replayed", "committed", "computed", "abstained", "round")
 _NOT_ROUTINE = re.compile(rb'\n(\{"event":"(?!%b).*)' % "|".join(_ROUTINE).encode())
 _CONDITIONS: dict[str, Condition] = {
     "started": "starting",
@@ -63,6 +63,7 @@ class Log:
         self._condition: tuple[Condition, str] = "training", ""
         self._paused = ""
         self._disk: Happening | None = None
+        self.refusal = ""
         self.loss: float | None = None
         self.curve = Curve()
         self.steps: deque[Step] = deque(maxlen=RECENT_STEPS)
@@ -128,6 +129,7 @@ class Log:
             return
         if name == "committed":
             self.last_commit_time = float(event["time"])
+            self._condition = ("training", "") if event["marks"] else ("starting", "catching up")
         if step := self._stopwatch.observe(event):
             self.steps.append(step)
         if name == "applied":
@@ -145,7 +147,9 @@ class Log:
             self._paused = reason
         if name == "disk":
             self._disk = happening
+        elif name == "refused":
+            self.refusal = reason
         elif name in _CONDITIONS:
             self._condition = _CONDITIONS[name], "fetching a checkpoint" if name == "downloading" else reason
-        elif name in ("refused", "unreachable") and self._condition[0] in ("starting", "waiting"):
+        elif name == "unreachable" and self._condition[0] in ("starting", "waiting"):
             self._condition = "waiting", reason

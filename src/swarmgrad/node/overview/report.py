@@ -6,7 +6,7 @@ from msgspec import Struct
 
 FORMAT = 1
 
-Condition = Literal["starting", "waiting", "training", "paused", "finished", "failed", "stopped"]
+Condition = Literal["starting", "waiting", "training", "paused", "finished", "banned", "failed", "stopped"]
 Standing = Literal["voting", "probation", "unseated", "away", "banned"]
 
 

@@ -19,7 +19,7 @@ AVERAGED_STEPS = 20
 
 
 def _process_status(home: Home) -> str | None:
-    """None unless the peer runs. Process ids are reused and folders are copied, so its ledger must be open."""
+    """None unless the peer runs. Ids are reused and folders are copied, so this ledger must be open."""
     try:
         process = psutil.Process(int(home.pid_file.read_text()))
         try:
@@ -91,18 +91,20 @@ class Watcher:
         condition, reason = self._log.condition(time.time())
         if condition == "failed":
             return condition, reason
+        if me is not None and me in self._chain.bans.found:
+            return "banned", self._chain.bans.found[me].reason
         if view.state.step >= view.run.steps:
             return "finished", ""
-        if me in view.state.banned:
-            return ("paused" if status else "stopped"), "this peer is banned"
         if status is None:
             return "stopped", ""
         if status == psutil.STATUS_STOPPED:
             return "paused", "its process was suspended by a signal"
         if condition in ("starting", "training"):
             voters, needed = len(view.grid.voters), view.run.rules.min_peers
-            if me not in view.grid.place and self._key:
-                return "waiting", "for admission" if me is None else "for a seat"
+            if me is None and self._key:
+                return "waiting", self._log.refusal or "it has not been admitted yet"
+            if me is not None and me not in view.grid.place:
+                return "waiting", "it has no seat yet"
             if view.state.step == 0 and voters < needed:
                 return "waiting", f"{voters} of the {needed} peers that the run needs have joined"
         return condition, reason
