@@ -1,0 +1,94 @@
+"""A simulated run with one ban of each kind, written out as a peer's folder."""
+
+import json
+from contextlib import closing
+from dataclasses import dataclass, replace
+
+import pytest
+
+from swarmgrad.lab import simulator
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.node.history import SNAPSHOT
+from swarmgrad.node.home import Home
+from swarmgrad.node.store import Store
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.blocks import Equivocation
+from swarmgrad.protocol.messages import Submit
+from swarmgrad.protocol.signing import Domain
+from swarmgrad.protocol.statements import Input
+
+NAME = '<img src=x onerror="document.title=1">\x1b[2J\x9b"} 1\nforged 1\\ \u202e' + "wide" * 60
+ADDRESS = "<script>alert(1)</script>\x1b]0;x\x07\nPeer 0 was banned"
+ATTACKS = {17: "sign-flip", 18: "cry-wolf"}
+TWO_FACED = 19
+
+
+@dataclass
+class Recording:
+    simulation: Simulation
+    name = NAME
+    address = ADDRESS
+
+    @property
+    def state(self):
+        return self.simulation.hosts[0].peer.ctx.view.state
+
+    @property
+    def events(self):
+        notes = self.simulation.notes
+        return [{"event": n.event, **n.fields, "time": time} for time, host, n in notes if host == 0]
+
+    def write(self, home, height=None):
+        """Make `home` what peer 0 had on disk at `height`."""
+        source, height = self.simulation.hosts[0].store, height or self.state.height
+        with closing(Store(home.path)) as store:
+            store.truncate(height + 1)
+            store.append_many(1, source.records(1, height))
+            store.put(SNAPSHOT, source.get(SNAPSHOT))
+        home.save_run(self.simulation.run.encode())
+        lines = []
+        for event in self.events:
+            if event["event"] == "committed" and event["height"] > height:
+                break
+            lines.append(json.dumps(event, separators=(",", ":")))
+            if event["event"] == "applied":
+                loss = {"event": "loss", "step": event["step"], "loss": 100 / event["step"], "time": 0}
+                lines.append(json.dumps(loss, separators=(",", ":")))
+        home.events_file.write_text("".join(f"{line}\n" for line in lines))
+        return home
+
+
+def _equivocate(simulation):
+    host = simulation.hosts[0]
+    liar, height = simulation.hosts[TWO_FACED].identity, host.peer.ctx.view.height
+    versions = [Input(height, 1, 0, 1, 8, bytes(32), bytes([version]) * 32) for version in (1, 2)]
+    signed = [Domain(simulation.run_id).sign(liar, TWO_FACED, bytes(8), version) for version in versions]
+    simulation.feed(host, fx.Received(1, Submit(Equivocation(*signed)), None))
+
+
+@pytest.fixture(scope="session")
+def recording():
+    profiles = [Profile(dialable=number != 3) for number in range(20)]
+    for number, attack in ATTACKS.items():
+        profiles[number].parts = parts_for(attack, first_step=2, settings={}, allies=[number])
+    charter, address = simulator.Charter, Simulation._address
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(
+            simulator, "Charter", lambda *given, **more: replace(charter(*given, **more), name=NAME)
+        )
+        hostile = staticmethod(lambda host: ADDRESS if host.number == 1 else address(host))
+        patch.setattr(Simulation, "_address", hostile)
+        recording = Recording(simulation := Simulation(profiles, seed=1, steps=1000))
+    assert simulation.run_until(lambda: recording.state.banned == set(ATTACKS), 120)
+    _equivocate(simulation)
+    assert simulation.run_until(lambda: TWO_FACED in recording.state.banned, 60)
+    last = max(40, recording.state.step + 2)
+    assert simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) == last, 60)
+    assert simulation.hosts[0].store.height() == recording.state.height
+    return recording
+
+
+@pytest.fixture
+def home(recording, tmp_path):
+    return recording.write(Home(tmp_path / "home"))

@@ -1,0 +1,179 @@
+import http.client
+import json
+import shutil
+import socket
+import subprocess
+import sys
+import threading
+from contextlib import closing
+from urllib.parse import urlsplit
+
+import psutil
+import pytest
+from playwright.sync_api import expect, sync_playwright
+from prometheus_client.parser import text_string_to_metric_families
+
+from swarmgrad.cli import dashboard
+from swarmgrad.errors import UserError
+from swarmgrad.node.home import Home
+from swarmgrad.node.store import Store
+
+expect.set_options(timeout=60_000)
+
+
+@pytest.fixture
+def serve(monkeypatch):
+    monkeypatch.setattr(dashboard, "FRESH_SECONDS", -1)
+    servers = []
+
+    def start(home):
+        servers.append(server := dashboard._Server(home, socket.create_server(("127.0.0.1", 0))))
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        return dashboard._url(server.socket)
+
+    yield start
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+def fetch(url, path="/", method="GET", **headers):
+    connection = http.client.HTTPConnection(urlsplit(url).netloc)
+    connection.request(method, path, headers=headers)
+    reply = connection.getresponse()
+    return reply.status, reply.read().decode(), reply.headers
+
+
+def test_only_known_pages_can_be_read(serve, home):
+    url = serve(home)
+    status, _, headers = fetch(url)
+    assert status == 200 and "default-src 'none'" in headers["Content-Security-Policy"]
+    for path in ("/run.bin", "/../dashboard.py", "/page/app.js", "/%2e%2e/key"):
+        assert fetch(url, path)[0] == 404
+    for method in ("POST", "PUT", "DELETE", "OPTIONS"):
+        assert fetch(url, "/overview.json", method)[0] == 501
+
+
+def test_a_foreign_name_for_loopback_is_refused(serve, home):
+    url = serve(home)
+    for host in ("rebound.example", "127.0.0.1.example:80", "localhost.example", "[", ""):
+        assert fetch(url, "/overview.json", Host=host)[0] == 403
+    for host in ("localhost", "LOCALHOST:9", "127.0.0.1:9", "[::1]:9"):
+        assert fetch(url, "/overview.json", Host=host)[0] == 200
+
+
+def test_metrics_parse_and_a_name_forges_none(serve, recording, home):
+    families = text_string_to_metric_families(fetch(serve(home), "/metrics")[1])
+    samples = [sample for family in families for sample in family.samples]
+    assert all(sample.name.startswith("swarmgrad_") for sample in samples)
+    assert samples[0].labels["name"] == recording.name
+    values = {(sample.name, *sample.labels.values()): sample.value for sample in samples}
+    assert values["swarmgrad_step",] == recording.state.step
+    assert values["swarmgrad_loss",] == 100 / recording.state.step
+    assert (values["swarmgrad_peers", "banned"], values["swarmgrad_peers", "away"]) == (3, 0)
+    assert (values["swarmgrad_running",], values["swarmgrad_condition", "stopped"]) == (0, 1)
+
+
+def test_a_lost_disk_is_survived(serve, recording, home):
+    url = serve(home)
+    assert fetch(url, "/metrics")[0] == 200
+    (home.path / "ledger.sqlite").unlink()
+    status, text, _ = fetch(url, "/metrics")
+    assert status == 503 and str(home.path) not in text
+    recording.write(home, 2)
+    assert json.loads(fetch(url, "/overview.json")[1])["height"] == 2
+
+
+def test_a_port_in_use_is_explained(home):
+    with socket.create_server(("127.0.0.1", 0)) as taken, pytest.raises(UserError, match="another address"):
+        dashboard.serve_in_background(home, *taken.getsockname())
+
+
+def test_the_background_server_ends_with_a_killed_parent(recording, home):
+    program = """if True:
+        import pathlib, sys
+        from swarmgrad.cli.dashboard import Home, serve_in_background
+        print(serve_in_background(Home(pathlib.Path(sys.argv[1])), "127.0.0.1", 0), flush=True)
+        input()
+    """
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with subprocess.Popen([sys.executable, "-c", program, home.path], text=True, **pipes) as parent:
+        url = parent.stdout.readline().strip()
+        assert json.loads(fetch(url, "/overview.json")[1])["step"] == recording.state.step
+        assert len(psutil.Process(parent.pid).children()) == 1
+        parent.kill()
+        # The server shares this pipe, so it ends only when both have.
+        assert parent.stderr.read() == ""
+
+
+@pytest.fixture(scope="module")
+def browser():
+    program = shutil.which("chromium") or shutil.which("chromium-browser")
+    if program is None:
+        pytest.skip("chromium is not on PATH")
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=program, args=["--disable-quic"])
+
+
+@pytest.fixture
+def page(browser):
+    page, trouble = browser.new_page(), []
+    page.on("console", lambda message: "Failed to load" in message.text or trouble.append(message.text))
+    page.on("pageerror", lambda error: trouble.append(error))
+    page.on("dialog", lambda dialog: trouble.append(dialog))
+    page.on(
+        "request", lambda request: urlsplit(request.url).hostname == "127.0.0.1" or trouble.append(request)
+    )
+    yield page
+    page.close()
+    assert trouble == []
+
+
+def test_the_page_shows_strangers_text_as_text(page, serve, recording, home):
+    page.goto(serve(home))
+    expect(page.locator("#peers tr")).to_have_count(20)
+    assert page.locator("#name").text_content() == recording.name
+    assert page.locator("#peers .address").nth(1).text_content() == recording.address
+    assert (page.locator("img").count(), page.locator("script").count()) == (1, 1)
+    for width in (1280, 390):
+        page.set_viewport_size({"width": width, "height": 800})
+        page.locator("#loss svg").hover()
+        assert page.evaluate("document.documentElement.scrollWidth") <= width
+
+
+def test_the_page_follows_the_run_and_opens_evidence(page, serve, recording, tmp_path):
+    accused = next(event for event in recording.events if event["event"] == "accused")
+    home = recording.write(Home(tmp_path / "home"), accused["height"])
+    page.goto(serve(home))
+    expect(page.locator("#cases")).to_contain_text(f"Peer {accused['peer']}: gradient")
+    expect(page.locator("#bans")).to_have_text("Nobody has been banned.")
+
+    recording.write(home)
+    expect(page.locator("#figures b").first).to_have_text(str(recording.state.step))
+    expect(page.locator("#loss line.flag")).to_have_count(3)
+    assert page.locator("#timing rect.gradient").count() > 10 and page.locator("#radius .line").count() == 1
+    ban = page.locator("#bans article", has_text="Peer 17: wrong gradient")
+    ban.locator("summary").click()
+    page.locator("#loss").hover()
+    expect(page.locator("#loss .caption")).to_contain_text("step ")
+
+    with home.events_file.open("a") as file:
+        file.write('{"event":"failed","reason":"<b>no memory</b>","time":1}\n')
+    expect(page.locator("#notice")).to_have_text("Failed: <b>no memory</b>")
+    expect(ban.get_by_text("signature")).to_be_visible()
+
+    page.route("**/overview.json", lambda route: route.abort())
+    expect(page.locator("#notice")).to_contain_text("does not answer")
+
+
+def test_the_page_draws_a_run_without_steps_in_both_schemes(page, serve, home):
+    with closing(Store(home.path)) as store:
+        store.truncate(1)
+    home.events_file.unlink()
+    page.goto(serve(home))
+    expect(page.locator(".chart .empty")).to_have_count(3)
+    colours = set()
+    for scheme in ("light", "dark"):
+        page.emulate_media(color_scheme=scheme)
+        colours.add(page.evaluate("getComputedStyle(document.body).color"))
+    assert len(colours) == 2
