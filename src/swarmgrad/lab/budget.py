@@ -14,7 +14,7 @@ from swarmgrad.protocol.run import Run
 PROCESS_BYTES = 20 << 20
 """A peer's own pages before it holds a model."""
 MODEL_BYTES_PER_FLOAT = 16
-"""Parameters, one moment of the optimizer, a gradient and the slices in flight: the least that a peer needs."""
+"""Parameters, one moment of the optimizer, a gradient and the slices in flight: a lower bound."""
 DESCRIPTORS = 256
 DISK_SHARE = 0.25
 
@@ -33,7 +33,7 @@ def check_memory(peers: int, floats: int) -> None:
 
 
 def claim_descriptors(peers: int) -> None:
-    """The launcher holds a port for each peer, and a peer may link to every other. Peers inherit the limit."""
+    """The launcher holds a port for each peer, and a peer may link to all. Peers inherit the limit."""
     needed, (soft, hard) = 2 * peers + DESCRIPTORS, resource.getrlimit(resource.RLIMIT_NOFILE)
     for limit in (hard, needed):
         with suppress(ValueError, OSError):

@@ -34,24 +34,24 @@ def _files(home: Home) -> list[Path]:
     return [path for root in roots for path in (root, *sorted(root.rglob("*"))) if path.is_file()]
 
 
-def _lose(home: Home, _: random.Random) -> None:
+def lose_disk(home: Home) -> None:
     for path in _disk(home.path):
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
+        (shutil.rmtree if path.is_dir() else Path.unlink)(path)
 
 
 def _transfer(source: Path, target: Path) -> None:
     target.mkdir(exist_ok=True)
     for path in _disk(source):
-        shutil.copytree(path, target / path.name) if path.is_dir() else shutil.copy(path, target)
+        (shutil.copytree if path.is_dir() else shutil.copy)(path, target / path.name)
 
 
-def _copy(home: Home, _: random.Random) -> None:
+def _copy(home: Home) -> None:
     shutil.rmtree(home.path / _OLD_DISK, ignore_errors=True)
     _transfer(home.path, home.path / _OLD_DISK)
 
 
-def _restore(home: Home, draws: random.Random) -> None:
-    _lose(home, draws)
+def _restore(home: Home) -> None:
+    lose_disk(home)
     _transfer(home.path / _OLD_DISK, home.path)
 
 
@@ -69,9 +69,9 @@ def _corrupt(home: Home, draws: random.Random) -> None:
 
 
 _DISK_FAULTS: dict[str, Callable[[Home, random.Random], None]] = {
-    "lose-disk": _lose,
-    "copy-disk": _copy,
-    "restore-disk": _restore,
+    "lose-disk": lambda home, _: lose_disk(home),
+    "copy-disk": lambda home, _: _copy(home),
+    "restore-disk": lambda home, _: _restore(home),
     "truncate-disk": _truncate,
     "corrupt-disk": _corrupt,
 }
@@ -163,7 +163,9 @@ class Faults:
                 crew.start(swarm.role(number))
 
     def _cut(self, number: int, fault: Fault) -> None:
-        others = {*range(self._swarm.plan.peers), *self._swarm.numbers} - set(fault.named)
+        plan, site = self._swarm.plan, self._swarm.site
+        elsewhere = (joiner for joiner in plan.scenario.joiners if not site.holds(joiner))
+        others = {*range(plan.peers), *self._swarm.numbers, *elsewhere} - set(fault.named)
         side = "muted" if fault.one_way else "blocked"
         earlier = getattr(read_orders(self._swarm.home(number)), side)
         self._order(number, **{side: earlier | set(map(self._swarm.key, others))})

@@ -23,6 +23,8 @@ CATCH_UP_SECONDS = 60.0
 """The longest wait at the end for peers that are still catching up."""
 HOPELESS_SECONDS = 60.0
 """A swarm that has lost too many processes gets this long, in case they are started again by hand."""
+BANNED_SECONDS = 60.0
+"""Banned peers hear nothing more, so a machine that holds only attackers stops after this much silence."""
 NEWS = ("banned", "suspended", "joined", "left", "evicted", "readmitted")
 SIGNS_OF_CATCHING_UP = ("started", "committed", "applied", "replayed", "loaded", "downloading", "finished")
 
@@ -44,12 +46,12 @@ class Launcher:
         self._last_exit = ""
         self._read()
 
-    def run(self, timeout_seconds: float = float("inf")) -> None:
+    def run(self, start_at: float = 0.0, timeout_seconds: float = float("inf")) -> None:
         """Returns or raises only after every peer is gone."""
         usual = signal.signal(signal.SIGTERM, signal.default_int_handler)
         try:
             with closing(self._progress), closing(self._crew):
-                self._start()
+                self._start(start_at)
                 while not self._is_over():
                     if time.time() - self._launched > timeout_seconds:
                         raise Invalid(f"the time was up at step {self.trace.last_step}")
@@ -59,7 +61,7 @@ class Launcher:
             signal.signal(signal.SIGTERM, usual)
             self._read()
 
-    def _start(self) -> None:
+    def _start(self, start_at: float) -> None:
         """Peers start together, so that none is taken for dead in the first step."""
         crew, swarm = self._crew, self.swarm
         for number in swarm.numbers:
@@ -72,9 +74,10 @@ class Launcher:
                 changed = time.time()
             elif left < everyone and time.time() - changed > STRAGGLER_SECONDS + changed - self._launched:
                 break
+        self.startup_seconds = time.time() - self._launched
+        time.sleep(max(0, start_at - time.time()))
         crew.release()
         self._stirred = time.time()
-        self.startup_seconds = self._stirred - self._launched
 
     def _poll(self) -> None:
         self._mourn(self._crew.wait(POLL_SECONDS + POLL_SECONDS_PER_PEER * len(self._tails)))
@@ -156,6 +159,8 @@ class Launcher:
                 or now - self._stirred > patience
                 or now - self._finished_at > CATCH_UP_SECONDS
             )
+        if judges[0] in swarm.attackers:
+            return not running or now - self._stirred > BANNED_SECONDS
         if not self._faults.waiting_on_clock(trace.last_step):
             if not running:
                 raise Invalid(f"no honest peer is left at step {trace.last_step}: {self._last_exit}")

@@ -21,7 +21,8 @@ class EmulatedLink:
 
     The rates are totals over all its links. What it sends arrives `delay_s` later. Traffic to and
     from a key in `blocked` stalls, as it does when packets vanish, and resumes if the key is removed
-    before the link is given up. Loss and TCP's slow start are not emulated.
+    before the link is given up. For a key in `muted`, only the traffic to it stalls. Loss and TCP's slow
+    start are not emulated.
     """
 
     def __init__(self, upload_mbit: float | None, download_mbit: float | None, delay_s: float) -> None:
@@ -29,6 +30,7 @@ class EmulatedLink:
         self.upload_bytes_per_s = upload_mbit * _BYTES_PER_MBIT if upload_mbit else None
         self.delay_s = delay_s
         self.blocked: set[bytes] = set()
+        self.muted: set[bytes] = set()
         self.download = Pace(download_bytes_per_s) if download_bytes_per_s else None
         self.inlet = memoryview(bytearray(turn_bytes(download_bytes_per_s)))
 
@@ -131,7 +133,7 @@ class _Outgoing(asyncio.Transport):
     def release(self) -> None:
         if self._stream.is_closing():
             return
-        reachable = self._line.reaches(self._link.key)
+        reachable = self._line.reaches(self._link.key) and self._link.key not in self._line.muted
         while reachable and self._in_flight and self._in_flight[0][0] < time.monotonic() + TIMER_S / 2:
             _, parts = self._in_flight.popleft()
             self._in_flight_bytes -= sum(map(len, parts))

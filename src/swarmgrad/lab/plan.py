@@ -24,7 +24,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     data: str = ""
     """A digest of the data's files."""
     floats: int | None = None
-    steps: int = 600
+    steps: int = 500
     seed: int = 0
     attack: tuple[Attack, ...] = ()
     scenario: Scenario = Scenario()

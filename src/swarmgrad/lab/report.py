@@ -71,7 +71,7 @@ def _percentile(values: Sequence[float], percent: int) -> float | None:
 
 
 def _durations(trace: Trace) -> dict[int, float]:
-    """Each step's time. Time that no process lived through, such as a stop of the whole swarm, is left out."""
+    """Each step's time. A stop of the whole swarm, which no process lived through, is left out."""
     lives = [life for lives in trace.lives.values() for life in lives if life.last_applied]
     return {
         step: now.time - before.time
@@ -204,12 +204,15 @@ def summary(report: Report) -> str:
     def shown(key: str, form: str, scale: float = 1) -> str:
         return "unknown" if report[key] is None else format(report[key] * scale, form)
 
+    cpu, sent = (
+        shown("cpu_seconds_per_peer_step", ".1f", 1e3),
+        shown("upload_bytes_per_peer_step", ".2f", 1e-6),
+    )
+    step, goodput = shown("median_step_seconds", ".3f"), shown("goodput", ".1f")
     lines = [
         f"{report['steps']} steps, held-out loss {shown('first_loss', '.4g')} -> {shown('last_loss', '.4g')}",
-        f"median step {shown('median_step_seconds', '.3f')} s, goodput {shown('goodput', '.1f')} gradients/s, "
-        f"{shown('honest_share', '.1%')} of honest gradients used",
-        f"per peer and step: {shown('cpu_seconds_per_peer_step', '.1f', 1e3)} ms of CPU besides gradients, "
-        f"{shown('upload_bytes_per_peer_step', '.2f', 1e-6)} MB sent",
+        f"median step {step} s, goodput {goodput}/s, {shown('honest_share', '.1%')} of honest gradients used",
+        f"per peer and step: {cpu} ms of CPU besides gradients, {sent} MB sent",
     ]
     if report["attackers"]:
         caught = set(report["attackers"]) & set(report["banned"])

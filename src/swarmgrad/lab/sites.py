@@ -21,7 +21,7 @@ class Site(Protocol):
 
     def holds(self, number: int) -> bool: ...
 
-    def key_seed(self, number: int) -> bytes: ...
+    def key_seed(self, seed: int, number: int) -> bytes: ...
 
     def address(self, number: int, before: str = "") -> str: ...
 
@@ -41,7 +41,7 @@ class Loopback:
     def holds(self, number: int) -> bool:
         return True
 
-    def key_seed(self, number: int) -> bytes:
+    def key_seed(self, seed: int, number: int) -> bytes:
         return secrets.token_bytes(32)
 
     def address(self, number: int, before: str = "") -> str:
@@ -72,19 +72,19 @@ class Loopback:
 
 
 class Spread:
-    """One of several machines that derive the same run. Anyone can compute these keys: use it in a lab only."""
+    """One of several machines that derive the same run. Anyone can compute its keys: for labs only."""
 
     listen_host = "0.0.0.0"
 
-    def __init__(self, hosts: Sequence[str], index: int, seed: int, first_port: int, linger_seconds: float):
-        self._hosts, self._index, self._seed, self._first_port = hosts, index, seed, first_port
+    def __init__(self, hosts: Sequence[str], index: int, first_port: int, linger_seconds: float) -> None:
+        self._hosts, self._index, self._first_port = hosts, index, first_port
         self.linger_seconds = linger_seconds
 
     def holds(self, number: int) -> bool:
         return number % len(self._hosts) == self._index
 
-    def key_seed(self, number: int) -> bytes:
-        return derive("lab key", self._seed, number)
+    def key_seed(self, seed: int, number: int) -> bytes:
+        return derive("lab key", seed, number)
 
     def address(self, number: int, before: str = "") -> str:
         if (port := self._first_port + number) not in SPREAD_PORTS:

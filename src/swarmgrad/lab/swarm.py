@@ -48,7 +48,15 @@ class Swarm:
         return Home(self.folder / PEERS / str(number))
 
     def key(self, number: int) -> bytes:
-        return self.run.founders[number].key if number < self.plan.peers else self.home(number).identity().key
+        if number < self.plan.peers:
+            return self.run.founders[number].key
+        return self._identity(number).key
+
+    def _identity(self, number: int) -> Identity:
+        return self.home(number).identity() if self.site.holds(number) else Identity(self._key_seed(number))
+
+    def _key_seed(self, number: int) -> bytes:
+        return self.site.key_seed(self.plan.seed, number)
 
     def role(self, number: int) -> Role:
         scenario, attack = self.plan.scenario, self.attackers.get(number)
@@ -103,10 +111,9 @@ class Swarm:
         """Make a newcomer's home. It gets an invitation and the run file, and fetches the rest."""
         if number in self.numbers:
             return
-        inviter = self.home(0).identity() if self.site.holds(0) else Identity(self.site.key_seed(0))
         seed = secrets.token_bytes(32)
-        grant = inviter.sign(Domain(self.run_blob.digest).grant(Identity(seed).key))
-        _make_home(self.home(number), self.site.key_seed(number), bytes(self.run_blob.data), ())
+        grant = self._identity(0).sign(Domain(self.run_blob.digest).grant(Identity(seed).key))
+        _make_home(self.home(number), self._key_seed(number), bytes(self.run_blob.data), ())
         self._save(number, _address(self.plan, self.site, number), Pass(seed, grant))
         self.numbers.append(number)
 
@@ -141,7 +148,7 @@ def _found(folder: Path, plan: Plan, data: Sequence[Path], site: Site) -> Run:
         raise UserError(f"{plan.peers} peers leave none for this machine: raise --peers")
     budget.check_memory(len(numbers), plan.floats or 0)
     charter = _charter(plan, data, shards)
-    seeds = [site.key_seed(number) for number in range(plan.peers)]
+    seeds = [site.key_seed(plan.seed, number) for number in range(plan.peers)]
     members = [member_of(Identity(seed), _address(plan, site, number)) for number, seed in enumerate(seeds)]
     run, initial = found(charter, shards, members)
     encoded = run.encode()

@@ -109,7 +109,7 @@ class Trace:
             case "resumed" if event["step"] < self.applied[number]:
                 self.violations.setdefault(
                     f"resumed {number}",
-                    f"peer {number} resumed at step {event['step']} after it had applied {self.applied[number]}",
+                    f"peer {number} resumed at step {event['step']} after applying {self.applied[number]}",
                 )
 
     def _applied(self, number: int, event: Event) -> None:
