@@ -16,7 +16,7 @@ from swarmgrad.tasks.base import Vector
 FORMAT = 1
 
 
-class Manifest(Record):
+class Manifest(Record, frozen=True):
     format: int
     step: int
     pieces: tuple[Digest, ...]

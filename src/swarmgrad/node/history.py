@@ -12,9 +12,9 @@ from swarmgrad.node.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import ledger
-from swarmgrad.protocol.blocks import Block, Commit, Work, decode_block, decode_commit, parse
-from swarmgrad.protocol.jobs import Promises
+from swarmgrad.protocol.blocks import Block, Commit, Work, decode_block, decode_commit, encode, parse
 from swarmgrad.protocol.peer import Memory
+from swarmgrad.protocol.promises import UNKNOWN, Promises, no_promises
 from swarmgrad.protocol.run import Run
 from swarmgrad.protocol.state import State
 from swarmgrad.protocol.view import View
@@ -103,27 +103,35 @@ def latest_view(store: Store, first: View) -> View:
 
 def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memory:
     """What a starting peer knows. A damaged ledger is cut back to its sound part, to be fetched again."""
-    blank = store.created
+    if store.created:
+        _mark_lost(store)
     try:
         for start in range(1, store.height() + 1, PAGE):
             store.records(start, PAGE)
         view = latest_view(store, ledger.genesis(run, run_id, verifier))
         promises = parse(_PROMISES, data) if (data := store.get(PROMISES)) else None
     except Invalid:
-        view, promises, blank = _salvage(store, ledger.genesis(run, run_id, verifier)), None, True
-    # The mark outlives a second crash, which would otherwise hide the loss of the first.
-    if blank or (promises and promises.height > view.height):
-        promises = Promises(0, 0, -1, -1, None, None, None)
-        store.put(PROMISES, msgspec.msgpack.encode(promises))
+        promises = _mark_lost(store)
+        view = _salvage(store, ledger.genesis(run, run_id, verifier))
+    if promises and promises.height > view.height:
+        promises = _mark_lost(store)
     start = History(store, run, lambda: None).height_of(view.state.checkpoint[0])
-    return Memory(view, list(commits(store, start)), promises, blank=bool(promises and promises.height == 0))
+    blank = promises is not None and promises.doubt >= view.height
+    return Memory(view, list(commits(store, start)), promises, blank)
+
+
+def _mark_lost(store: Store) -> Promises:
+    """The mark outlives a second crash, which would otherwise hide the loss of the first."""
+    promises = no_promises(0, doubt=UNKNOWN)
+    store.put(PROMISES, encode(promises))
+    return promises
 
 
 def _salvage(store: Store, view: View) -> View:
+    store.put(SNAPSHOT, b"")
     try:
         for commit in commits(store, page=1):
             view = ledger.accept(view, commit)[1]
     except Invalid:
         store.truncate(view.height)
-    store.put(SNAPSHOT, b"")
     return view

@@ -9,7 +9,9 @@ from dataclasses import dataclass
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.protocol import ledger
 from swarmgrad.protocol.blocks import Block, Commit, Phase, Signed, decode_block, require
-from swarmgrad.protocol.jobs import Promises, SavePromises
+from swarmgrad.protocol.jobs import SavePromises
+from swarmgrad.protocol.promises import Promises, no_promises
+from swarmgrad.protocol.signing import NO_SUBJECT
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import Certified, Proposal, Vote
 from swarmgrad.protocol.view import View
@@ -29,6 +31,7 @@ class Agreement:
         self,
         stage: Stage,
         promises: Promises | None,
+        doubt: int,
         acceptable: Callable[[Candidate], bool],
         on_change: Callable[[], None],
         on_commit: Callable[[Commit], None],
@@ -41,17 +44,31 @@ class Agreement:
             on_commit,
         )
         if promises is None or promises.height != stage.height:
-            promises = Promises(stage.height, 0, -1, -1, None, None, None)
-        stage.round = promises.round
+            promises = no_promises(stage.height)
+        stage.round = self.saved_round = promises.round
+        self._doubt, self._wish_due = doubt, -1
         self._prevoted, self._precommitted = promises.prevoted, promises.precommitted
         self.entry, self.lock = promises.entry, promises.lock
-        self._voted_block = promises.block
-        self.blocks: dict[bytes, bytes] = {digest(promises.block): promises.block} if promises.block else {}
-        self.proposals: dict[bytes, Signed] = {}
+        self.blocks = {digest(block): block for block in (*promises.earlier, promises.block) if block}
+        self._voted = dict.fromkeys(self.blocks, promises.round)
+        """The last round in which I may have voted for each block."""
         self.candidate: Candidate | None = None
         self.decided: Certified | None = None
-        self.muted_through = -1
-        """A peer that may have lost promises stays out of the rounds in which it could have made them."""
+
+    @property
+    def promises(self) -> Promises:
+        """A block that I last voted for before my lock's round can no longer matter."""
+        stage, lock = self._stage, self.lock
+        kept = [
+            key
+            for key, round in self._voted.items()
+            if not lock or round >= lock.round or key == lock.subject
+        ]
+        *earlier, block = [self.blocks[key] for key in kept] or [b""]
+        return Promises(
+            stage.height, stage.round, self._prevoted, self._precommitted, self.entry, lock, block or None,
+            tuple(earlier), self._doubt,
+        )  # fmt: skip
 
     @property
     def proofs(self) -> tuple[Certified, ...]:
@@ -61,29 +78,37 @@ class Agreement:
     def lacks_block(self) -> bool:
         return any(proof and proof.subject not in self.blocks for proof in (self.lock, self.decided))
 
+    def _lacks(self, subject: bytes) -> bool:
+        return subject not in self.blocks and any(
+            p and p.subject == subject for p in (self.lock, self.decided)
+        )
+
+    def on_block(self, block: bytes) -> None:
+        """A quorum has vouched for the block that a certificate names, so it may come from anybody."""
+        if self._lacks(subject := digest(block)):
+            self.blocks[subject] = block
+            self._on_change()
+
     def on_proposal(self, signed: Signed, proposal: Proposal) -> None:
         stage, subject = self._stage, digest(proposal.block)
-        if signed.signer != stage.view.leader(proposal.round) or self.proposals.get(subject) == signed:
-            return
-        certified = any(proof and proof.subject == subject for proof in (self.lock, self.decided))
-        if proposal.round > stage.round and not certified:
+        self.on_block(proposal.block)
+        if signed.signer != stage.view.leader(proposal.round) or proposal.round > stage.round:
             return
         stage.verify(signed, proposal)
-        first = proposal.round == stage.round and self.candidate is None
-        if not first and not certified:
+        if proposal.round < stage.round or self.candidate:
             return
         block, after = decode_block(proposal.block), ledger.extend(stage.view, proposal.block)
-        self.blocks[subject], self.proposals[subject] = proposal.block, signed
-        if first:
-            if proof := proposal.justification:
-                require(proof.subject == subject and proof.round < proposal.round, "a stray justification")
-                require(proof.phase < Phase.COMMIT, "a justification that is no prepare certificate")
-                self.on_certified(proof)
-            else:
-                require(block.round == proposal.round, "a new block from another round")
-            self.candidate = Candidate(signed, proposal, subject, block, after)
-            stage.mark("proposal")
-            stage.router.spread(signed.signer, signed)
+        if proof := proposal.justification:
+            require(proof.subject == subject and proof.round < proposal.round, "a stray justification")
+            require(proof.phase < Phase.COMMIT, "a justification that is no prepare certificate")
+            stage.view.check_certified(proof)
+            self.on_certified(proof)
+        else:
+            require(block.round == proposal.round, "a new block from another round")
+        self.blocks[subject] = proposal.block
+        self.candidate = Candidate(signed, proposal, subject, block, after)
+        stage.mark("proposal")
+        stage.router.spread(signed.signer, signed)
         self._on_change()
 
     def on_certified(self, certified: Certified) -> None:
@@ -106,38 +131,53 @@ class Agreement:
         round = certified.round + (phase is Phase.WISH)
         if phase is not Phase.COMMIT and round > stage.round:
             stage.round, self.entry, self.candidate = round, certified, None
+            self._save(lambda: None)
         self._on_change()
 
-    def review(self) -> None:
+    def review(self, *, may_vote: bool) -> None:
         """Take whichever step has become possible."""
         stage, candidate, lock, decided = self._stage, self.candidate, self.lock, self.decided
         if decided and decided.subject in self.blocks:
             return self._on_commit(Commit(self.blocks[decided.subject], decided.audit, decided.certificate))
-        if stage.ctx.me not in stage.grid.voters or stage.round <= self.muted_through:
+        if stage.ctx.me not in stage.grid.voters or not may_vote:
             return None
         # A justification has become my lock if it was the newer, so an older lock never stands in the way.
         free = candidate and (lock is None or lock.subject == candidate.subject)
         if candidate and free and self._prevoted < stage.round and self._acceptable(candidate):
-            self._prevoted, self._voted_block = stage.round, candidate.proposal.block
+            self._prevoted = self._voted[candidate.subject] = stage.round
             self._vote(prevote_phase(candidate), candidate.subject)
         if lock and lock.round == stage.round and self._precommitted < stage.round:
             self._precommitted = stage.round
             self._vote(Phase.COMMIT, lock.subject)
         return None
 
-    def _vote(self, phase: Phase, subject: bytes) -> None:
+    def _save(self, then: Callable[[], None]) -> None:
+        """`then` runs once my promises are durable, unless the round has ended."""
         stage, round = self._stage, self._stage.round
 
-        def send(_: None) -> None:
+        def saved(_: None) -> None:
+            self.saved_round = round
             if stage.round == round:
-                stage.mark("precommit" if phase is Phase.COMMIT else "prevote")
-                stage.tell_leader(self.ballot(phase, subject))
+                then()
 
-        block = self.blocks.get(self.lock.subject) if self.lock else None
-        state = self._prevoted, self._precommitted, self.entry, self.lock, block or self._voted_block
-        stage.scope.run(SavePromises(Promises(stage.height, round, *state)), send)
+        stage.scope.run(SavePromises(self.promises), saved)
 
-    def ballot(self, phase: Phase, subject: bytes) -> Vote:
+    def _vote(self, phase: Phase, subject: bytes) -> None:
+        def send() -> None:
+            self._stage.mark("precommit" if phase is Phase.COMMIT else "prevote")
+            self._stage.tell_leader(self._ballot(phase, subject))
+
+        self._save(send)
+
+    def wish(self, send: Callable[[Vote], None]) -> None:
+        """A round ends only once a quorum has it on disk, which bounds what a lost disk can have held."""
+        if self.saved_round == self._stage.round:
+            send(self._ballot(Phase.WISH, NO_SUBJECT))
+        elif self._wish_due < self._stage.round:
+            self._wish_due = self._stage.round
+            self._save(lambda: self.wish(send))
+
+    def _ballot(self, phase: Phase, subject: bytes) -> Vote:
         stage = self._stage
         message = stage.view.domain.vote(stage.height, stage.round, phase, subject)
         signature = stage.ctx.options.identity.bls_sign(message)

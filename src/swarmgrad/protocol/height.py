@@ -1,21 +1,25 @@
 """One attempt at one block: hands each message to its part, and moves the parts along together."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid
 from swarmgrad.protocol import cases, ledger
 from swarmgrad.protocol.agreement import Agreement, Candidate
 from swarmgrad.protocol.auditor import Auditor
 from swarmgrad.protocol.blocks import Certificate, Commit, Signed
+from swarmgrad.protocol.census import Census
 from swarmgrad.protocol.column import Column
 from swarmgrad.protocol.contributor import Contributor
 from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.fetch import Fetcher, Server
-from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.leader import Leader
-from swarmgrad.protocol.messages import Abstain, Inspect, Offer, Push, Status, WantTile
+from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantTile
 from swarmgrad.protocol.pacemaker import Pacemaker
+from swarmgrad.protocol.promises import Promises
+from swarmgrad.protocol.recovery import Recovery
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.slices import Slices
 from swarmgrad.protocol.stage import Stage
@@ -37,7 +41,9 @@ from swarmgrad.protocol.statements import (
 from swarmgrad.protocol.tiles import TileOwner
 from swarmgrad.protocol.vault import Vault
 
-StepMessage = Certified | Abstain | Inspect | Offer | Push | WantTile
+StepMessage = Certified | Abstain | Inspect | Locked | Offer | Push | WantTile
+ROUNDS_AHEAD = 2
+"""How far ahead of my round I keep a leader's messages."""
 
 
 @dataclass(frozen=True)
@@ -49,9 +55,13 @@ class Services:
     vault: Vault
     court: Court
     contributor: Contributor
+    census: Census
+    recovery: Recovery
     commit: Callable[[Commit], None]
     ask: Callable[[list[PeerId]], None]
     """Ask these peers for whatever I lack."""
+    distrust: Callable[[], None]
+    """My model may be what holds the swarm up."""
 
 
 class Height:
@@ -59,7 +69,9 @@ class Height:
         self, stage: Stage, services: Services, promises: Promises | None, parent: Certificate | None
     ) -> None:
         self.stage, self._services = stage, services
-        self.agreement = Agreement(stage, promises, self._acceptable, self.touch, services.commit)
+        self.agreement = Agreement(
+            stage, promises, services.recovery.doubt, self._acceptable, self.touch, services.commit
+        )
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
         self._leader = Leader(stage, self.agreement, parent, self._flowing_plan)
         self._column = Column(stage, services.court, self.touch)
@@ -71,6 +83,9 @@ class Height:
         self._round = stage.round
         self._hurried = False
         self._asked: set[str] = set()
+        self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, Plan | Proposal | Vote]] = {}
+        self._seconded = False
+        """Another peer has proposed a block with my state hash."""
         self.dirty = True
         if stage.training:
             services.contributor.begin(stage, self.auditor.drawn, self._contributed)
@@ -97,6 +112,8 @@ class Height:
         if place is None:
             return
         match statement:
+            case Plan() | Proposal() | Vote() if statement.round > stage.round:
+                self._keep_for_its_round(sender, signed, statement)
             case Input() if blob and place[0] in self._owned:
                 self._owned[place[0]].on_input(signed, statement, blob)
             case Tile() if blob and stage.training:
@@ -109,8 +126,6 @@ class Height:
             case Plan():
                 self._on_plan(signed, statement)
             case Proposal():
-                if statement.round > stage.round:
-                    self._ask_once("round", sender)
                 self.agreement.on_proposal(signed, statement)
             case Docket():
                 self._leader.on_docket(signed, statement)
@@ -130,6 +145,17 @@ class Height:
             case Vote():
                 self._leader.on_vote(signed, statement)
 
+    def _keep_for_its_round(self, sender: PeerId, signed: Signed, statement: Plan | Proposal | Vote) -> None:
+        """It has overtaken the certificate that opens its round, or I have missed that."""
+        stage = self.stage
+        self._ask_once("round", sender)
+        if isinstance(statement, Vote) or (
+            statement.round <= stage.round + ROUNDS_AHEAD
+            and signed.signer == stage.view.leader(statement.round)
+        ):
+            stage.view.check_signed(signed)
+            self._ahead[signed.signer, type(statement)] = sender, signed, statement
+
     def on_message(self, sender: PeerId, message: StepMessage, blob: Blob | None) -> None:
         stage = self.stage
         match message:
@@ -137,6 +163,8 @@ class Height:
                 self.agreement.on_certified(message)
                 if self.agreement.lacks_block:
                     self._ask_once(f"block {message.phase}", sender)
+            case Locked():
+                self.agreement.on_block(message.block)
             case Abstain():
                 for owner in self._owned.values():
                     owner.gather.excuse(sender)
@@ -152,17 +180,18 @@ class Height:
                 self._column.serve(sender, message.fingerprint)
 
     def _ask_once(self, about: str, peer: PeerId) -> None:
-        if (key := f"{about} in round {self.stage.round}") not in self._asked:
-            self._asked.add(key)
+        if about not in self._asked and peer in self.stage.ctx.links:
+            self._asked.add(about)
             self._services.ask([peer])
 
     def on_link_down(self, peer: PeerId) -> None:
         for gather in (self._column.gather, *(owner.gather for owner in self._owned.values())):
             gather.excuse(peer)
-        self._pacemaker.check_leader()
+        self.dirty = True
 
-    def on_bounce(self, peer: PeerId) -> None:
-        self._pacemaker.check_leader(peer)
+    def on_bounce(self, relay: PeerId, peer: PeerId) -> None:
+        self._pacemaker.on_bounce(relay, peer)
+        self.dirty = True
 
     def _on_plan(self, signed: Signed, plan: Plan) -> None:
         stage = self.stage
@@ -189,7 +218,7 @@ class Height:
 
     def _acceptable(self, candidate: Candidate) -> bool:
         stage, block, vault = self.stage, candidate.block, self._services.vault
-        if (block.state_hash, block.checkpoint) != (stage.model.state_hash, stage.model.checkpoint):
+        if not stage.model_matches(block):
             return False
         repeated = candidate.proposal.justification is not None
         if block.work is None:
@@ -219,35 +248,63 @@ class Height:
         self._services.ask(self.stage.ctx.some_links(2))
         self._leader.give_up()
 
+    def _enter_round(self) -> None:
+        stage = self.stage
+        self._round = stage.round
+        self._asked.clear()
+        stage.ctx.note("round", height=stage.height, round=stage.round)
+        if self._column.reported:
+            self._column.refresh_report()
+        stage.retell_leader(detour=False)
+        for key in [key for key, kept in self._ahead.items() if kept[2].round <= stage.round]:
+            with suppress(Invalid):
+                self.on_statement(*self._ahead.pop(key), None)
+
+    def _doubts_model(self, candidate: Candidate) -> bool:
+        """A swarm that needs my vote can publish no hash to correct me, so failing rounds must."""
+        stage, matches = self.stage, self.stage.model_matches(candidate.block)
+        self._seconded |= matches and candidate.signed.signer != stage.ctx.me
+        return not matches and not self._seconded and stage.round >= ledger.REDRAW_ROUND
+
     def review(self) -> None:
         """Let every part act on what has changed."""
         self.dirty = False
-        stage, candidate = self.stage, self.agreement.candidate
+        stage, services = self.stage, self._services
         if stage.round != self._round:
-            self._round = stage.round
-            stage.ctx.note("round", height=stage.height, round=stage.round)
-            if self._column.reported:
-                self._column.refresh_report()
-            stage.retell_leader(detour=False)
+            self._enter_round()
         if stage.training:
             self.auditor.review()
             if not self._hurried and 2 * len(self._column.ready) >= stage.grid.rows:
                 self._hurried = True
                 for owner in self._owned.values():
                     owner.gather.hurry()
-        if candidate and (work := candidate.block.work) and not self._services.vault.saved(stage.step, work):
-            self._services.vault.secure(stage.step, work, self.touch, self._slices.hint)
+        candidate = self.agreement.candidate
+        if candidate and (work := candidate.block.work) and not services.vault.saved(stage.step, work):
+            hint = None if candidate.proposal.justification else self._slices.hint
+            services.vault.secure(stage.step, work, self.touch, hint)
+        may_vote = services.recovery.may_vote(stage.round)
         self._pacemaker.expect(self._awaited())
+        self._pacemaker.check_round(
+            services.census.sitting_out(stage.round) | (set() if may_vote else {stage.ctx.me})
+        )
         self._leader.review()
-        self.agreement.review()
+        self.agreement.review(may_vote=may_vote)
+        if candidate and stage.scope.open and self._doubts_model(candidate):
+            services.distrust()
 
     def status(self) -> Status:
-        agreement = self.agreement
-        plan_round = self._plan[1].round if self._plan else -1
+        agreement, recovery = self.agreement, self._services.recovery
         return Status(
-            "tell", self.stage.height, self.stage.round, plan_round, agreement.candidate is not None,
-            agreement.proofs, agreement.lacks_block,
-        )  # fmt: skip
+            "tell",
+            self.stage.height,
+            self.stage.round,
+            plan_round=self._plan[1].round if self._plan else -1,
+            has_proposal=agreement.candidate is not None,
+            proofs=agreement.proofs,
+            lacks_block=agreement.lacks_block,
+            saved_round=-1 if recovery.forgetful else agreement.saved_round,
+            muted_through=recovery.muted_through,
+        )
 
     def repair(self, peer: PeerId, status: Status) -> None:
         """Send a peer at my height whatever I have and it lacks."""
@@ -259,9 +316,5 @@ class Height:
             ctx.send([peer], self._plan[0])
         if agreement.candidate and (status.round < stage.round or not status.has_proposal):
             ctx.send([peer], agreement.candidate.signed)
-        if (
-            status.lacks_block
-            and agreement.lock
-            and (locked := agreement.proposals.get(agreement.lock.subject))
-        ):
-            ctx.send([peer], locked)
+        if status.lacks_block and agreement.lock and (block := agreement.blocks.get(agreement.lock.subject)):
+            ctx.send([peer], Locked(stage.height, block))

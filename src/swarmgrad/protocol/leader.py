@@ -28,6 +28,7 @@ from swarmgrad.protocol.statements import (
 from swarmgrad.protocol.tally import Tally
 
 ENTRIES_PER_PEER = 8
+DOCKETS_PER_PEER, DOCKET_BYTES_PER_PEER = 32, 1 << 19
 IDLE_SECONDS = 0.25
 AUDIT_SLACK = 0.25
 
@@ -47,7 +48,8 @@ class Leader:
         self.planner = Planner(stage)
         self._notes: dict[PeerId, tuple[Signed, AuditNote]] = {}
         self._entries: dict[Entry, None] = {}
-        self._dockets: dict[PeerId, set[Signed]] = {}
+        self._dockets: dict[PeerId, dict[bytes, int]] = {}
+        """The digest and size of each docket taken from a peer."""
         self._ballots: dict[tuple[bytes, Finding], Tally] = {}
         self._tallies: dict[tuple[int, Phase], Tally] = {}
         self._planned = self._proposed = -1
@@ -62,12 +64,23 @@ class Leader:
             self._notes[signed.signer] = signed, note
 
     def on_docket(self, signed: Signed, docket: Docket) -> None:
-        stage, known = self._stage, self._dockets.setdefault(signed.signer, set())
-        if signed in known or len(known) >= 4 * ENTRIES_PER_PEER:
+        stage, known = self._stage, self._dockets.setdefault(signed.signer, {})
+        full = (
+            len(known) >= DOCKETS_PER_PEER or sum(known.values()) + len(signed.body) > DOCKET_BYTES_PER_PEER
+        )
+        if full or signed.digest in known:
             return
         stage.verify(signed, docket)
-        known.add(signed)
-        self._entries.update(dict.fromkeys(docket.entries[:ENTRIES_PER_PEER]))
+        known[signed.digest] = len(signed.body)
+        for entry in docket.entries[:ENTRIES_PER_PEER]:
+            try:
+                if entry not in self._entries:
+                    ledger.check_entry(stage.view, entry)
+            except Invalid:
+                # An honest peer checks its entries against the same view, so this one gets no more of my time.
+                known[signed.digest] = DOCKET_BYTES_PER_PEER
+                return
+            self._entries[entry] = None
         for ballot in docket.ballots:
             self._on_ballot(signed.signer, ballot)
 
@@ -83,9 +96,15 @@ class Leader:
                 self._entries[Verdict(*key, certificate)] = None
 
     def on_vote(self, signed: Signed, vote: Vote) -> None:
-        stage, agreement, candidate = self._stage, self._agreement, self._agreement.candidate
-        if vote.lock:
+        stage, agreement = self._stage, self._agreement
+        if (
+            vote.lock
+            and vote.lock.phase < Phase.COMMIT
+            and vote.lock.round > (agreement.lock.round if agreement.lock else -1)
+        ):
+            stage.view.check_signed(signed)
             agreement.on_certified(replace(vote.lock, origin=stage.ctx.me))
+        candidate = agreement.candidate
         if vote.round != stage.round:
             return
         if vote.phase is Phase.WISH:
@@ -97,6 +116,7 @@ class Leader:
             return
         key = vote.round, vote.phase
         if key not in self._tallies:
+            self._tallies = {old: tally for old, tally in self._tallies.items() if old[0] == stage.round}
             message = stage.view.domain.vote(stage.height, *key, subject)
             self._tallies[key] = Tally(
                 stage.ctx, message, vote.round, partial(stage.view.suffices, vote.phase)
@@ -112,11 +132,7 @@ class Leader:
 
     def review(self) -> None:
         stage, lock = self._stage, self._agreement.lock
-        if (
-            stage.leader != stage.ctx.me
-            or self._proposed >= stage.round
-            or stage.round <= self._agreement.muted_through
-        ):
+        if stage.leader != stage.ctx.me or self._proposed >= stage.round:
             return
         if lock:
             if lock.round < stage.round and (block := self._agreement.blocks.get(lock.subject)):
@@ -172,7 +188,7 @@ class Leader:
                 stage.scope.after(IDLE_SECONDS, self.review)
             return
         entries, _ = ledger.select_entries(stage.view, self._entries)
-        if entries or not stage.settled:
+        if entries or stage.round or not stage.settled:
             self._propose(None, entries)
 
     def give_up(self) -> None:

@@ -107,7 +107,8 @@ def note_deliveries(view: View, state: State, work: Work) -> None:
             continue
         voters = grid.column_voters[column]
         delivered = {grid.owner(row, column) for row in bitmap.unpack(result.rows)}
-        room = len(voters) // 3 - sum(peer in state.resting for peer in voters)
+        # A stand-in uploads twice, which in a short column would make it late in turn.
+        room = (len(voters) - 2) // 3 - sum(peer in state.resting for peer in voters)
         for owner in sorted({grid.owner(row, column) for row in range(grid.rows)} - delivered):
             state.missed[owner] = missed.get(owner, 0) + 1
             if state.missed[owner] >= MISSES_BEFORE_REST and room > 0:
@@ -145,7 +146,7 @@ def _layout_is_due(view: View, state: State) -> bool:
 def seating_is_outdated(state: State) -> bool:
     voters, probationers = _seating(state)
     layout = state.layout
-    return set(voters) != set(layout.seats) - state.banned or set(probationers) != set(layout.probationers)
+    return set(voters) != set(layout.seats) or set(probationers) != set(layout.probationers)
 
 
 def _seating(state: State) -> tuple[list[PeerId], list[PeerId]]:
@@ -155,7 +156,13 @@ def _seating(state: State) -> tuple[list[PeerId], list[PeerId]]:
     voters = [peer for peer in active if peer not in state.probation]
     departing = sorted(seated & state.away)
     kept = departing[max(1, len(seated) // 4) :]
-    return sorted(voters + kept) or departing, [peer for peer in active if peer in state.probation]
+    if not any(state.members[peer].address for peer in voters + kept):
+        # Somebody must stay to hold the ledger, and to take the others' calls.
+        kept += (
+            [peer for peer in departing if state.members[peer].address]
+            or ([] if voters + kept else departing)
+        )[:1]
+    return sorted(voters + kept), [peer for peer in active if peer in state.probation]
 
 
 def _draw(state: State, squeeze: int) -> Layout:

@@ -5,15 +5,25 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-from swarmgrad.protocol.blocks import MAX_BLOCK_BYTES, Commit, Count, Digest, Entry, Record, Signed, parse
+from swarmgrad.protocol.blocks import (
+    MAX_BLOCK_BYTES,
+    BlockBytes,
+    Commit,
+    Count,
+    Digest,
+    Entry,
+    Record,
+    Signed,
+    parse,
+)
 from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.statements import Certified, Fingerprint
+from swarmgrad.protocol.statements import AnyStatement, Certified, Fingerprint, Statement
 
 MAX_MESSAGE_BYTES = 2 * MAX_BLOCK_BYTES + (1 << 16)
 MAX_COMMITS = 64
 
 
-class Routed(Record, tag="routed"):
+class Routed(Record, tag="routed", frozen=True):
     """Please pass this statement on."""
 
     to: PeerId
@@ -21,26 +31,26 @@ class Routed(Record, tag="routed"):
     detour: bool = False
 
 
-class Bounce(Record, tag="bounce"):
+class Bounce(Record, tag="bounce", frozen=True):
     """I have lost my link to the peer that you asked me to reach."""
 
     peer: PeerId
 
 
-class Abstain(Record, tag="abstain"):
+class Abstain(Record, tag="abstain", frozen=True):
     """Do not wait for my input."""
 
     height: Count
 
 
-class Inspect(Record, tag="inspect"):
+class Inspect(Record, tag="inspect", frozen=True):
     """Please audit my tile. The blob is its bundle of inputs."""
 
     height: Count
     tile: Signed
 
 
-class Offer(Record, tag="offer"):
+class Offer(Record, tag="offer", frozen=True):
     """My column's slice is on its way."""
 
     height: Count
@@ -48,40 +58,40 @@ class Offer(Record, tag="offer"):
     digest: Digest
 
 
-class Push(Record, tag="push"):
+class Push(Record, tag="push", frozen=True):
     """The blob is the slice that I offered."""
 
     height: Count
     column: Count
 
 
-class WantTile(Record, tag="want-tile"):
+class WantTile(Record, tag="want-tile", frozen=True):
     height: Count
     fingerprint: Fingerprint
 
 
-class Want(Record, tag="want"):
+class Want(Record, tag="want", frozen=True):
     digest: Digest
 
 
-class Give(Record, tag="give"):
+class Give(Record, tag="give", frozen=True):
     """The blob is one that you wanted."""
 
 
-class Lack(Record, tag="lack"):
+class Lack(Record, tag="lack", frozen=True):
     digest: Digest
 
 
-class Submit(Record, tag="submit"):
+class Submit(Record, tag="submit", frozen=True):
     """From a peer without a seat: please get this into the ledger."""
 
     entry: Entry
 
 
-class Status(Record, tag="status"):
-    """Where I stand. `hello` asks for your status, and `ask` for whatever I lack."""
+class Status(Record, tag="status", frozen=True):
+    """Where I stand. `hello` asks for your status, `ask` for whatever I lack, and `follow` for your next block too."""
 
-    mode: Literal["hello", "tell", "ask"]
+    mode: Literal["hello", "tell", "ask", "follow"]
     height: Count
     round: Count = 0
     plan_round: int = -1
@@ -91,19 +101,48 @@ class Status(Record, tag="status"):
     lacks_block: bool = False
     blank: bool = False
     """I lost my disk and have not recovered, so do not count on what I say."""
+    saved_round: int = -1
+    """I will never vote in an earlier round, and `proofs` covers every lock that I have acted on."""
+    muted_through: int = -1
+    """I will not vote up to this round."""
 
 
-class Commits(Record, tag="commits"):
+class Poll(Statement, frozen=True):
+    """To a voter that I have no link to: where do you stand?"""
+
+
+class Standing(Statement, frozen=True):
+    asker: Annotated[bytes, Meta(max_length=8)]
+    """The nonce of the process that polled me."""
+    status: Status
+
+
+class Locked(Record, tag="locked", frozen=True):
+    """The block that your lock names."""
+
+    height: Count
+    block: BlockBytes
+
+
+class Commits(Record, tag="commits", frozen=True):
     start: Count
     commits: Annotated[tuple[Commit, ...], Meta(max_length=MAX_COMMITS)]
 
 
 Message = (
     Signed | Certified | Routed | Bounce | Abstain | Inspect | Offer | Push | WantTile | Want | Give | Lack
-    | Submit | Status | Commits
+    | Submit | Status | Locked | Commits
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+_SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | Standing] = msgspec.msgpack.Decoder(
+    AnyStatement | Poll | Standing
+)
 
 
 def decode_message(data: bytes) -> Message:
     return parse(_MESSAGE, data)
+
+
+def read_sent(signed: Signed) -> AnyStatement | Poll | Standing:
+    """Like `statements.read`, with the statements that only travel and are never evidence."""
+    return parse(_SENT, signed.body)

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from swarmgrad.protocol.addresses import Addresses
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.effects import Connect, Disconnect
@@ -10,11 +11,15 @@ from swarmgrad.protocol.run import PeerId
 
 GUEST_LINKS = 12
 REJECTS_PER_BEAT = 200
+PAUSE_SECONDS = 2
 
 
 class Neighbourhood:
     def __init__(self, ctx: Context, court: Court) -> None:
         self._ctx, self._court = ctx, court
+        self.addresses = Addresses(ctx)
+        self.stalled = False
+        """The ledger has stood still for unusually long."""
         self.seated: set[PeerId] = set()
         """My neighbours in the current grid."""
         self._request = Connect(frozenset(), [], searching=False)
@@ -22,6 +27,8 @@ class Neighbourhood:
         self._progress = (-1, 0.0)
         self._paused = ""
         self._rejects: Counter[PeerId] = Counter()
+        self.ignored: set[PeerId] = set()
+        """Peers that have made me check a forgery since the last heartbeat."""
 
     def _neighbours(self, grid: Grid) -> set[PeerId]:
         ctx, members = self._ctx, self._ctx.view.state.members
@@ -45,7 +52,8 @@ class Neighbourhood:
             self._hosts.update(ctx.random.sample(others, min(len(others), GUEST_LINKS - len(self._hosts))))
             wanted |= self._hosts
         wanted -= {ctx.me, *view.state.banned}
-        members = [view.state.members[peer] for peer in sorted(wanted)]
+        self.addresses.sweep()
+        members = [self.addresses.member(peer) for peer in sorted(wanted)]
         request = Connect(frozenset(wanted), members, not self._in_place())
         if request != self._request:
             ctx.down &= wanted
@@ -61,30 +69,30 @@ class Neighbourhood:
         ctx.heard.pop(peer, None)
         if peer in self._request.peers:
             ctx.down.add(peer)
-        if peer < 0:
-            for duty in ("fetch", "sync"):
-                ctx.strikes.pop((duty, peer), None)
 
     def rejected(self, peer: PeerId, reason: str) -> None:
         self._rejects[peer] += 1
         if self._rejects[peer] == REJECTS_PER_BEAT:
             self._ctx.effects.append(Disconnect(peer, reason))
 
-    def watch(self) -> bool:
-        """Call on each heartbeat. Says whether the ledger has stood still for unusually long."""
+    def watch(self, complaint: str) -> None:
+        """Call on each heartbeat, with any other reason why I cannot go on."""
         ctx = self._ctx
+        for key in [key for key in ctx.strikes if key[1] < 0 and key[1] not in ctx.links]:
+            del ctx.strikes[key]
         self._rejects.clear()
+        self.ignored.clear()
         if self._progress[0] != ctx.view.height:
             self._progress = ctx.view.height, ctx.now
         still = ctx.now - self._progress[1]
         voters = self.seated & ctx.view.grid.voters
         reached, needed = len(voters & ctx.links) + 1, quorum(len(voters) + 1)
-        paused = ""
-        if still > 2 and reached < needed:
+        paused = complaint if still > PAUSE_SECONDS else ""
+        if still > PAUSE_SECONDS and reached < needed:
             paused = f"{reached} of my {len(voters) + 1} voters are reachable, and {needed} are needed"
-        if paused != self._paused:
+        if changed := paused != self._paused:
             self._paused = paused
             ctx.note("paused" if paused else "unpaused", reason=paused)
-        if not self._in_place():
+        if changed or not self._in_place():
             self.update()
-        return still > 1 + 1.5 * ctx.step_seconds
+        self.stalled = still > 1 + 1.5 * ctx.step_seconds

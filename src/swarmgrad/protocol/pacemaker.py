@@ -1,84 +1,109 @@
 """When to remind a leader, and when to wish for the next. Timing decides only speed, never safety."""
 
+from collections import defaultdict
 from collections.abc import Callable
 
 from swarmgrad.protocol.agreement import Agreement
-from swarmgrad.protocol.blocks import Phase
+from swarmgrad.protocol.grid import quorum
 from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.signing import NO_SUBJECT
 from swarmgrad.protocol.stage import Stage
+from swarmgrad.protocol.statements import Vote
 
 MIN_PATIENCE_SECONDS = 0.12
-MAX_REPEAT_SECONDS = 3.0
+MAX_REPEAT_SECONDS = 1.5
 BACKOFF = 1.5
+COLLECTORS = 8
+OUTLIER = 4
+"""A wait counts for at most this many times my patience, so that a pause does not set the next timeout."""
 
 
 class Pacemaker:
     def __init__(self, stage: Stage, agreement: Agreement, on_nudge: Callable[[], None]) -> None:
         self._stage, self._agreement, self._on_nudge = stage, agreement, on_nudge
-        self._waiting: tuple[int, str] | None = None
-        self._since = 0.0
+        self._round = stage.round
+        self._waiting: str | None = None
+        self._since = self._patience = 0.0
         self._own_seconds: float | None = None
         self._timer = stage.scope.child()
         self._wishes = 0
-        self._unreachable: set[PeerId] = set()
+        self._collector: PeerId | None = None
+        self._bounces: defaultdict[PeerId, set[PeerId]] = defaultdict(set)
 
     def expect(self, what: str | None) -> None:
         """Say what I now wait for from the leader. Each new thing, and each new round, restarts the clock."""
         stage, ctx = self._stage, self._stage.ctx
-        waiting = (stage.round, what) if what else None
-        if waiting == self._waiting:
+        if stage.round != self._round:
+            self._round, self._wishes, self._collector = stage.round, 0, None
+        elif what == self._waiting:
             return
-        if self._waiting and self._waiting[0] == stage.round:
-            ctx.pace.record(self._waiting[1], ctx.now - self._since)
-        else:
-            self._wishes = 0
-        self._waiting, self._since = waiting, ctx.now
+        elif self._waiting:
+            ctx.pace.record(self._waiting, min(ctx.now - self._since, OUTLIER * self._patience))
+        self._waiting, self._since = what, ctx.now
         self._timer.close()
         self._timer = stage.scope.child()
         if what:
             if self._own_seconds is None:
-                self._own_seconds = stage.elapsed
+                self._own_seconds = min(stage.elapsed, OUTLIER * ctx.step_seconds)
             usual = ctx.pace.typical(what, max(0.5, self._own_seconds))
             failures = min(stage.round + 2 * stage.view.state.redraws, 12)
-            patience = max(MIN_PATIENCE_SECONDS, 2 * usual, self._own_seconds / 4) * BACKOFF**failures
-            self._timer.after(patience, lambda: self._nudge(patience))
-            self.check_leader()
+            self._patience = max(MIN_PATIENCE_SECONDS, 2 * usual, self._own_seconds / 4) * BACKOFF**failures
+            self._timer.after(self._patience, self._remind)
 
-    def _nudge(self, patience: float) -> None:
+    def _remind(self) -> None:
+        self._nudge()
+        self._timer.after(self._patience, lambda: self._give_up(self._patience))
+
+    def _nudge(self) -> None:
         self._stage.retell_leader(detour=True)
         self._on_nudge()
-        self._timer.after(patience, lambda: self._give_up(patience))
 
-    def _give_up(self, patience: float) -> None:
+    def _give_up(self, interval: float) -> None:
+        """Repeats do not slow down for long, so that a paused swarm resumes soon after it can."""
+        if self._wishes:
+            self._nudge()
         self._wish()
-        self._timer.after(
-            patience, lambda: self._nudge(min(patience * BACKOFF, max(patience, MAX_REPEAT_SECONDS)))
-        )
+        longest = max(MAX_REPEAT_SECONDS, self._stage.ctx.step_seconds / 2)
+        self._timer.after(min(interval, longest), lambda: self._give_up(min(interval * BACKOFF, longest)))
+
+    def on_bounce(self, relay: PeerId, peer: PeerId) -> None:
+        if peer in self._stage.grid.voters and relay in self._stage.grid.place:
+            self._bounces[peer].add(relay)
 
     def _lost(self, peer: PeerId) -> bool:
-        return peer in self._stage.ctx.down or peer in self._unreachable
+        """It takes both relays' word, or one hostile neighbour could depose every leader."""
+        stage, ctx = self._stage, self._stage.ctx
+        if peer in ctx.down or peer not in self._bounces or peer in ctx.links or peer == ctx.me:
+            return peer in ctx.down
+        return stage.grid.relays(ctx.me, peer) - ctx.down <= self._bounces[peer]
 
-    def check_leader(self, unreachable: PeerId | None = None) -> None:
-        """A leader that is known to be gone gets no timeout. A false report is harmless: a wish needs a quorum."""
-        stage = self._stage
-        collector = unreachable is not None and self._wishes > 0 and unreachable == self._collector()
-        if unreachable in stage.grid.voters:
-            self._unreachable.add(unreachable)
-        if self._waiting and (collector or (self._wishes == 0 and self._lost(stage.leader))):
-            self._wishes -= collector
+    def check_round(self, sitting_out: set[PeerId]) -> None:
+        """A round that cannot succeed gets no timeout: its leader is gone, or too few will vote in it."""
+        stage, ctx = self._stage, self._stage.ctx
+        if self._collector is not None:
+            if self._lost(self._collector) and not self._lost(self._collectors()[0]):
+                self._wish()
+        elif self._lost(stage.leader):
             self._wish()
+        elif sitting_out:
+            known = stage.grid.voters & {ctx.me, *ctx.links, *ctx.down}
+            if len(known - ctx.down - sitting_out) < quorum(len(known)):
+                self._wish()
 
-    def _collector(self) -> PeerId:
-        """The next leader that may be alive. Repeated wishes try later ones, and then start over."""
+    def _collectors(self) -> list[PeerId]:
+        """The next leaders that may be alive."""
         stage = self._stage
-        leaders = [stage.view.leader(stage.round + ahead) for ahead in range(1, 9)]
-        leaders = [peer for peer in leaders if not self._lost(peer)] or leaders
-        return leaders[(self._wishes - 1) % len(leaders)]
+        leaders = [stage.view.leader(stage.round + ahead) for ahead in range(1, 3 * COLLECTORS)]
+        return list(dict.fromkeys([peer for peer in leaders if not self._lost(peer)] or leaders))[:COLLECTORS]
 
     def _wish(self) -> None:
-        stage = self._stage
+        """A repeated wish also tries a later leader, in case the first is silent."""
+        stage, collectors, repeats = self._stage, self._collectors(), self._wishes
+        self._wishes, self._collector = repeats + 1, collectors[0]
+
+        def send(wish: Vote) -> None:
+            signed = stage.ctx.sign(wish)
+            for peer in dict.fromkeys([collectors[0], collectors[repeats % len(collectors)]]):
+                stage.router.to(peer, signed, detour=repeats > 0)
+
         if stage.ctx.me in stage.grid.voters:
-            self._wishes += 1
-            wish = stage.ctx.sign(self._agreement.ballot(Phase.WISH, NO_SUBJECT))
-            stage.router.to(self._collector(), wish, detour=self._wishes > 1)
+            self._agreement.wish(send)

@@ -1,37 +1,41 @@
 """One peer, as a state machine: `handle(event, now)` returns what to send, store and compute."""
 
 import heapq
-from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
-from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import ledger
 from swarmgrad.protocol import messages as wire
 from swarmgrad.protocol.auditor import Auditor
-from swarmgrad.protocol.blocks import MAX_ENTRIES, Block, Commit, Signed, decode_block
+from swarmgrad.protocol.blocks import MAX_ENTRIES, Block, Commit, Phase, Signed, decode_block
+from swarmgrad.protocol.census import Census
 from swarmgrad.protocol.context import NOBODY, Context, Options
 from swarmgrad.protocol.contributor import Contributor
 from swarmgrad.protocol.court import Court
+from swarmgrad.protocol.early import Early
 from swarmgrad.protocol.fetch import Fetcher, Server
 from swarmgrad.protocol.height import Height, Services
-from swarmgrad.protocol.jobs import CHUNK_BYTES, Promises, SaveCommits
+from swarmgrad.protocol.jobs import CHUNK_BYTES, SaveCommits
 from swarmgrad.protocol.neighbourhood import Neighbourhood
+from swarmgrad.protocol.pacemaker import OUTLIER
 from swarmgrad.protocol.petitions import Petitions
+from swarmgrad.protocol.promises import Promises
 from swarmgrad.protocol.recovery import Recovery
 from swarmgrad.protocol.replica import Replica
 from swarmgrad.protocol.routing import Router
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.stage import Stage, expiry
-from swarmgrad.protocol.statements import Certified, Docket, read
+from swarmgrad.protocol.statements import Certified, Docket, Presence
 from swarmgrad.protocol.sync import Sync
 from swarmgrad.protocol.vault import Vault
-from swarmgrad.protocol.view import View
+from swarmgrad.protocol.view import Forged, View
 
-EARLY_MESSAGES, EARLY_BLOBS = 256, 8
-"""How much one neighbour may send ahead of my height."""
+MAX_UNSAVED_BLOCKS = 256
+"""With a full disk I stop following the ledger here, so that memory stays bounded."""
 HEARTBEAT_SECONDS = 0.5
 
 
@@ -56,23 +60,27 @@ class Peer:
         self._committed_at: float | None = None
         self._height: Height | None = None
         self._begun = 0
+        self._finished = False
         self._auditor: Auditor | None = None
-        self._early: defaultdict[PeerId, list[tuple[int, wire.Message, Blob | None]]] = defaultdict(list)
+        self._early = Early()
         self._docket_due = False
         self.fetcher, self._server, self._router = Fetcher(ctx), Server(ctx), Router(ctx)
         self._vault = Vault(ctx, self.fetcher)
         self._court = Court(ctx, self.fetcher, self._docket_changed)
         self._petitions = Petitions(ctx, self._docket_changed)
         self._contributor = Contributor(ctx)
-        self._recovery = Recovery(ctx, blank=memory.blank)
         self._sync = Sync(ctx, self._status)
+        self._census = Census(ctx, self._router, self._status)
+        self._recovery = Recovery(
+            ctx, self._census, partial(self._sync.say, "hello"), self._reconsider, blank=memory.blank
+        )
         self._neighbourhood = Neighbourhood(ctx, self._court)
         tail = [decode_block(commit.block) for commit in memory.tail]
         self.replica = Replica(ctx, self.fetcher, self._vault, tail, self._begin)
-        ask = lambda peers: self._sync.say("ask", peers)  # noqa: E731
         self._services = Services(
-            self.fetcher, self._server, self._vault, self._court, self._contributor, self._decide, ask
-        )
+            self.fetcher, self._server, self._vault, self._court, self._contributor, self._census, self._recovery,
+            self._decide, partial(self._sync.say, "ask"), self._rebuild,
+        )  # fmt: skip
         self._find_myself(0)
 
     @property
@@ -83,19 +91,26 @@ class Peer:
     def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
         ctx = self.ctx
         ctx.now = now
-        self._dispatch(event)
+        self._guarded(self._dispatch, event)
         while True:
             if ctx.loopback:
                 self._receive(ctx.me, *ctx.loopback.popleft())
             elif self._height and self._height.dirty:
-                self._height.review()
+                self._guarded(self._height.review)
             elif ctx.timers and ctx.timers[0][0] <= now and isinstance(event, fx.Tick):
                 _, _, scope, action = heapq.heappop(ctx.timers)
                 if scope.open:
-                    action()
+                    self._guarded(action)
             else:
                 effects, ctx.effects = ctx.effects, []
                 return effects
+
+    def _guarded(self, action: Callable[..., None], *arguments: object) -> None:
+        """What a stranger sent may be found wanting long after it came, in a timer or a job's callback."""
+        try:
+            action(*arguments)
+        except Invalid as error:
+            self.ctx.note("ignored", reason=str(error))
 
     def _dispatch(self, event: fx.Event) -> None:
         ctx = self.ctx
@@ -113,13 +128,15 @@ class Peer:
                 ctx.down.discard(peer)
                 ctx.heard[peer] = ctx.view.height
                 self._sync.say("hello", [peer])
+                self._neighbourhood.addresses.tell(peer)
                 if self._height:
                     self._height.stage.repost(peer)
                     if peer == self._height.stage.leader:
                         self._height.stage.retell_leader(detour=False)
             case fx.LinkDown(peer):
                 self._neighbourhood.lost(peer)
-                self._early.pop(peer, None)
+                self._early.forget(peer)
+                self._sync.forget(peer)
                 self.fetcher.refused(peer)
                 if self._height and peer in ctx.down:
                     self._height.on_link_down(peer)
@@ -128,6 +145,7 @@ class Peer:
                 self.fetcher.get(digest, range(CHUNK_BYTES + 1), ctx.forever, obtained)
             case fx.Leave():
                 self._petitions.leaving = True
+                self._petitions.check_departure()
                 self._docket_changed()
             case fx.Start():
                 self._neighbourhood.update()
@@ -136,23 +154,35 @@ class Peer:
                 self._heartbeat()
 
     def _receive(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
+        # A signed statement may only have been relayed. Its costly checks come after that of its signature.
+        author, neighbourhood = message.signer if isinstance(message, Signed) else sender, self._neighbourhood
+        if author in neighbourhood.ignored:
+            return
         try:
             self._route(sender, message, blob)
         except Invalid as error:
-            # The sender may only have relayed it, so it is dropped and nobody is blamed.
-            self._neighbourhood.rejected(sender, str(error))
+            if isinstance(error, Forged) and author not in (NOBODY, self.ctx.me):
+                neighbourhood.ignored.add(author)
+            if sender == self.ctx.me:
+                self.ctx.note("ignored", reason=str(error))
+            elif author == sender:
+                neighbourhood.rejected(sender, str(error))
 
     def _route(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
         ctx, height = self.ctx, self._height
         ctx.heard[sender] = ctx.view.height
         match message:
             case Signed():
-                statement = read(message)
-                if height and statement.height == height.stage.height:
-                    height.on_statement(sender, message, statement, blob)
-                else:
-                    self._defer(sender, statement.height, message, blob)
-            case Certified() | wire.Abstain() | wire.Inspect() | wire.Offer() | wire.Push() | wire.WantTile():
+                self._on_signed(sender, message, blob)
+            case (
+                Certified()
+                | wire.Abstain()
+                | wire.Inspect()
+                | wire.Locked()
+                | wire.Offer()
+                | wire.Push()
+                | wire.WantTile()
+            ):
                 if height and message.height == height.stage.height:
                     height.on_message(sender, message, blob)
                 else:
@@ -160,7 +190,7 @@ class Peer:
             case wire.Routed():
                 self._router.relay(sender, message)
             case wire.Bounce() if height:
-                height.on_bounce(message.peer)
+                height.on_bounce(sender, message.peer)
             case wire.Want():
                 self._server.want(sender, message.digest)
             case wire.Lack():
@@ -169,29 +199,45 @@ class Peer:
                 self._petitions.submit(message.entry)
             case wire.Status():
                 self._on_status(sender, message)
-            case wire.Commits():
-                fresh = (
-                    message.commits[ctx.view.height - message.start :]
-                    if message.start <= ctx.view.height
-                    else ()
-                )
-                if self._commit(fresh):
+            case wire.Commits() if message.start <= ctx.view.height:
+                taking_part = height is not None
+                if self._commit(message.commits[ctx.view.height - message.start :]):
                     self._sync.answered(sender)
+                    if not taking_part and self._sync.level:
+                        self._sync.say("follow", [sender])
+                elif message.start + len(message.commits) > ctx.view.height:
+                    self._neighbourhood.ignored.add(sender)
+
+    def _on_signed(self, sender: PeerId, signed: Signed, blob: Blob | None) -> None:
+        ctx, height, statement = self.ctx, self._height, wire.read_sent(signed)
+        if isinstance(statement, wire.Poll):
+            if ctx.me != NOBODY and self._sync.may_reply(sender):
+                self._census.answer(sender, signed)
+        elif isinstance(statement, wire.Standing):
+            if statement.asker == ctx.nonce:
+                ctx.view.check_signed(signed)
+                self._learn(signed.signer, statement.status)
+        elif isinstance(statement, Presence):
+            neighbourhood = self._neighbourhood
+            if neighbourhood.addresses.hear(
+                sender, signed, statement, stalled=height is None or neighbourhood.stalled
+            ):
+                neighbourhood.update()
+        elif height and statement.height == height.stage.height:
+            height.on_statement(sender, signed, statement, blob)
+        else:
+            self._defer(sender, statement.height, signed, blob)
 
     def _defer(self, sender: PeerId, height: int, message: wire.Message, blob: Blob | None) -> None:
         """Keep what I will need at this height or the next, and catch up if the sender is past mine."""
         mine = self.ctx.view.height
         if sender == self.ctx.me or height < mine:
             return
-        decided = isinstance(message, Certified) and message.audit is not None
+        decided = isinstance(message, Certified) and message.phase is Phase.COMMIT
         if height + decided > mine:
             self._sync.notice(sender, height + decided)
-        queue = self._early[sender]
-        room = len(queue) < EARLY_MESSAGES and (
-            not blob or sum(bool(item[2]) for item in queue) < EARLY_BLOBS
-        )
-        if height <= mine + 1 and room and sender >= 0:
-            queue.append((height, message, blob))
+        if height <= mine + 1 and sender >= 0:
+            self._early.keep(sender, height, message, blob)
 
     def _status(self) -> wire.Status:
         if self._height:
@@ -204,20 +250,40 @@ class Peer:
 
     def _on_status(self, sender: PeerId, status: wire.Status) -> None:
         mine = self.ctx.view.height
-        self._recovery.hear(sender, status)
         if status.height > mine:
             self._sync.notice(sender, status.height)
         if status.mode != "tell" and self._sync.may_reply(sender):
-            if status.mode == "hello" or self._height is None:
+            if status.mode == "hello" or status.height > mine:
                 self._sync.say("tell", [sender])
-            if status.mode == "ask" and status.height < mine:
+            if status.mode != "hello" and status.height < mine:
                 self._sync.send_commits(sender, status.height)
+            elif status.mode == "follow":
+                self._sync.add_follower(sender)
             elif status.height == mine and self._height:
                 self._height.repair(sender, status)
-        if self._height and status.height == mine:
+        self._learn(sender, status)
+
+    def _learn(self, peer: PeerId, status: wire.Status) -> None:
+        """A status counts only after its locks, since a fence relies on my having adopted them."""
+        if self._height and status.height == self.ctx.view.height:
             for proof in status.proofs:
                 self._height.agreement.on_certified(proof)
+        self._recovery.hear(peer, status)
+        self._reconsider()
+
+    def _reconsider(self) -> None:
+        if self._height:
+            self._height.touch()
         self._begin()
+
+    def _rebuild(self) -> None:
+        """Begin this height again with a model computed afresh."""
+        if self._height and self.replica.rebuild():
+            self._promises = self._height.agreement.promises
+            self._height.stage.close()
+            self._height, self._begun = None, 0
+            # What I sign now may differ from what I have signed, as after a restart.
+            self.ctx.nonce = derive("nonce", self.ctx.nonce, self.ctx.options.secret)[:8]
 
     def _decide(self, commit: Commit) -> None:
         """My own agreement has ended. If its certificate came without a sound audit, others have one."""
@@ -227,7 +293,8 @@ class Peer:
 
     def _commit(self, commits: Sequence[Commit]) -> bool:
         ctx, accepted = self.ctx, []
-        for commit in commits:
+        room = self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height
+        for commit in commits[:room]:
             try:
                 block, after = ledger.accept(ctx.view, commit)
             except Invalid:
@@ -240,7 +307,7 @@ class Peer:
 
         def saved(_: None) -> None:
             self._saved_height = view.state.height
-            self.replica.saved(view.state.step)
+            self.replica.saved(view.state)
 
         ctx.forever.run(SaveCommits(accepted, view), saved)
         ctx.effects.append(fx.Expire(expiry(view.height, planned=False)))
@@ -249,8 +316,8 @@ class Peer:
         self._router.refill()
         self._court.review()
         self._neighbourhood.update()
-        for queue in self._early.values():
-            queue[:] = [item for item in queue if item[0] >= view.height]
+        self._early.expire(view.height)
+        self._petitions.check_departure()
         return True
 
     def _advance(self, commit: Commit, block: Block, after: View) -> None:
@@ -261,11 +328,13 @@ class Peer:
         if self._height:
             marks = self._height.stage.marks | {"commit": self._height.stage.elapsed}
             if block.work and (self._committed_at is not None or block.step == 1):
-                ctx.pace.record("step", ctx.now - (self._committed_at or self._height.stage.started))
+                seconds = ctx.now - (self._committed_at or self._height.stage.started)
+                ctx.pace.record("step", min(seconds, OUTLIER * ctx.step_seconds))
             self._height.stage.close()
         self._committed_at = ctx.now if self._height else None
         self._height, self._parent, ctx.view = None, commit.certificate, after
         self._find_myself(known)
+        self._recovery.end()
         self._sync.committed(commit)
         self.replica.learn(block)
         if block.work:
@@ -274,7 +343,15 @@ class Peer:
             "committed", height=block.height, step=block.step, round=commit.certificate.round, marks=marks
         )
         for news in after.news:
-            ctx.note(news.event, peer=news.peer, reason=news.reason, height=block.height, step=block.step)
+            jury = len(news.case.panels[-1]) if news.case and news.case.panels else 0
+            ctx.note(
+                news.event,
+                peer=news.peer,
+                reason=news.reason,
+                height=block.height,
+                step=block.step,
+                jury=jury,
+            )
 
     def _find_myself(self, start: int) -> None:
         ctx, members = self.ctx, self.ctx.view.state.members
@@ -288,28 +365,32 @@ class Peer:
         """Take part in the current height, once my ledger, my model and my standing allow it."""
         ctx, model, recovery = self.ctx, self.replica.current, self._recovery
         if self._begun >= ctx.view.height or not model or self._saved_height < ctx.view.state.height:
-            return
+            return None
+        if model.step >= ctx.options.stop_at and ctx.view.settled and not self._finished:
+            self._finished = True
+            ctx.note("finished", step=model.step)
+        if not ctx.seated:
+            return self._knock()
         if not recovery.done:
-            if not ctx.seated or not recovery.try_finish(self._neighbourhood.seated):
-                return
+            if not recovery.try_finish(self._neighbourhood.seated):
+                return None
             ctx.note("resumed", step=model.step, height=ctx.view.state.height)
             self._sync.say("tell", sorted(ctx.links))
         self._begun = ctx.view.height
-        if model.step >= ctx.options.stop_at and ctx.view.settled:
-            ctx.note("finished", step=model.step)
-        if not ctx.seated:
-            self._early.clear()
-            return
         stage = Stage(ctx, self._router, model, self._petitions.submit)
-        height = self._height = Height(stage, self._services, self._promises, self._parent)
+        self._height = Height(stage, self._services, self._promises, self._parent)
         for proof in recovery.proofs():
             self._receive(NOBODY, proof, None)
-        height.agreement.muted_through = recovery.muted_through(stage.height, stage.round)
+        recovery.begin(stage.round)
         self._send_docket()
-        early, self._early = self._early, defaultdict(list)
-        for sender, queue in early.items():
-            for _, message, blob in queue:
-                self._receive(sender, message, blob)
+        for sender, message, blob in self._early.take():
+            self._receive(sender, message, blob)
+        return None
+
+    def _knock(self) -> None:
+        """A seat taken before I can use it would count against the quorum."""
+        if not self.ctx.seated and self.replica.nearly_current:
+            self._petitions.knock()
 
     def _docket_changed(self) -> None:
         if not self._docket_due:
@@ -334,9 +415,8 @@ class Peer:
         ctx.forever.after(HEARTBEAT_SECONDS, self._heartbeat)
         self._router.refill()
         self._sync.refill()
-        stalled = self._neighbourhood.watch()
-        if stalled or self._height is None or self._height.stage.settled:
-            self._sync.say("ask", ctx.some_links(1))
+        self._neighbourhood.watch(self._recovery.complaint)
+        if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
+            self._sync.say("ask" if self._height else "follow", ctx.some_links(1))
             self.replica.advance()
-        if not ctx.seated:
-            self._petitions.knock()
+        self._knock()

@@ -4,12 +4,13 @@ from collections.abc import Callable
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import ledger
-from swarmgrad.protocol.blocks import Entry
+from swarmgrad.protocol.blocks import Entry, Verdict
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.messages import Submit
 from swarmgrad.protocol.statements import Presence
 
 MAX_WAITING = 6
+KNOCK_BLOCKS, KNOCK_SECONDS = 4, 0.4
 
 
 class Petitions:
@@ -18,6 +19,8 @@ class Petitions:
         self._waiting: list[Entry] = []
         self._refusal = ""
         self.leaving = False
+        self._knocked = (0, 0.0)
+        self._departed = False
 
     def _objection(self, entry: Entry) -> str:
         try:
@@ -27,18 +30,20 @@ class Petitions:
         return ""
 
     def submit(self, entry: Entry) -> None:
-        if entry not in self._waiting and len(self._waiting) < MAX_WAITING and not self._objection(entry):
+        if isinstance(entry, Verdict) or entry in self._waiting or len(self._waiting) >= MAX_WAITING:
+            return
+        if not self._objection(entry):
             self._waiting.append(entry)
             self._on_change()
 
     def entries(self) -> list[Entry]:
         self._waiting = [entry for entry in self._waiting if not self._objection(entry)]
-        return [*self._own(), *self._waiting]
+        return [*(entry for entry in self._own() if not self._objection(entry)), *self._waiting]
 
     def _own(self) -> list[Entry]:
         ctx, state = self._ctx, self._ctx.view.state
         if ctx.me == NOBODY:
-            return [ctx.options.application] if ctx.options.application else []
+            return [ctx.options.application] if ctx.options.application and not self.leaving else []
         unseen = state.height - state.seen[ctx.me] >= ctx.view.run.rules.absence_blocks // 2
         changed = (
             state.members[ctx.me].address != ctx.options.address or (ctx.me in state.away) != self.leaving
@@ -47,9 +52,22 @@ class Petitions:
             return [ctx.sign(Presence(ctx.view.height, ctx.options.address, self.leaving))]
         return []
 
+    def check_departure(self) -> None:
+        """I am free to go once the others no longer count on my vote, or nobody else is left."""
+        ctx, state = self._ctx, self._ctx.view.state
+        if self.leaving and not self._departed:
+            last = ctx.view.grid.voters <= state.away and len(ctx.view.grid.voters) == 1
+            if ctx.me == NOBODY or (ctx.me in state.away | state.banned and (last or not ctx.seated)):
+                self._departed = True
+                ctx.note("departed")
+
     def knock(self) -> None:
         """Without a seat I have no route to the leader, so I ask members to carry my entry."""
         ctx = self._ctx
+        height, time = self._knocked
+        if ctx.view.height < height + KNOCK_BLOCKS and ctx.now < time + KNOCK_SECONDS:
+            return
+        self._knocked = ctx.view.height, ctx.now
         for entry in self._own():
             refusal = self._objection(entry)
             if refusal and refusal != self._refusal and ctx.me == NOBODY:

@@ -1,59 +1,169 @@
-"""What a peer must learn after a start before it may take part."""
+"""What a peer must learn after a start before it may take part, and before it may vote."""
 
+from collections.abc import Callable, Collection
+
+from swarmgrad.protocol.census import Census
 from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.grid import quorum
+from swarmgrad.protocol.grid import HOSTILE_PERCENT, majority, quorum
 from swarmgrad.protocol.messages import Status
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.statements import Certified
 
 ROUNDS_WITHOUT_ME = 3
+"""After a known loss, this many more leaders get the chance to do without my vote."""
+PATIENCE_SECONDS = 2.0
+"""How long I hold out for a quorum of witnesses, before I settle for the fewest that are safe."""
+FIRST_POLL_SECONDS, LAST_POLL_SECONDS = 0.05, 1.0
+LARGE_SAMPLE = 24
+
+
+def fewest_witnesses(voters: int) -> int:
+    """So many include an honest holder of any saved step, and an honest member of any quorum."""
+    hostile = voters * HOSTILE_PERCENT // 100
+    return voters + 1 - min(majority(voters - hostile), quorum(voters) - hostile)
 
 
 class Recovery:
-    """No disk can show that it is not an old copy, so every start asks the swarm where it stands."""
+    """No disk can show that it is not an old copy, so every start asks the swarm where it stands.
 
-    def __init__(self, ctx: Context, *, blank: bool) -> None:
-        self._ctx = ctx
-        self.blank = blank
-        self.done = False
-        self._boot_height = ctx.view.height
-        self._statuses: dict[PeerId, Status] = {}
-        self._reached = 0
+    A past life of mine may have voted up to one height past the answers. If my disk is lost or behind, I
+    sit out those heights. Where the others cannot do without me, I vote only behind a fence: a round that
+    enough of them have left, so that their locks, which I adopt, cover whatever I have forgotten.
+    """
+
+    def __init__(
+        self,
+        ctx: Context,
+        census: Census,
+        greet: Callable[[list[PeerId]], None],
+        on_change: Callable[[], None],
+        *,
+        blank: bool,
+    ) -> None:
+        """`greet` sends my status to neighbours, and asks for theirs."""
+        self._ctx, self._census, self._greet, self._on_change = ctx, census, greet, on_change
         self._lost_disk = blank
+        self._boot_height = ctx.view.height
+        self._first: dict[PeerId, Status] = {}
+        self._doubt = 0
+        self._fence: int | None = None
+        self._missing: set[PeerId] = set()
+        self._asking_since: float | None = None
+        self._polling = False
+        self.done = False
+        self.muted_through = -1
+
+    @property
+    def blank(self) -> bool:
+        return self._lost_disk and not self.done
+
+    @property
+    def forgetful(self) -> bool:
+        """My lock at this height may be lower than one that I have acted on."""
+        return self._lost_disk and self._fence is not None
+
+    @property
+    def doubt(self) -> int:
+        """For `Promises.doubt`, so that a second crash does not hide the loss."""
+        return self._doubt if self._lost_disk else 0
+
+    @property
+    def complaint(self) -> str:
+        if not self._missing and not (self.blank and self._asking_since is not None):
+            return ""
+        if self._lost_disk:
+            return "my ledger was lost, and too few peers that kept theirs have answered to vote safely"
+        return f"{len(self._missing)} voters have not yet told me which step they have saved"
 
     def hear(self, peer: PeerId, status: Status) -> None:
         """A peer's first word is enough: whatever it has committed since, I have had no part in."""
-        known = self._statuses.get(peer)
+        self._census.hear(peer, status)
+        known = self._first.get(peer)
         if not self.done and peer >= 0 and (known is None or (known.blank and not status.blank)):
-            self._statuses[peer] = status
+            self._first[peer] = status
 
     def try_finish(self, neighbours: set[PeerId]) -> bool:
-        """Finish once two-thirds of the voters that I can link to are known not to be ahead of me."""
+        """Finish once enough voters are known not to have been ahead of where I am now."""
         view = self._ctx.view
-        voters = (neighbours & view.grid.voters) - {self._ctx.me}
-        level = {p: s for p, s in self._statuses.items() if p in voters and s.height <= view.height}
-        witnesses = sum(not status.blank for status in level.values()) + (not self.blank)
-        if not self.done and (witnesses >= quorum(len(voters) + 1) or len(level) == len(voters)):
-            self._reached = max((status.height for status in level.values()), default=0)
-            self.done, self.blank = True, False
+        level = {peer: said for peer, said in self._first.items() if said.height <= view.height}
+        voters = view.grid.voters
+        if (
+            view.state.height == 0
+            and not self._lost_disk
+            and len(neighbours) >= LARGE_SAMPLE
+            and not view.meshed
+        ):
+            # Nothing has been saved that I know of, and a thousand founders need not all poll each other.
+            voters &= neighbours
+        if self._enough(voters, level, [peer for peer, said in level.items() if not said.blank]):
+            reached = max((said.height for peer, said in level.items() if peer in voters), default=0)
+            # These voters cannot speak for heights before their layout.
+            reached = max(reached, view.state.layout_since)
+            self._doubt = reached + 1 if self._lost_disk or self._boot_height < reached else 0
+            self.done = True
         return self.done
 
+    def _enough(
+        self, voters: Collection[PeerId], heard: Collection[PeerId], sound: Collection[PeerId]
+    ) -> bool:
+        """Whether to go by the answers of `heard`, of which `sound` have their disks. If not, I keep asking."""
+        ctx = self._ctx
+        others, seated = set(voters) - {ctx.me}, ctx.me in ctx.view.grid.voters
+        count, missing = len(others) + seated, others.difference(heard)
+        witnesses = len(others.intersection(sound)) + (seated and not self._lost_disk)
+        if self._asking_since is None:
+            self._asking_since = ctx.now
+        patient = ctx.now < self._asking_since + PATIENCE_SECONDS
+        needed = quorum(count) if patient else fewest_witnesses(count)
+        if (witnesses and not missing) or (witnesses >= needed and count - len(missing) >= quorum(count)):
+            self._missing, self._asking_since = set(), None
+            return True
+        self._missing = others.difference(sound)
+        if not self._polling:
+            self._polling = True
+            ctx.forever.after(0, lambda: self._poll(FIRST_POLL_SECONDS))
+        return False
+
+    def _poll(self, delay: float) -> None:
+        ctx, again = self._ctx, delay > FIRST_POLL_SECONDS
+        self._polling = bool(self._missing)
+        if self._polling:
+            # In a mesh, a link is usually about to come up and make the poll needless.
+            if again or not ctx.view.meshed:
+                self._census.poll(self._missing, detour=again)
+            if again or self.done:
+                self._greet(sorted(self._missing & ctx.links))
+            ctx.forever.after(delay, lambda: self._poll(min(2 * delay, LAST_POLL_SECONDS)))
+            self._on_change()
+
     def proofs(self) -> list[Certified]:
-        """The rounds and locks that others held when I asked."""
-        height = self._ctx.view.height
-        proofs = [
-            proof for status in self._statuses.values() for proof in status.proofs if proof.height == height
-        ]
-        self._statuses.clear()
-        return proofs
+        """The rounds and locks that others hold at my height."""
+        height, statuses = self._ctx.view.height, [*self._first.values(), *self._census.latest.values()]
+        self._first.clear()
+        return [proof for status in statuses for proof in status.proofs if proof.height == height]
 
-    def muted_through(self, height: int, round: int) -> int:
-        """The last round of this height that I sit out, since a past life of mine may have voted in it.
+    def begin(self, round: int) -> None:
+        """Call with the round that `proofs` led to. No forgotten lock is later, and no vote by more than one."""
+        ctx = self._ctx
+        if ctx.view.height <= self._doubt and ctx.me in ctx.view.grid.voters:
+            self._fence = round
+            self._mute(round + (ROUNDS_WITHOUT_ME if self._lost_disk else 1))
 
-        After a known loss that is, in effect, two whole blocks. Only if the others fail round after round
-        without me do I vote, and then my lost promises count against the slack between 15% and a third.
-        """
-        view = self._ctx.view
-        if height > self._reached + 1 or not (self._lost_disk or self._boot_height < self._reached):
-            return -1
-        return round + (ROUNDS_WITHOUT_ME if self._lost_disk and view.quorum < len(view.grid.voters) else 0)
+    def end(self) -> None:
+        """The height is over."""
+        self._fence, self.muted_through, self._missing, self._asking_since = None, -1, set(), None
+
+    def may_vote(self, round: int) -> bool:
+        view, fence = self._ctx.view, self._fence
+        if fence is not None and round > fence:
+            level = {p: said for p, said in self._census.latest.items() if said.height == view.height}
+            past = [peer for peer, said in level.items() if said.round > fence]
+            if self._enough(view.grid.voters, past, [p for p in past if level[p].saved_round > fence]):
+                self._fence = None
+                self._mute(round)
+        return self._fence is None and round > self.muted_through
+
+    def _mute(self, round: int) -> None:
+        if round > self.muted_through:
+            self.muted_through = round
+            self._greet(sorted(self._ctx.links))

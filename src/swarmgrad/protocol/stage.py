@@ -1,10 +1,10 @@
 """What the parts that work on one height have in common."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.blocks import Entry, Equivocation, Signed
+from swarmgrad.protocol.blocks import Block, Entry, Equivocation, Signed
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Expire
 from swarmgrad.protocol.jobs import ModelState
@@ -12,6 +12,8 @@ from swarmgrad.protocol.messages import Message
 from swarmgrad.protocol.routing import Router
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.statements import Statement
+
+REMEMBERED_PER_SIGNER = 64
 
 
 def expiry(height: int, *, planned: bool) -> int:
@@ -41,6 +43,7 @@ class Stage:
         self._outbox: defaultdict[PeerId, list[tuple[Message, Blob | None, int]]] = defaultdict(list)
         self._for_leader: dict[type[Statement], Signed] = {}
         self._signed: dict[tuple[object, ...], tuple[Signed, Statement]] = {}
+        self._remembered: Counter[PeerId] = Counter()
 
     @property
     def leader(self) -> PeerId:
@@ -49,6 +52,9 @@ class Stage:
     @property
     def elapsed(self) -> float:
         return self.ctx.now - self.started
+
+    def model_matches(self, block: Block) -> bool:
+        return (block.state_hash, block.checkpoint) == (self.model.state_hash, self.model.checkpoint)
 
     def mark(self, name: str) -> None:
         self.marks.setdefault(name, self.elapsed)
@@ -88,7 +94,9 @@ class Stage:
             self.view.check_signed(signed)
             if first and first[1] != statement:
                 self._submit(Equivocation(first[0], signed))
-            self._signed.setdefault(key, (signed, statement))
+            if first is None and self._remembered[signed.signer] < REMEMBERED_PER_SIGNER:
+                self._remembered[signed.signer] += 1
+                self._signed[key] = signed, statement
         return None
 
     def close(self) -> None:

@@ -21,15 +21,34 @@ class Sync:
         self._recent: Commit | None = None
         self._ahead: dict[PeerId, int] = {}
         self._waiting: PeerId | None = None
+        self._asked_at = 0.0
         self._timer = ctx.forever.child()
         self._reading: set[PeerId] = set()
         self._replies: dict[PeerId, int] = {}
+        self._followers: set[PeerId] = set()
 
-    def say(self, mode: Literal["hello", "tell", "ask"], peers: list[PeerId]) -> None:
+    def say(self, mode: Literal["hello", "tell", "ask", "follow"], peers: list[PeerId]) -> None:
         self._ctx.send(peers, replace(self._status(), mode=mode))
 
     def committed(self, commit: Commit) -> None:
-        self._recent = commit
+        ctx, self._recent = self._ctx, commit
+        ctx.send(sorted(self._followers), Commits(ctx.view.state.height, (commit,)))
+        self._followers.clear()
+
+    def add_follower(self, peer: PeerId) -> None:
+        """It takes no part in my height, so nothing else would tell it of the next block."""
+        self._followers.add(peer)
+
+    def forget(self, peer: PeerId) -> None:
+        self._followers.discard(peer)
+        self._ahead.pop(peer, None)
+        if peer == self._waiting:
+            self._pursue()
+
+    @property
+    def level(self) -> bool:
+        """I know of nobody who is ahead."""
+        return self._waiting is None
 
     def refill(self) -> None:
         self._replies.clear()
@@ -56,7 +75,11 @@ class Sync:
             self._waiting = peer
             self.say("ask", [peer])
             self._timer = ctx.forever.child()
-            self._timer.after(min(RETRY_SECONDS, ctx.step_seconds), lambda: self._abandon(peer))
+            usual = ctx.pace.typical("sync", RETRY_SECONDS)
+            self._asked_at = ctx.now
+            self._timer.after(
+                max(2 * usual, min(RETRY_SECONDS, ctx.step_seconds)), lambda: self._abandon(peer)
+            )
 
     def _strikes(self, peer: PeerId) -> int:
         return self._ctx.strikes["sync", peer]
@@ -68,6 +91,8 @@ class Sync:
 
     def answered(self, peer: PeerId) -> None:
         if peer == self._waiting:
+            self._ctx.pace.record("sync", self._ctx.now - self._asked_at)
+            self._ctx.strikes.pop(("sync", peer), None)
             self._pursue()
 
     def send_commits(self, peer: PeerId, start: int) -> None:

@@ -23,6 +23,10 @@ class Tally:
         """The certificate, if this vote completes it. The caller has authenticated the voter."""
         if self.certificate or voter in self.voters or voter in self._ctx.forgers:
             return None
+        # Parsing each signature as it comes keeps that work off the critical path of the last one.
+        if self._ctx.view.verifier.bls_combine([signature]) is None:
+            self._ctx.forgers.add(voter)
+            return None
         self._signatures[voter] = signature
         self.voters.add(voter)
         while self._enough(self.voters):

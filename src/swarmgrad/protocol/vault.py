@@ -1,13 +1,13 @@
 """Getting a step's whole aggregate onto my disk, for a vote or for catching up."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.blocks import Work
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.fetch import Fetcher
-from swarmgrad.protocol.jobs import SaveBlobs
+from swarmgrad.protocol.jobs import ReadBlobs, SaveBlobs
 from swarmgrad.protocol.run import PeerId
 
 Hint = Callable[[int, bytes], tuple[list[PeerId], float]]
@@ -28,14 +28,12 @@ class Vault:
         self._ctx, self._fetcher = ctx, fetcher
         self._deposits: dict[tuple[int, tuple[bytes, ...]], _Deposit] = {}
 
-    def expects(self, step: int, work: Work) -> bool:
-        return (step, work.digests) in self._deposits
-
     def saved(self, step: int, work: Work) -> bool:
-        return self.expects(step, work) and self._deposits[step, work.digests].saved
+        deposit = self._deposits.get((step, work.digests))
+        return deposit is not None and deposit.saved
 
     def secure(self, step: int, work: Work, then: Callable[[], None], hint: Hint | None = None) -> None:
-        """Call `then` once every slice is durable."""
+        """Call `then` once every slice is durable. Without a hint, my own disk is the first place to look."""
         key, ctx = (step, work.digests), self._ctx
         if known := self._deposits.get(key):
             return then() if known.saved else known.waiting.update({then: None})
@@ -56,11 +54,17 @@ class Vault:
             if len(deposit.blobs) == len(columns):
                 deposit.scope.run(SaveBlobs("aggregate", step, list(deposit.blobs.values())), finish)
 
-        size = ctx.view.codec(len(work.slices)).size("slice")
-        for digest, column in columns.items():
-            sources, delay = hint(column, digest) if hint and not ctx.held(digest) else ([], 0)
-            self._fetcher.get(digest, size, deposit.scope, collect, sources, delay=delay)
-        return None
+        def fetch(stored: Sequence[Blob | None]) -> None:
+            deposit.blobs = {blob.digest: blob for blob in stored if blob}
+            if len(deposit.blobs) == len(columns):
+                return finish(None)
+            size = ctx.view.codec(len(work.slices)).size("slice")
+            for digest in [digest for digest in columns if digest not in deposit.blobs]:
+                sources, delay = hint(columns[digest], digest) if hint and not ctx.held(digest) else ([], 0)
+                self._fetcher.get(digest, size, deposit.scope, collect, sources, delay=delay)
+            return None
+
+        return fetch([]) if hint else deposit.scope.run(ReadBlobs(list(columns)), fetch)
 
     def forget(self, unwanted: Callable[[int, tuple[bytes, ...]], bool]) -> None:
         for key in [key for key in self._deposits if unwanted(*key)]:

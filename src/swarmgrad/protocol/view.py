@@ -8,6 +8,7 @@ from math import sqrt
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
+from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.blocks import Certificate, Phase, Signed, require
@@ -20,6 +21,10 @@ from swarmgrad.protocol.statements import AuditNote, Certified, Charge, read_as
 MIN_EXPECTED_AUDITS = 4
 MAX_REQUIRED_AUDITS = 4
 FAVOURED_ROUNDS = 4
+
+
+class Forged(Invalid):
+    """Found false by a costly check. Honest peers pass on nothing that they have not put to it."""
 
 
 @dataclass(eq=False)
@@ -82,7 +87,7 @@ class View:
     def benched(self) -> frozenset[PeerId]:
         """Seated peers whose gradients are not wanted."""
         cases = self.state.cases.values() if self.trusting else ()
-        accused = {case.accused[0] for case in cases if case.charge is Charge.GRADIENT and case.gross}
+        accused = {case.accused[0] for case in cases if case.charge is Charge.GRADIENT and case.heeded}
         return frozenset(accused | self.state.suspended("contributor"))
 
     @cached_property
@@ -145,7 +150,8 @@ class View:
         )
 
     def check_bls(self, signers: Collection[PeerId], message: bytes, signature: bytes) -> None:
-        require(self.verify_bls(signers, message, signature), "a bad BLS signature")
+        if not self.verify_bls(signers, message, signature):
+            raise Forged("a bad BLS signature")
 
     def suffices(self, phase: Phase, signers: Collection[PeerId]) -> bool:
         """A quorum. To prove an audit, it must also hold a majority of each column."""
@@ -172,5 +178,8 @@ class View:
         require(certified.height == self.height, "a certificate for another height")
         require(certified.phase is not Phase.WISH or certified.subject == NO_SUBJECT, "a wish for a block")
         self.check_certificate(certified.phase, certified.subject, certified.certificate)
-        if certified.phase is Phase.REPEATED:
+        # No signature covers `audit`, so a relay could have put anything there.
+        if certified.phase is Phase.REPEATED or (certified.phase is Phase.COMMIT and certified.audit):
             self.check_certificate(Phase.AUDITED, certified.subject, certified.audit)
+        else:
+            require(certified.audit is None, "a needless proof of audit")

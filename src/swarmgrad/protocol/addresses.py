@@ -1,0 +1,52 @@
+"""New addresses that the ledger does not have yet. A paused swarm cannot record them, so they are gossiped."""
+
+from msgspec.structs import replace
+
+from swarmgrad.protocol.blocks import Signed
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.run import Member, PeerId
+from swarmgrad.protocol.statements import Presence
+
+MOVES_PER_HEIGHT = 4
+
+
+class Addresses:
+    def __init__(self, ctx: Context) -> None:
+        self._ctx = ctx
+        self._moves: dict[PeerId, list[tuple[Signed, Presence]]] = {}
+        """Each peer's notices at its latest height. The last one counts."""
+
+    def member(self, peer: PeerId) -> Member:
+        member = self._ctx.view.state.members[peer]
+        return replace(member, address=self._moves[peer][-1][1].address) if peer in self._moves else member
+
+    def tell(self, peer: PeerId) -> None:
+        ctx = self._ctx
+        if ctx.me >= 0 and ctx.view.state.members[ctx.me].address != ctx.options.address:
+            ctx.send([peer], ctx.sign(Presence(ctx.view.height, ctx.options.address)))
+        for mover, moves in self._moves.items():
+            if mover != peer:
+                ctx.send([peer], moves[-1][0])
+
+    def hear(self, sender: PeerId, signed: Signed, presence: Presence, *, stalled: bool) -> bool:
+        """Returns whether it was news. A running swarm needs no gossip, as its next block brings the word."""
+        ctx, peer = self._ctx, signed.signer
+        known = [move for move in self._moves.get(peer, ()) if move[1].height >= presence.height]
+        stale = (
+            presence.height <= ctx.view.state.announced.get(peer, 0) or presence.height > ctx.view.height + 1
+        )
+        if stale or peer == ctx.me or len(known) == MOVES_PER_HEIGHT:
+            return False
+        if any(move[0] == signed or move[1].height > presence.height for move in known):
+            return False
+        ctx.view.check_signed(signed)
+        self._moves[peer] = [*known, (signed, presence)]
+        if stalled:
+            ctx.send(sorted(ctx.links - {sender, peer}), signed)
+        return True
+
+    def sweep(self) -> None:
+        announced = self._ctx.view.state.announced
+        self._moves = {
+            p: moves for p, moves in self._moves.items() if moves[-1][1].height > announced.get(p, 0)
+        }
