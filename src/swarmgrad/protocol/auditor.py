@@ -1,129 +1,188 @@
-"""The secret audit of one gradient. Nobody learns its target until the target's tile is sealed."""
+"""The secret audit of one gradient. Nobody learns its target until the target's tile is attested."""
 
-import numpy as np
-from numpy.typing import NDArray
+from collections.abc import Callable, Iterable
+from functools import partial
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
+from swarmgrad.numeric.codec import Floats
 from swarmgrad.protocol import evidence
+from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.column import Column, HeldTile
+from swarmgrad.protocol.context import Scope
 from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.fetch import Fetcher
 from swarmgrad.protocol.jobs import Recompute
 from swarmgrad.protocol.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.stage import Stage
-from swarmgrad.protocol.statements import FINGERPRINT_BYTES, Accusation, AuditNote, Charge
+from swarmgrad.protocol.statements import FINGERPRINT_BYTES, Accusation, AuditNote, Charge, Recipe
 
 SECOND_AUDIT_SHARE = 0.5
 """How often an auditor also recomputes the whole tile, in case its first auditor was friendly."""
+
+
+def _senders(tiles: Iterable[HeldTile]) -> set[PeerId]:
+    return {given.signer for held in tiles for given in held.tile.inputs}
 
 
 class Auditor:
     """It outlives its height by one block, so that a hasty commit does not cancel an audit."""
 
     def __init__(self, stage: Stage, column: Column, court: Court, fetcher: Fetcher) -> None:
-        self._stage, self._column, self._court, self._fetcher = stage, column, court, fetcher
-        ctx = stage.ctx
-        self._scope = ctx.forever.child()
-        self._ticket = ctx.options.identity.bls_sign(stage.view.ticket_message)
-        self._secret = derive("audit", ctx.options.secret, stage.height)
-        self._target: PeerId | None = None
-        self._effort = FULL_EFFORT
-        self._gradient: NDArray[np.float32] | None = None
-        self._found: tuple[HeldTile, int] | None = None
-        self._input: Blob | None = None
-        self._attempt = self._scope.child()
-        self._withheld = False
+        self.stage, self.column, self.court, self.fetcher = stage, column, court, fetcher
+        self.scope = stage.ctx.forever.child()
+        self.ticket = stage.ctx.options.identity.bls_sign(stage.view.ticket_message)
+        self._secret = derive("audit", stage.ctx.options.secret, stage.height)
+        self._audits: list[_Audit] = []
+        self._followed: set[Recipe] = set()
 
     @property
     def drawn(self) -> bool:
-        stage = self._stage
-        return stage.ctx.me in stage.grid.voters and stage.view.is_drawn(self._ticket, stage.round)
+        stage = self.stage
+        return stage.ctx.me in stage.grid.voters and stage.view.is_drawn(self.ticket, stage.round)
 
     def review(self) -> None:
         """Call at the start, and whenever tiles arrive or the round changes."""
-        stage = self._stage
-        if self._found or not self.drawn:
-            return None
-        present = {given.signer for held in self._column.tiles.values() for given in held.tile.inputs}
-        if self._target is None or (self._column.reported and present and self._target not in present):
-            self._choose(present if self._column.reported else set(stage.grid.place) - stage.view.benched)
-        for held in self._column.tiles.values():
-            for index, given in enumerate(held.tile.inputs):
-                if given.signer == self._target:
-                    return self._request(held, index)
-        return None
-
-    def _choose(self, peers: set[PeerId]) -> None:
-        stage, me = self._stage, self._stage.ctx.me
-        alone = len(stage.grid.place) - len(stage.view.benched) < 3
-        choices = sorted(peers - {me}) or ([me] if alone else [])
-        newcomers = [peer for peer in choices if peer not in stage.grid.voters]
-        if newcomers and draws.below(2, derive("newcomer", self._secret)):
-            choices = newcomers
-        if choices:
-            self._target = choices[draws.below(len(choices), self._secret)]
-            self._recompute(self._target, FULL_EFFORT)
-
-    def _recompute(self, target: PeerId, effort: int) -> None:
-        def recomputed(gradient: NDArray[np.float32] | None) -> None:
-            self._gradient = gradient
-            self._compare()
-
-        self._attempt.close()
-        self._attempt, self._gradient, self._effort = self._scope.child(), None, effort
-        self._attempt.run(
-            Recompute(self._stage.step, target, effort, self._stage.model.state_hash), recomputed
-        )
-
-    def _request(self, held: HeldTile, index: int) -> None:
-        stage, tile, owner = self._stage, held.tile, held.signed.signer
-        self._found = held, index
-        size = stage.codec.size("input")
-        try:
-            given = evidence.check_input(stage.view, tile.inputs[index], tile)
-        except Invalid:
-            # The owner has listed an input that nobody signed, and its bundle will prove the tile wrong.
-            return self._second_audit(held)
-        if given.effort != self._effort:
-            self._recompute(tile.inputs[index].signer, given.effort)
-
-        def obtained(blob: Blob) -> None:
-            self._input, self._withheld = blob, False
-            self._compare()
-            if draws.fraction(derive("second", self._secret)) < SECOND_AUDIT_SHARE and not stage.view.alert:
-                self._second_audit(held)
-
-        self._withheld = True
-        return self._fetcher.get(given.digest, size, self._scope, obtained, [owner], exclusive=True)
-
-    def _second_audit(self, held: HeldTile) -> None:
-        def obtained(bundle: Blob) -> None:
-            self._withheld = False
-            attestation = self._column.attestations.get(held.signed.digest[:FINGERPRINT_BYTES])
-            self._court.reaudit(held.signed, attestation, bundle)
-
-        self._withheld = True
-        size = len(held.tile.inputs) * self._stage.codec.size("input")
-        self._fetcher.get(held.tile.bundle, size, self._scope, obtained, [held.signed.signer], exclusive=True)
-
-    def _compare(self) -> None:
-        stage, blob, gradient = self._stage, self._input, self._gradient
-        if self._found is None or blob is None or gradient is None:
+        if not self.drawn:
             return
-        self._input = self._gradient = None
-        signed = self._found[0].tile.inputs[self._found[1]]
+        if not any(audit.held for audit in self._audits):
+            self._find_input()
+        for recipe, _ in filter(None, self.column.results.values()):
+            if recipe not in self._followed:
+                self._followed.add(recipe)
+                self._follow_plan(recipe)
 
-        def passed() -> None:
-            if stage.scope.open:
-                stage.tell_leader(AuditNote(stage.height, self._ticket, signed.signer))
+    def _find_input(self) -> None:
+        stage, column = self.stage, self.column
+        ready = [column.tiles[fingerprint] for fingerprint in column.ready.values()]
+        if not self._audits:
+            self._begin(set(stage.grid.place) - stage.view.benched)
+        present = _senders(ready) if column.reported else set()
+        if present and not (self._audits and self._audits[-1].target in present):
+            self._begin(present)
+        if self._audits:
+            self._inspect(self._audits[-1], ready)
 
-        self._court.examine(Accusation(stage.height, Charge.GRADIENT, signed), [blob], passed, gradient)
+    def _follow_plan(self, recipe: Recipe) -> None:
+        """An owner could dodge me with a late tile, or show me one version and have another planned."""
+        column, seen = self.column, [audit.held for audit in self._audits]
+        planned = {
+            fingerprint: held
+            for fingerprint, held in column.tiles.items()
+            if held.tile.outcome.digest in recipe.tiles and held not in seen
+        }
+        swapped = [held for name, held in planned.items() if column.ready.get(held.tile.row) != name]
+        first = {audit.target for audit in self._audits[:1]}
+        if audit := self._begin(first & _senders(planned.values()) or _senders(swapped)):
+            self._inspect(audit, planned.values())
+
+    def _begin(self, peers: set[PeerId]) -> "_Audit | None":
+        """Choose a target, and start on its gradient in place of any whose input has not turned up."""
+        stage, me = self.stage, self.stage.ctx.me
+        alone = len(stage.grid.place) - len(stage.view.benched) < 3
+        choices = sorted(peers if alone and peers == {me} else peers - {me})
+        if not choices:
+            return None
+        secret = derive("target", self._secret, len(self._audits))
+        newcomers = [peer for peer in choices if peer not in stage.grid.voters]
+        if newcomers and draws.below(2, derive("newcomer", secret)):
+            choices = newcomers
+        if self._audits and not self._audits[-1].held:
+            self._audits[-1].abandon()
+        self._audits.append(_Audit(self, choices[draws.below(len(choices), secret)]))
+        return self._audits[-1]
+
+    def _inspect(self, audit: "_Audit", tiles: Iterable[HeldTile]) -> None:
+        view = self.stage.view
+        # When everybody audits, each checks fewer tiles, so that the swarm moves no more bundles than usual.
+        share = SECOND_AUDIT_SHARE * (view.run.rules.audit_rate if view.alert else 1)
+        for held in tiles:
+            if audit.target in _senders([held]):
+                return audit.inspect(held, thorough=draws.fraction(derive("second", self._secret)) < share)
+        return None
 
     def retire(self) -> None:
         """An owner that has kept its inputs from me is challenged to show them to others."""
-        self._scope.after(4 * self._stage.ctx.step_seconds, self._scope.close)
-        if self._found and self._withheld:
-            held, index = self._found
-            self._court.file(Accusation(self._stage.height, Charge.WITHHOLDING, held.signed, suspect=index))
+        self.scope.after(4 * self.stage.ctx.step_seconds, self.scope.close)
+        for audit in self._audits:
+            if audit.held and audit.withheld:
+                challenge = Accusation(
+                    self.stage.height, Charge.WITHHOLDING, audit.held.signed, suspect=audit.index
+                )
+                self.court.file(challenge)
+
+
+class _Audit:
+    """One target's gradient, recomputed while the exchange runs and compared with the input in its tile."""
+
+    def __init__(self, auditor: Auditor, target: PeerId) -> None:
+        self._auditor, self._stage, self.target = auditor, auditor.stage, target
+        self.held: HeldTile | None = None
+        self.index = 0
+        self.withheld = False
+        self._input: tuple[Signed, Blob] | None = None
+        self._gradient: Floats | None = None
+        self._recompute(FULL_EFFORT)
+
+    def _recompute(self, effort: int) -> None:
+        def recomputed(gradient: Floats | None) -> None:
+            self._gradient = gradient
+            self._compare()
+
+        stage = self._stage
+        self._attempt: Scope = self._auditor.scope.child()
+        self._attempt.run(Recompute(stage.step, self.target, effort, stage.model.state_hash), recomputed)
+
+    def abandon(self) -> None:
+        self._attempt.close()
+        self._gradient = None
+
+    def inspect(self, held: HeldTile, *, thorough: bool) -> None:
+        stage, tile = self._stage, held.tile
+        self.held, self.index = held, [given.signer for given in tile.inputs].index(self.target)
+        try:
+            given = evidence.check_input(stage.view, tile.inputs[self.index], tile)
+        except Invalid:
+            # The owner has listed an input that nobody signed, and its bundle will prove the tile wrong.
+            return self._second_audit(held)
+        if given.effort != FULL_EFFORT:
+            self.abandon()
+            self._recompute(given.effort)
+
+        def obtained(blob: Blob) -> None:
+            self._input = tile.inputs[self.index], blob
+            self._compare()
+            if thorough:
+                self._second_audit(held)
+
+        return self._demand(held, given.digest, 1, obtained)
+
+    def _second_audit(self, held: HeldTile) -> None:
+        auditor = self._auditor
+        attestation = auditor.column.attestations.get(held.signed.digest[:FINGERPRINT_BYTES])
+        reaudit = partial(auditor.court.reaudit, held.signed, attestation)
+        self._demand(held, held.tile.bundle, len(held.tile.inputs), reaudit)
+
+    def _demand(self, held: HeldTile, digest: bytes, inputs: int, then: Callable[[Blob], None]) -> None:
+        def obtained(blob: Blob) -> None:
+            self.withheld = False
+            then(blob)
+
+        auditor, size = self._auditor, inputs * self._stage.codec.size("input")
+        self.withheld = True
+        auditor.fetcher.get(digest, size, auditor.scope, obtained, [held.signed.signer], exclusive=True)
+
+    def _compare(self) -> None:
+        if self._input is None or self._gradient is None:
+            return
+        stage, (signed, blob), gradient = self._stage, self._input, self._gradient
+        self._input = self._gradient = None
+
+        def passed() -> None:
+            if stage.scope.open:
+                stage.tell_leader(AuditNote(stage.height, self._auditor.ticket, self.target))
+
+        self._auditor.court.examine(
+            Accusation(stage.height, Charge.GRADIENT, signed), [blob], passed, gradient
+        )

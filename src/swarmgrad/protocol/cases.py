@@ -11,23 +11,22 @@ from swarmgrad.protocol import bitmap, evidence
 from swarmgrad.protocol.blocks import Equivocation, Finding, Signed, Verdict, require
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.state import Case, News, State
-from swarmgrad.protocol.statements import Accusation, Charge, Recipe, read_as
+from swarmgrad.protocol.statements import Accusation, Charge, Input, Recipe, Tile, read_as
 from swarmgrad.protocol.view import View
 
 LIMITATION_BLOCKS = 32
 """How long after a statement it may be accused. Peers keep at least this many steps of history."""
-CHALLENGE_BLOCKS = 3
-"""How long after a tile it may be challenged. Its owner keeps the inputs that long."""
+CHALLENGE_BLOCKS = 4
+"""A tile's owner keeps its inputs this long, so a challenge must be in an earlier block."""
 JURY_SIZE, JURY_VOTES = 60, 36
 EXAMINERS, EXAMINER_VOTES = 3, 2
-TERM_BLOCKS = 8
+TERM_BLOCKS, CHALLENGE_TERM_BLOCKS = 8, 4
 TERMS = 4
-REPEAT_BLOCKS = 4
-"""A second case against one peer waits this long. Forbidding it would let an ally's sham case shield a liar."""
+OVERDUE_BLOCKS = 4
+"""A sound case takes one or two blocks, so a jury that has sat this long suggests a sham."""
 ALERT_BLOCKS = 8
 WARY_BLOCKS = 64
 MAX_VETOES = 6
-MAX_ACCUSATION_BYTES = 64 << 10
 
 _NAMES = {Charge.GRADIENT: "wrong gradient", Charge.TILE: "wrong tile", Charge.SLICE: "wrong slice"}
 
@@ -44,38 +43,51 @@ def decides(case: Case, signers: set[PeerId]) -> bool:
 
 
 def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> list[News]:
+    """Open a case. One peer may face several, since otherwise its allies' sham cases would shield it."""
     accuser, challenge = signed.signer, accusation.charge is Charge.WITHHOLDING
-    barred = state.suspended("challenger" if challenge else "accuser") | state.banned
-    require(accuser in view.grid.voters and accuser not in barred, "this peer may not accuse")
-    require(len(signed.body) <= MAX_ACCUSATION_BYTES, "an oversized accusation")
+    require(accuser in view.grid.voters and accuser not in state.banned, "this peer may not accuse")
+    # Going by the accusation's own height stops others from replaying it once the suspension is over.
+    term = state.suspensions.get("challenger" if challenge else "accuser", {}).get(accuser)
+    require(term is None or term.until <= min(accusation.height, state.height), "a suspended accuser")
+    same_kind = (case for case in state.cases.values() if (case.charge is Charge.WITHHOLDING) == challenge)
+    require(all(case.accuser != accuser for case in same_kind), "the accuser has an open case")
+
     subject, target = evidence.subject_of(accusation), accusation.statement.signer
-    age = state.height - subject.height
-    require(
-        0 <= age <= (CHALLENGE_BLOCKS if challenge else LIMITATION_BLOCKS), "a statement too old to accuse"
-    )
-    require(
-        age < len(state.recent_columns) and state.recent_columns[-1 - age] == subject.columns, "another grid"
-    )
+    _check_recent(state, subject, CHALLENGE_BLOCKS - 1 if challenge else LIMITATION_BLOCKS)
     require(target != accuser and target not in state.banned, "nobody to accuse")
-    require(subject.height > state.judged.get(target, 0), "this statement has been punished")
-    for case in state.cases.values():
-        if (case.charge is Charge.WITHHOLDING) == challenge:
-            require(case.accuser != accuser, "the accuser has an open case")
-            require(
-                case.accused[0] != target or state.height - case.opened >= REPEAT_BLOCKS, "accused already"
-            )
+    require(not challenge or target not in state.suspended("owner"), "this owner is suspended already")
+    require(accusation.gross or not _punished(state, target, subject), "this statement has been punished")
     view.check_signed(signed)
     accused = evidence.check_form(view, accusation)
 
-    step = state.step if isinstance(subject, Recipe) else max(subject.step, state.step - LIMITATION_BLOCKS)
+    step = state.step if isinstance(subject, Recipe) else subject.step
     case = Case(signed, accusation.charge, accusation.gross, accused, step, opened=state.height)
     state.cases[signed.digest] = case
     if challenge:
         state.suspend(accuser, "challenger", doubling=False)
         return []
-    if accusation.gross and view.trusting and accusation.charge is not Charge.SLICE:
+    if view.trusting and is_credible(state, case):
         state.alert_until = state.height + ALERT_BLOCKS
     return [News("accused", target, _NAMES[accusation.charge], case)]
+
+
+def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> None:
+    """The accused chose these numbers, and they decide what a trial costs each juror."""
+    age = state.height - subject.height
+    require(0 <= age <= limit and age < len(state.recent_columns), "a statement too old to accuse")
+    require(state.recent_columns[-1 - age] == subject.columns, "another grid")
+    if not isinstance(subject, Recipe):
+        require(subject.step > 0 and 0 <= state.step + 1 - subject.step <= age, "a step from another time")
+
+
+def _punished(state: State, peer: PeerId, subject: Input | Tile | Recipe) -> bool:
+    return subject.height <= state.judged.get(peer, 0)
+
+
+def is_credible(state: State, case: Case) -> bool:
+    """Whether a case says that poison is getting in, and comes from a peer that has never lost one."""
+    poison = case.gross and case.charge in (Charge.GRADIENT, Charge.TILE)
+    return poison and case.accuser not in state.suspensions.get("accuser", {})
 
 
 def justifies_veto(view: View, news: Iterable[News]) -> bool:
@@ -83,9 +95,7 @@ def justifies_veto(view: View, news: Iterable[News]) -> bool:
     if not view.trusting or view.state.vetoes >= MAX_VETOES:
         return False
     opened = [item.case for item in news if item.event == "accused" and item.case]
-    return any(
-        case.gross and case.charge is not Charge.SLICE and case.step > view.state.step for case in opened
-    )
+    return any(is_credible(view.state, case) and case.step > view.state.step for case in opened)
 
 
 def _ban(state: State, peer: PeerId, reason: str, case: Case | None) -> list[News]:
@@ -118,55 +128,80 @@ def rule(view: View, state: State, verdict: Verdict) -> list[News]:
         if case.charge is not Charge.SLICE:
             state.alert_until = state.height + ALERT_BLOCKS
         return [news for peer in case.accused for news in _ban(state, peer, _NAMES[case.charge], case)]
+    _doubt(state, case)
     if verdict.finding is Finding.SLOPPY:
-        state.judged[case.accused[0]] = state.height
-        state.suspend(case.accused[0], "contributor")
-        return [News("suspended", case.accused[0], "contributor: its gradient was imprecise", case)]
+        # Without a price for overstating, a pair of allies could veto every step with one imprecise input.
+        return _suspend_contributor(state, case) + (
+            _discredit(state, case, "it overstated") if case.gross else []
+        )
     if case.gross:
-        _grow_wary(state)
         return _ban(state, case.accuser, "false accusation", case)
     # A small gap may be the accuser's own rounding error, so claiming one never risks a ban.
+    return _discredit(state, case, "jurors did not find the gap")
+
+
+def _suspend_contributor(state: State, case: Case) -> list[News]:
+    peer = case.accused[0]
+    if _punished(state, peer, evidence.subject_of(accusation_of(case))):
+        return []
+    state.judged[peer] = state.height
+    state.suspend(peer, "contributor")
+    return [News("suspended", peer, "contributor: its gradient was imprecise", case)]
+
+
+def _discredit(state: State, case: Case, reason: str) -> list[News]:
     state.suspend(case.accuser, "accuser")
-    return [News("suspended", case.accuser, "accuser: jurors did not find the gap", case)]
+    return [News("suspended", case.accuser, f"accuser: {reason}", case)]
 
 
-def _grow_wary(state: State) -> None:
-    if state.height >= state.wary_until:
-        state.alert_until = 0
-    state.wary_until = state.height + WARY_BLOCKS
+def _doubt(state: State, case: Case) -> None:
+    """A credible case has come to nothing, so for a while accusations wait for their trials."""
+    if is_credible(state, case):
+        if state.height >= state.wary_until:
+            state.alert_until = 0
+        state.wary_until = state.height + WARY_BLOCKS
 
 
 def _expire(state: State, case: Case) -> list[News]:
-    if case.charge is Charge.WITHHOLDING:
-        state.suspend(case.accused[0], "owner")
-        return [News("suspended", case.accused[0], "owner: it did not answer a challenge", case)]
-    if case.gross:
-        _grow_wary(state)
-    state.suspend(case.accuser, "accuser")
-    return [News("suspended", case.accuser, "accuser: its case expired", case)]
+    if case.charge is not Charge.WITHHOLDING:
+        return _discredit(state, case, "its case expired")
+    # One outage counts once, however many challenges were open.
+    if case.accused[0] in state.suspended("owner"):
+        return []
+    state.suspend(case.accused[0], "owner")
+    return [News("suspended", case.accused[0], "owner: it did not answer a challenge", case)]
 
 
 def summon(view: View, state: State) -> list[News]:
     """Start the oldest waiting trials, redraw hung juries, and expire what four juries could not decide."""
     news: list[News] = []
     voters = sorted(view.grid.voters - state.banned) if state.cases else []
-    starts = {False: max(2, len(voters) // 64), True: max(2, len(voters) // 64)}
+    starts = dict.fromkeys((False, True), max(2, len(voters) // 64))
     for key, case in list(state.cases.items()):
         challenge = case.charge is Charge.WITHHOLDING
         if case.accused[0] in state.banned:
             del state.cases[key]
-        elif len(case.panels) == TERMS and case.redraw_at <= state.height:
+        elif case.redraw_at > state.height:
+            if len(case.panels) == 1 and case.redraw_at - state.height == TERM_BLOCKS - OVERDUE_BLOCKS:
+                _doubt(state, case)
+        elif len(case.panels) == TERMS:
             del state.cases[key]
             news += _expire(state, case)
-        elif case.redraw_at <= state.height and (case.panels or starts[challenge]):
+        elif case.panels or starts[challenge]:
             starts[challenge] -= not case.panels
-            pool = [peer for peer in voters if not challenge or peer != case.accused[0]]
-            panel = draws.sample(
-                pool, EXAMINERS if challenge else JURY_SIZE, derive("jury", state.beacon, key)
-            )
-            panels = (*case.panels, tuple(panel))
-            state.cases[key] = replace(case, panels=panels, redraw_at=state.height + TERM_BLOCKS)
+            state.cases[key] = _with_new_panel(state, case, voters)
     return news
+
+
+def _with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
+    # A leader knows its beacon early, so the seed holds nothing that its allies could try many values of.
+    seed = derive("jury", state.beacon, case.accuser)
+    if case.charge is Charge.WITHHOLDING:
+        others = [peer for peer in voters if peer not in (case.accuser, *case.accused)] or voters
+        panel, term = draws.sample(others, EXAMINERS, seed), CHALLENGE_TERM_BLOCKS
+    else:
+        panel, term = draws.sample(voters, JURY_SIZE, seed), TERM_BLOCKS
+    return replace(case, panels=(*case.panels, tuple(panel)), redraw_at=state.height + term)
 
 
 def accusation_of(case: Case) -> Accusation:

@@ -27,6 +27,8 @@ from swarmgrad.protocol.view import View
 
 ACCUSER_MARGIN = 3
 """An honest peer accuses only on a gap this many times wider than a jury needs."""
+MAX_INPUT_BYTES = 160
+"""No encoding of an `Input` is longer. A tile with a longer one could outgrow the block that accuses it."""
 
 
 def outcome_of(clipped: Clipped) -> Outcome:
@@ -69,6 +71,9 @@ def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
     require(accusation.recipe is None or accusation.charge is Charge.SLICE, "a needless recipe")
     if isinstance(subject, Tile):
         require(accusation.suspect < len(subject.inputs) <= 3 * subject.columns + 3, "an impossible tile")
+        require(all(len(given.body) <= MAX_INPUT_BYTES for given in subject.inputs), "an oversized input")
+        # Otherwise the tile would be wrong today and right after a join, which would frame its accuser.
+        require(all(given.signer < len(view.state.members) for given in subject.inputs), "a stranger's input")
     if isinstance(subject, Recipe):
         require(len(subject.tiles) * subject.columns <= len(view.state.members), "an impossible slice")
     view.check_signed(signed)

@@ -114,8 +114,8 @@ class Flood(_Persistent):
             forged = Certified(view.height, Phase.COMMIT, ctx.random.randbytes(32), certificate, None, ctx.me)
             self.send(victims, forged)
             self.send(victims, structs.replace(forged, height=view.height + 1))
-            vote = ctx.sign(Vote(view.height, 0, Phase.COMMIT, ctx.random.randbytes(32), signature))
-            vote = structs.replace(vote, signer=ctx.random.choice(sorted(view.grid.voters)))
+            vote = self.sign_as_twin(Vote(view.height, 0, Phase.COMMIT, ctx.random.randbytes(32), signature))
+            vote = structs.replace(vote, signer=ctx.random.choice(sorted(view.grid.voters - {ctx.me})))
             self.send(victims, wire.Routed(view.leader(0), vote))
             proof = Equivocation(
                 vote,
