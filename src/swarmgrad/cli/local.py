@@ -26,18 +26,19 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def _inspect_model(home: Home, report: Report) -> str | None:
-    """Return the model's sample, and measure the last loss if the peer that should have done so was down."""
-    run, step = home.run(), report["steps"]
-    measured = bool(report["losses"]) and report["losses"][-1][0] == step
+    """Return the model's sample, and measure the losses that are missing because their peer was down."""
+    run, losses, sample = home.run(), dict(report["losses"]), None
     task = load_task(run.task, Machine(Shelf(home.shards).path))
-    if measured and type(task).sample is Task.sample:
-        return None
     with closing(Store(home.path, readonly=True)) as store:
-        model = History(store, run, lambda: regenerate(task, run)).model_at(step)
-    if model and not measured:
-        report["last_loss"] = task.loss(model.parameters)
-        report["losses"].append((step, report["last_loss"]))
-    return task.sample(model.parameters) if model else None
+        history = History(store, run, lambda: regenerate(task, run))
+        for key, step in (("first_loss", 0), ("last_loss", report["steps"])):
+            sampled = key == "last_loss" and type(task).sample is not Task.sample
+            if (sampled or step not in losses) and (model := history.model_at(step)):
+                losses.setdefault(step, task.loss(model.parameters))
+                sample = task.sample(model.parameters) if sampled else None
+            report[key] = losses.get(step)
+    report["losses"] = sorted(losses.items())
+    return sample
 
 
 def run(options: argparse.Namespace) -> int:

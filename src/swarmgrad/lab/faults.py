@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec import structs
 
+from swarmgrad.errors import UserError
 from swarmgrad.lab.crew import Crew
 from swarmgrad.lab.process import ORDERS_SIGNAL, orders_file, read_orders
 from swarmgrad.lab.scenario import Fault
@@ -51,6 +52,8 @@ def _copy(home: Home) -> None:
 
 
 def _restore(home: Home) -> None:
+    if not (home.path / _OLD_DISK).exists():
+        raise UserError(f"the restore-disk of {home.path} came before its copy-disk: put it later")
     lose_disk(home)
     _transfer(home.path / _OLD_DISK, home.path)
 
@@ -86,7 +89,7 @@ class Faults:
         logged = parse_events(self._path.read_bytes()) if self._path.exists() else ()
         struck = Counter(msgspec.convert(event["fault"], Fault) for event in logged)
         self.pending: list[Fault] = []
-        for fault in sorted(swarm.plan.scenario.event, key=lambda fault: (fault.step, fault.seconds)):
+        for fault in swarm.plan.scenario.timeline:
             struck[fault] -= 1
             if struck[fault] < 0:
                 self.pending.append(fault)

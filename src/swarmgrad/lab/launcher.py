@@ -25,7 +25,8 @@ HOPELESS_SECONDS = 60.0
 """A swarm that has lost too many processes gets this long, in case they are started again by hand."""
 BANNED_SECONDS = 60.0
 """Banned peers hear nothing more, so a machine that holds only attackers stops after this much silence."""
-NEWS = ("banned", "suspended", "joined", "left", "evicted", "readmitted")
+NEWS = {"banned": -1, "suspended": 0, "joined": 1, "left": -1, "evicted": -1, "readmitted": 1}
+"""What is worth a line, and how it changes the number of members."""
 SIGNS_OF_CATCHING_UP = ("started", "committed", "applied", "replayed", "loaded", "downloading", "finished")
 
 
@@ -35,7 +36,9 @@ class Launcher:
         self.startup_seconds = 0.0
         """From the first process's start until all were ready."""
         self.crashes: list[str] = []
-        self._crew = Crew(PRELOAD.get(swarm.plan.task, []))
+        self._crew = Crew(
+            PRELOAD.get(swarm.plan.task, []) + ["swarmgrad.lab.attacks"] * bool(swarm.attackers)
+        )
         self._faults = Faults(swarm, self._crew)
         self._progress = Progress(self.trace, swarm.plan.steps, swarm.plan.peers)
         self._tails: dict[int, Tail] = {}
@@ -45,6 +48,7 @@ class Launcher:
         self._finished_at: float | None = None
         self._last_exit = ""
         self._read()
+        self._progress.members -= len(self.trace.banned)
 
     def run(self, start_at: float = 0.0, timeout_seconds: float = float("inf")) -> None:
         """Returns or raises only after every peer is gone."""
@@ -56,6 +60,8 @@ class Launcher:
                     if time.time() - self._launched > timeout_seconds:
                         raise Invalid(f"the time was up at step {self.trace.last_step}")
                     self._poll()
+                if left := len(self._faults.pending):
+                    self._progress.say(f"the run ended before {left} of the scenario's events")
                 time.sleep(self.swarm.site.linger_seconds)
         finally:
             signal.signal(signal.SIGTERM, usual)
@@ -67,7 +73,8 @@ class Launcher:
         for number in swarm.numbers:
             if not read_orders(swarm.home(number)).leave:
                 crew.start(swarm.role(number), held=True)
-        everyone, changed = len(crew.preparing), time.time()
+                self._mourn(crew.wait(0))
+        everyone, changed = len(crew.running), time.time()
         while left := len(crew.preparing):
             self._mourn(crew.wait(POLL_SECONDS))
             if len(crew.preparing) < left:
@@ -105,6 +112,7 @@ class Launcher:
             return
         if name in NEWS and (news := (name, event["peer"], event["height"])) not in self._announced:
             self._announced.add(news)
+            self._progress.members += NEWS[name]
             who = f"peer {event['peer']}" if event["peer"] < self.swarm.plan.peers else "a newcomer"
             self._progress.say(f"step {event['step']}: {who} {name}: {event['reason']}".rstrip(": "))
         elif name == "paused":

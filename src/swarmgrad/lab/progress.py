@@ -16,8 +16,8 @@ def plain(text: str) -> str:
 
 
 class Progress:
-    def __init__(self, trace: Trace, last_step: int, peers: int) -> None:
-        self._trace, self._last_step, self._peers = trace, last_step, peers
+    def __init__(self, trace: Trace, last_step: int, members: int) -> None:
+        self._trace, self._last_step, self.members = trace, last_step, members
         self._erase = "\r\x1b[K" if sys.stdout.isatty() else ""
         self._due = 0.0
 
@@ -45,7 +45,7 @@ class Progress:
         if len(recent) > 1:
             parts.append(f"{(recent[-1].time - recent[0].time) / (len(recent) - 1):.2f} s/step")
             used = sum(record.gradients for record in recent) / len(recent)
-            parts.append(f"{used / max(1, self._peers - len(trace.banned)):.0%} of gradients used")
+            parts.append(f"{used / max(used, self.members, 1):.0%} of gradients used")
         if trace.banned:
             parts.append(f"{len(trace.banned)} banned")
         return "  ".join(parts)

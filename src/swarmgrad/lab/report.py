@@ -45,9 +45,16 @@ class Chronicle(Struct):
     late_rounds: int = 0
 
 
+class _Trusting(Verifier):
+    """The peer checked each signature before it saved the block. `swarmgrad verify` checks them again."""
+
+    def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
+        return True
+
+
 def read_chronicle(home: Home) -> Chronicle:
     """Replays the ledger, as far as it is sound."""
-    view, chronicle = ledger.genesis(home.run(), home.run_blob().digest, Verifier()), Chronicle()
+    view, chronicle = ledger.genesis(home.run(), home.run_blob().digest, _Trusting()), Chronicle()
     with suppress(Invalid), closing(Store(home.path, readonly=True)) as store:
         for commit in commits(store):
             before, (block, view) = view, ledger.accept(view, commit)

@@ -20,28 +20,39 @@ class Table(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, omit_
     pass
 
 
-class Traits(Table, frozen=True):
-    """One peer's machine and link."""
-
-    slowdown: Annotated[float, Meta(ge=1, le=1e6)] = 1.0
-    gradient_seconds: Seconds = 0.0
-    upload_mbit: Mbit | None = None
-    download_mbit: Mbit | None = None
-    delay_ms: Seconds = 0.0
-    nat: bool = False
-    threads: Positive = 1
-    env: dict[str, str] = {}
-
-
-class PeerTable(Traits, frozen=True):
-    """Traits for the peers that it names, or for all if it names none."""
-
+class Naming(Table, frozen=True, kw_only=True):
     number: Number | None = None
-    numbers: tuple[Number, ...] = ()
+    numbers: Annotated[tuple[Number, ...], Meta(min_length=1)] = ()
 
     @property
     def named(self) -> tuple[int, ...]:
         return self.numbers if self.number is None else (self.number, *self.numbers)
+
+
+class Traits(Struct, frozen=True):
+    """One peer's machine and link."""
+
+    slowdown: float = 1.0
+    gradient_seconds: float = 0.0
+    upload_mbit: float | None = None
+    download_mbit: float | None = None
+    delay_ms: float = 0.0
+    nat: bool = False
+    threads: int = 1
+    env: dict[str, str] = {}
+
+
+class PeerTable(Naming, frozen=True):
+    """Traits for the peers that it names, or for all if it names none. What it leaves out is None."""
+
+    slowdown: Annotated[float, Meta(ge=1, le=1e6)] | None = None
+    gradient_seconds: Seconds | None = None
+    upload_mbit: Mbit | None = None
+    download_mbit: Mbit | None = None
+    delay_ms: Seconds | None = None
+    nat: bool | None = None
+    threads: Positive | None = None
+    env: dict[str, str] | None = None
 
 
 class Attack(Table, frozen=True):
@@ -57,19 +68,13 @@ Action = Literal[
 ]  # fmt: skip
 
 
-class Fault(Table, frozen=True):
+class Fault(Naming, frozen=True):
     """Strikes `seconds` after `step` is committed. Without a step, the seconds count from the start."""
 
     action: Action
     step: Number = 0
     seconds: Seconds = 0.0
-    number: Number | None = None
-    numbers: tuple[Number, ...] = ()
     one_way: bool = False
-
-    @property
-    def named(self) -> tuple[int, ...]:
-        return self.numbers if self.number is None else (self.number, *self.numbers)
 
     def __post_init__(self) -> None:
         if not self.named and self.action != "heal":
@@ -103,6 +108,10 @@ class Scenario(Table, frozen=True):
         return Traits(**{key: merged[key] for key in Traits.__struct_fields__ if key in merged})
 
     @property
+    def timeline(self) -> list[Fault]:
+        return sorted(self.event, key=lambda fault: (fault.step, fault.seconds))
+
+    @property
     def joiners(self) -> list[int]:
         return [number for fault in self.event if fault.action == "join" for number in fault.named]
 
@@ -111,15 +120,17 @@ class Scenario(Table, frozen=True):
         if taken := [number for number in self.joiners if number < founders]:
             raise UserError(f"peer {taken[0]} is a founder: number the peers that join from {founders} up")
         known = {*range(founders), *joined, *self.joiners}
-        tables: tuple[PeerTable | Fault, ...] = (*self.peer, *self.event)
+        tables: tuple[Naming, ...] = (*self.peer, *self.event)
         if unknown := {number for table in tables for number in table.named} - known:
             raise UserError(
                 f"the scenario names peer {min(unknown)}, but the founders are 0 to {founders - 1}: "
                 "raise --peers, or let it join"
             )
-        copied = {number for fault in self.event if fault.action == "copy-disk" for number in fault.named}
-        for fault in self.event:
-            if fault.action == "restore-disk" and not copied.issuperset(fault.named):
+        copied: set[int] = set()
+        for fault in self.timeline:
+            if fault.action == "copy-disk":
+                copied.update(fault.named)
+            elif fault.action == "restore-disk" and not copied.issuperset(fault.named):
                 raise UserError("a restore-disk has nothing to restore: put a copy-disk before it")
         if all(self.traits(number).nat for number in range(founders)) and len(known) > 1:
             raise UserError("every founder is behind NAT, so none can be reached: give one an address")

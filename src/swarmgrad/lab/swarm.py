@@ -22,7 +22,7 @@ from swarmgrad.lab.plan import PLAN_FILE, Plan, plan_from, read_plan
 from swarmgrad.lab.process import Role
 from swarmgrad.lab.sites import Site
 from swarmgrad.node.founding import Charter, found, settle
-from swarmgrad.node.home import _KEY_PREFIX, Contact, Home, Pass, Settings, write_durably
+from swarmgrad.node.home import Contact, Home, Pass, Settings, write_durably
 from swarmgrad.node.packs import sync_directory
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.run import Run
@@ -128,8 +128,7 @@ def _address(plan: Plan, site: Site, number: int, before: str = "") -> str:
 
 
 def _make_home(home: Home, key_seed: bytes, run: bytes, initial: Sequence[Blob]) -> None:
-    home.path.mkdir(exist_ok=True)
-    write_durably(home.key_file, f"{_KEY_PREFIX} {key_seed.hex()}\n".encode(), 0o600)
+    home.create_identity(key_seed)
     settle(home, run, initial)
 
 
