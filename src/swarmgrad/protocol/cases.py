@@ -61,12 +61,15 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     accused = evidence.check_form(view, accusation)
 
     step = state.step if isinstance(subject, Recipe) else subject.step
-    case = Case(signed, accusation.charge, accusation.gross, accused, step, opened=state.height)
+    # A charge of poison acts before its trial, if it comes from a peer that has never lost a case.
+    poison = accusation.gross and accusation.charge in (Charge.GRADIENT, Charge.TILE)
+    heeded = poison and view.trusting and term is None
+    case = Case(signed, accusation.charge, accusation.gross, accused, step, state.height, heeded=heeded)
     state.cases[signed.digest] = case
     if challenge:
         state.suspend(accuser, "challenger", doubling=False)
         return []
-    if view.trusting and is_credible(state, case):
+    if heeded:
         state.alert_until = state.height + ALERT_BLOCKS
     return [News("accused", target, _NAMES[accusation.charge], case)]
 
@@ -84,18 +87,11 @@ def _punished(state: State, peer: PeerId, subject: Input | Tile | Recipe) -> boo
     return subject.height <= state.judged.get(peer, 0)
 
 
-def is_credible(state: State, case: Case) -> bool:
-    """Whether a case says that poison is getting in, and comes from a peer that has never lost one."""
-    poison = case.gross and case.charge in (Charge.GRADIENT, Charge.TILE)
-    return poison and case.accuser not in state.suspensions.get("accuser", {})
-
-
 def justifies_veto(view: View, news: Iterable[News]) -> bool:
     """Whether a block's new cases are grounds to drop the step at hand and redo it without the accused."""
-    if not view.trusting or view.state.vetoes >= MAX_VETOES:
-        return False
     opened = [item.case for item in news if item.event == "accused" and item.case]
-    return any(is_credible(view.state, case) and case.step > view.state.step for case in opened)
+    fresh = any(case.heeded and case.step > view.state.step for case in opened)
+    return fresh and view.state.vetoes < MAX_VETOES
 
 
 def _ban(state: State, peer: PeerId, reason: str, case: Case | None) -> list[News]:
@@ -155,8 +151,8 @@ def _discredit(state: State, case: Case, reason: str) -> list[News]:
 
 
 def _doubt(state: State, case: Case) -> None:
-    """A credible case has come to nothing, so for a while accusations wait for their trials."""
-    if is_credible(state, case):
+    """A heeded case has come to nothing, so for a while accusations wait for their trials."""
+    if case.heeded:
         if state.height >= state.wary_until:
             state.alert_until = 0
         state.wary_until = state.height + WARY_BLOCKS

@@ -1,0 +1,85 @@
+"""One attack on a simulated swarm, and what came of it."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import Any
+
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.simulator import Host, Profile, Simulation
+from swarmgrad.node.history import commits
+from swarmgrad.protocol import bitmap
+from swarmgrad.protocol.blocks import decode_block
+from swarmgrad.protocol.effects import Effect, Note
+from swarmgrad.protocol.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.run import Rules
+
+FIRST_STEP = 2
+SECONDS_PER_STEP = 5
+"""A swarm that needs more simulated time than this, some thirty calm steps, counts as stalled."""
+
+
+@dataclass
+class Skirmish:
+    """The last 15% of the peers attack. With `attack=None` they are honest, but still left out of goodput."""
+
+    attack: str | None
+    peers: int
+    steps: int
+    seed: int = 0
+    settings: dict[str, Any] = field(default_factory=dict)
+    rules: Rules = field(default_factory=Rules)
+    gradient_seconds: float = 0.05
+
+    def __post_init__(self) -> None:
+        self.attackers = set(range(self.peers - self.peers * HOSTILE_PERCENT // 100, self.peers))
+        self.finished: set[int] = set()
+        self.banned: dict[int, str] = {}
+        self.suspended: dict[int, str] = {}
+        self.hashes: defaultdict[int, set[str]] = defaultdict(set)
+        self.applied_at: dict[int, float] = {}
+        profiles = [Profile(self.gradient_seconds) for _ in range(self.peers)]
+        for peer in self.attackers if self.attack else ():
+            profiles[peer].parts = parts_for(
+                str(self.attack), first_step=FIRST_STEP, settings=self.settings, allies=sorted(self.attackers)
+            )
+        self.simulation = Simulation(profiles, self.seed, steps=self.steps, rules=self.rules)
+        self.simulation.observers.append(self._observe)
+
+    def _observe(self, host: Host, effect: Effect) -> None:
+        if not isinstance(effect, Note) or host.number in self.attackers:
+            return
+        fields = effect.fields
+        if effect.event == "finished":
+            self.finished.add(host.number)
+        elif effect.event == "applied":
+            self.hashes[fields["step"]].add(fields["state_hash"])
+            self.applied_at.setdefault(fields["step"], self.simulation.now)
+        elif effect.event in ("banned", "suspended"):
+            getattr(self, effect.event)[fields["peer"]] = fields["reason"]
+
+    def _all_finished(self) -> bool:
+        return len(self.finished) >= self.peers - len(self.attackers)
+
+    def run(self) -> "Skirmish":
+        self.simulation.run_until(self._all_finished, SECONDS_PER_STEP * (self.steps + 4))
+        return self
+
+    @property
+    def violations(self) -> list[str]:
+        found = [f"a fork at step {step}" for step, hashes in self.hashes.items() if len(hashes) > 1]
+        found += [f"honest peer {peer} was banned" for peer in self.banned.keys() - self.attackers]
+        if not self._all_finished():
+            found.append(f"stalled at step {max(self.applied_at, default=0)}")
+        return found
+
+    @property
+    def goodput(self) -> float:
+        """Honest gradients in committed steps for each simulated second of the attack."""
+        used = 0.0
+        for commit in commits(self.simulation.hosts[0].store):
+            block = decode_block(commit.block)
+            if block.work and block.step >= FIRST_STEP:
+                slices = [set(bitmap.unpack(result.contributors)) for result in block.work.slices]
+                used += sum(len(peers - self.attackers) for peers in slices) / len(slices)
+        end = self.applied_at.get(self.steps, self.simulation.now)
+        return used / (end - self.applied_at.get(FIRST_STEP - 1, 0))
