@@ -179,6 +179,13 @@ def test_the_condition_follows_what_the_peer_says(tmp_path):
             assert reader.condition(event["time"]) == expected
 
 
+def test_a_long_silence_is_a_pause(recording, home):
+    (reader := Log(home.events_file)).refresh()
+    last = named(recording, "committed")[-1]["time"]
+    assert reader.condition(last + 1) == ("training", "")
+    assert reader.condition(last + 600) == ("paused", "no block has been committed for 600 seconds")
+
+
 def test_status_keeps_strangers_text_inert(recording, home, capsys):
     assert main(["status", str(home.path)]) == 0
     lines = capsys.readouterr().out.split("\n")

@@ -56,8 +56,9 @@ def _span(seconds: float) -> str:
 def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
     yield "Run", f"{overview.name} ({overview.task}, {overview.floats:,} floats, id {overview.run_id[:12]})"
     who = "This peer" if overview.me is None else f"Peer {overview.me}"
-    process = " (not running)" if not overview.running and overview.condition != "stopped" else ""
-    yield "State", f"{who}: {overview.condition}{process}" + (overview.reason and f": {overview.reason}")
+    reason = overview.reason and f" ({overview.reason})"
+    process = ", not running" if not overview.running and overview.condition != "stopped" else ""
+    yield "State", f"{who}: {overview.condition}{reason}{process}"
     progress = f"{overview.step:,} of {overview.steps:,}, block {overview.height:,}"
     if overview.last_commit_time:
         progress += f", {_span(max(0, overview.time - overview.last_commit_time))} ago"

@@ -22,6 +22,8 @@ DETAILED_BYTES = 1 << 20
 CHUNK_BYTES = 4 << 20
 DISK_COMPLAINT_SECONDS = 15
 """A peer that cannot write says so every ten seconds."""
+STALL_SECONDS, STALL_STEPS = 10, 3
+"""A wait is a stall once it is this long, and this many times the slowest recent step."""
 
 _ROUTINE = ("applied", "replayed", "committed", "computed", "abstained", "round")
 _NOT_ROUTINE = re.compile(rb'\n(\{"event":"(?!%b).*)' % "|".join(_ROUTINE).encode())
@@ -60,9 +62,12 @@ class Log:
         self._inode: int | None = None
         self._offset = 0
         self._stopwatch = Stopwatch()
-        self._condition: tuple[Condition, str] = "training", ""
+        self._condition: tuple[Condition, str] = "starting", ""
         self._paused = ""
         self._disk: Happening | None = None
+        self._progress_time = 0.0
+        self.pid: int | None = None
+        """The process that wrote the latest lines."""
         self.refusal = ""
         self.loss: float | None = None
         self.curve = Curve()
@@ -79,7 +84,14 @@ class Log:
             return self._condition
         if self._disk and now - self._disk.time < DISK_COMPLAINT_SECONDS:
             return "paused", self._disk.reason
-        return ("paused", self._paused) if self._paused else self._condition
+        if self._paused:
+            return "paused", self._paused
+        if self._condition[0] == "training" and self.steps:
+            # Voters that are frozen or overloaded keep their links, so the peer does not miss them.
+            waited, slowest = now - self._progress_time, max(step.seconds for step in self.steps)
+            if waited > max(STALL_SECONDS, STALL_STEPS * slowest):
+                return "paused", f"no block has been committed for {waited:.0f} seconds"
+        return self._condition
 
     def refresh(self) -> None:
         with suppress(FileNotFoundError), self._path.open("rb") as file:
@@ -127,6 +139,10 @@ class Log:
             if self.loss is not None:
                 self.curve.add(int(event["step"]), self.loss)
             return
+        if name == "started":
+            self.pid = event.get("pid")
+        if name in ("committed", "resumed"):
+            self._progress_time = float(event["time"])
         if name == "committed":
             self.last_commit_time = float(event["time"])
             self._condition = ("training", "") if event["marks"] else ("starting", "catching up")

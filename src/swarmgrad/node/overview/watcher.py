@@ -3,6 +3,7 @@
 import time
 from contextlib import suppress
 from statistics import fmean
+from typing import NamedTuple
 
 import psutil
 from msgspec.structs import replace
@@ -18,7 +19,12 @@ from swarmgrad.node.store import Store
 AVERAGED_STEPS = 20
 
 
-def _process_status(home: Home) -> str | None:
+class _Process(NamedTuple):
+    pid: int
+    frozen: bool
+
+
+def _find_process(home: Home) -> _Process | None:
     """None unless the peer runs. Ids are reused and folders are copied, so this ledger must be open."""
     try:
         process = psutil.Process(int(home.pid_file.read_text()))
@@ -27,7 +33,9 @@ def _process_status(home: Home) -> str | None:
             ours = any(file.path == ledger for file in process.open_files())
         except psutil.AccessDenied:
             ours = process.create_time() <= home.pid_file.stat().st_mtime + 1
-        return process.status() if ours and process.status() != psutil.STATUS_ZOMBIE else None
+        if ours and (status := process.status()) != psutil.STATUS_ZOMBIE:
+            return _Process(process.pid, status == psutil.STATUS_STOPPED)
+        return None
     except (OSError, ValueError, OverflowError, psutil.Error):
         return None
 
@@ -84,20 +92,22 @@ class Watcher:
             # The peer may have started or stopped in the middle of the read.
             self.close()
             self._refresh()
-        return self._describe(_process_status(self._home))
+        return self._describe(_find_process(self._home))
 
-    def _condition(self, status: str | None, me: int | None) -> tuple[Condition, str]:
+    def _condition(self, process: _Process | None, me: int | None) -> tuple[Condition, str]:
         view = self._chain.view
         condition, reason = self._log.condition(time.time())
+        if process and self._log.pid not in (None, process.pid):
+            condition, reason = "starting", ""
         if condition == "failed":
             return condition, reason
         if me is not None and me in self._chain.bans.found:
             return "banned", self._chain.bans.found[me].reason
         if view.state.step >= view.run.steps:
             return "finished", ""
-        if status is None:
+        if process is None:
             return "stopped", ""
-        if status == psutil.STATUS_STOPPED:
+        if process.frozen:
             return "paused", "its process was suspended by a signal"
         if condition in ("starting", "training"):
             voters, needed = len(view.grid.voters), view.run.rules.min_peers
@@ -109,10 +119,10 @@ class Watcher:
                 return "waiting", f"{voters} of the {needed} peers that the run needs have joined"
         return condition, reason
 
-    def _describe(self, status: str | None) -> Overview:
+    def _describe(self, process: _Process | None) -> Overview:
         chain, log, view = self._chain, self._log, self._chain.view
         me = next((peer for peer, member in enumerate(view.state.members) if member.key == self._key), None)
-        condition, reason = self._condition(status, me)
+        condition, reason = self._condition(process, me)
         steps = list(log.steps)[-AVERAGED_STEPS:]
         juries = log.juries | chain.juries
         return Overview(
@@ -121,7 +131,7 @@ class Watcher:
             task=view.run.task.name,
             floats=view.run.calibration.floats,
             me=me,
-            running=status is not None,
+            running=process is not None,
             condition=condition,
             reason=reason,
             time=time.time(),
