@@ -1,6 +1,7 @@
 """Dials each missing peer until it is linked or no longer wanted."""
 
 import asyncio
+import errno
 import os
 import random
 import socket
@@ -93,6 +94,8 @@ class Dialer:
 def describe(error: OSError | UnicodeError) -> str:
     if isinstance(error, socket.gaierror | UnicodeError):
         return "the host name is unknown"
+    if error.errno == errno.EACCES and error.strerror:
+        return error.strerror.lower()
     return os.strerror(error.errno).lower() if error.errno else "no address of that host works"
 
 

@@ -39,7 +39,7 @@ def require(condition: Any, reason: str) -> None:
         raise Invalid(reason)
 
 
-class Record(Struct, frozen=True, array_like=True, gc=False):
+class Record(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     pass
 
 

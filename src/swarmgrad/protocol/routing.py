@@ -41,6 +41,9 @@ class Router:
         self._used[sender, own] += 1
         if sender not in ctx.view.grid.place or self._used[sender, own] > RELAY_QUOTA:
             return
+        if routed.signed.signer == ctx.me:
+            # A forgery. If I delivered it, it would look like junk of my own.
+            return
         if routed.to == ctx.me or routed.to in ctx.links or (routed.detour and own):
             self._forward(Routed(routed.to, routed.signed))
         elif routed.to in ctx.down:
