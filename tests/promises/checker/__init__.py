@@ -1,0 +1,1 @@
+"""Checks a swarm against its promises from the outside. See docs/promises.md."""
