@@ -1,14 +1,18 @@
 """Stand-ins that let thousands of simulated peers share one process: cheap signatures and a disk in memory."""
 
+import errno
+import random
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from hashlib import blake2b
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity, Verifier
+from swarmgrad.errors import Invalid
 from swarmgrad.node.store import Store
 
 _MODULUS = (1 << 127) - 1
+_DAMAGED = b""
 
 
 def _stamp(key: bytes, message: bytes) -> bytes:
@@ -56,6 +60,8 @@ class MemoryStore(Store):
 
     def __init__(self, *, created: bool = False) -> None:
         self.created = created
+        self.full = False
+        """Every write fails."""
         self._rows: list[bytes] = []
         self._named: dict[str, bytes] = {}
         self._blobs: dict[tuple[str, int], dict[bytes, Blob]] = {}
@@ -66,7 +72,20 @@ class MemoryStore(Store):
         twin._blobs = {name: pack.copy() for name, pack in self._blobs.items()}
         return twin
 
+    def rot(self, chance: random.Random) -> None:
+        """Lose some blobs and garble a record, as a failing disk would."""
+        for pack in self._blobs.values():
+            for digest in [digest for digest in pack if chance.random() < 0.3]:
+                del pack[digest]
+        if self._rows:
+            self._rows[chance.randrange(len(self._rows))] = _DAMAGED
+
+    def _require_writable(self) -> None:
+        if self.full:
+            raise OSError(errno.ENOSPC, "the simulated disk is full")
+
     def append_many(self, first_height: int, records: Iterable[bytes]) -> None:
+        self._require_writable()
         rows = list(records)
         self._rows[first_height - 1 : first_height - 1 + len(rows)] = rows
 
@@ -74,18 +93,23 @@ class MemoryStore(Store):
         return len(self._rows)
 
     def records(self, start: int, limit: int) -> list[bytes]:
-        return self._rows[start - 1 : start - 1 + limit]
+        rows = self._rows[start - 1 : start - 1 + limit]
+        if _DAMAGED in rows:
+            raise Invalid("a simulated record is damaged")
+        return rows
 
     def truncate(self, from_height: int) -> None:
         del self._rows[from_height - 1 :]
 
     def put(self, name: str, value: bytes) -> None:
+        self._require_writable()
         self._named[name] = value
 
     def get(self, name: str) -> bytes | None:
         return self._named.get(name)
 
     def write_pack(self, kind: str, number: int, blobs: Iterable[Blob], durable: bool = True) -> None:
+        self._require_writable()
         live = kind in ("checkpoint", "initial")
         pack = self._blobs.setdefault((kind, number), {})
         pack.update((blob.digest, Blob(blob.digest, bytes(blob.data)) if live else blob) for blob in blobs)

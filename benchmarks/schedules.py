@@ -1,0 +1,66 @@
+"""Run seeded fault schedules in the simulator: `python benchmarks/schedules.py --count 10000`.
+
+`--show SEED` prints one schedule's faults and every peer's log.
+"""
+
+import argparse
+import multiprocessing
+import sys
+import time
+import traceback
+from collections import Counter
+
+from swarmgrad.lab.promises import BrokenPromise
+from swarmgrad.lab.schedules import Schedule
+
+
+def attempt(schedule: Schedule) -> str:
+    try:
+        schedule.run()
+    except BrokenPromise as error:
+        return str(error)
+    except Exception:
+        return traceback.format_exc(limit=-3)
+    return ""
+
+
+def run(seed: int) -> tuple[str, Counter[str]]:
+    """What went wrong, if anything, and what the schedule exercised."""
+    schedule = Schedule(seed)
+    failure, setting = attempt(schedule), schedule.setting
+    counts = Counter({note.event for _, _, note in schedule.simulation.notes})
+    counts.update(blocks=len(schedule.checker.blocks), attacked=bool(setting.hostile), failed=bool(failure))
+    label = f"seed {seed}, {setting.peers} peers, mesh {setting.rules.mesh_peers} {setting.attack}"
+    return failure and f"{label}: {failure}", counts
+
+
+def show(seed: int) -> None:
+    schedule = Schedule(seed)
+    failure = attempt(schedule)
+    for now, host, note in schedule.simulation.notes:
+        print(f"{now:.3f} host {host}", note.event, {k: v for k, v in note.fields.items() if k != "marks"})
+    print(schedule.setting, *schedule.mishaps.log, failure or "passed", sep="\n")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--count", type=int, default=200)
+    parser.add_argument("--processes", type=int, default=8)
+    parser.add_argument("--show", type=int, metavar="SEED")
+    options = parser.parse_args()
+    if options.show is not None:
+        return show(options.show)
+    start, totals = time.monotonic(), Counter[str]()
+    with multiprocessing.Pool(options.processes) as pool:
+        for failure, counts in pool.imap_unordered(run, range(options.first, options.first + options.count)):
+            totals.update(counts, schedules=1)
+            if failure:
+                print(failure, flush=True)
+    print(f"{totals['failed']} of {totals['schedules']} failed, in {time.monotonic() - start:.0f} s")
+    print("Schedules with each event, and blocks in all:", dict(sorted(totals.items())))
+    sys.exit(totals["failed"] > 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,157 @@
+"""Checks the promises against everything that the honest peers of a simulation sign, save and report."""
+
+from collections import defaultdict
+
+import msgspec
+
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.lab.fakes import FakeVerifier
+from swarmgrad.lab.simulator import Host, Simulation
+from swarmgrad.node.history import PROMISES
+from swarmgrad.protocol import bitmap, ledger
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.blocks import Block, Certificate, Commit, Phase, Signed, decode_block
+from swarmgrad.protocol.jobs import SaveCommits
+from swarmgrad.protocol.peer import Peer
+from swarmgrad.protocol.promises import Promises
+from swarmgrad.protocol.statements import Statement, Vote
+
+
+class BrokenPromise(Exception):
+    pass
+
+
+def _expect(condition: object, complaint: str) -> None:
+    if not condition:
+        raise BrokenPromise(complaint)
+
+
+class Checker:
+    """Raises `BrokenPromise` out of the simulation. It does its own counting, so a wrong rule is caught too."""
+
+    def __init__(self, simulation: Simulation, hostile: frozenset[int] = frozenset()) -> None:
+        self._simulation, self._hostile = simulation, hostile
+        self.view = ledger.genesis(simulation.run, simulation.run_id, FakeVerifier())
+        """After the highest block that any honest peer has accepted."""
+        self.blocks: list[Block] = []
+        self.saved_step = 0
+        self.corrupted: set[int] = set()
+        """Hosts whose model was tampered with. Their state hashes are excused until they load a checkpoint."""
+        self.rolled_back: set[int] = set()
+        """Hosts that were given an old disk, and so cannot always know that they have voted before."""
+        self._tips: list[bytes] = []
+        self._hashes: dict[int, str] = {}
+        self._lives: dict[int, tuple[int, int]] = {}
+        """Each host's current life, and the step that was saved when it began."""
+        self._signed: defaultdict[int, dict[tuple[object, ...], object]] = defaultdict(dict)
+        simulation.observers.append(self._observe)
+
+    def _observe(self, host: Host, effect: fx.Effect) -> None:
+        if host.number in self._hostile or host.peer is None:
+            return
+        if self._lives.get(host.number, (None,))[0] != host.life:
+            self.count_saved()
+            self._lives[host.number] = host.life, self.saved_step
+            self._watch_signing(host, host.peer)
+        match effect:
+            case fx.Note():
+                self._on_note(host, effect)
+            case fx.Perform(SaveCommits(commits)):
+                for commit in commits:
+                    self._on_commit(commit)
+
+    def count_saved(self) -> None:
+        """A step is saved once a majority of the honest voters have its block on disk. Call before a loss."""
+        keys = {self.view.state.members[peer].key for peer in self.view.grid.voters}
+        voters = [host for host in self._simulation.hosts if host.identity.key in keys]
+        heights = sorted(host.store.height() for host in voters if host.number not in self._hostile)
+        if heights and (height := heights[(len(heights) - 1) // 2]):
+            self.saved_step = max(self.saved_step, self.blocks[height - 1].step)
+
+    def _on_note(self, host: Host, note: fx.Note) -> None:
+        who, fields = f"host {host.number}", note.fields
+        if note.event == "applied" and host.number not in self.corrupted:
+            self._check_hash(fields["step"], fields["state_hash"], who)
+            _expect(fields["step"] <= self.view.state.step, f"{who} applied a step that is not committed")
+        elif note.event == "loaded":
+            self.corrupted.discard(host.number)
+        elif note.event == "resumed":
+            saved = self._lives[host.number][1]
+            _expect(fields["step"] >= saved, f"{who} resumed at {fields['step']}, before saved step {saved}")
+        elif note.event == "ignored":
+            raise BrokenPromise(f"{who} found its own doing invalid: {fields['reason']}")
+
+    def _check_hash(self, step: int, state_hash: str, who: str) -> None:
+        _expect(
+            self._hashes.setdefault(step, state_hash) == state_hash, f"{who} has another model at step {step}"
+        )
+
+    def _on_commit(self, commit: Commit) -> None:
+        block, tip = decode_block(commit.block), digest(commit.block)
+        if block.height <= len(self._tips):
+            _expect(self._tips[block.height - 1] == tip, f"two blocks at height {block.height}")
+            return
+        self._check_quorum(Phase.COMMIT, tip, commit.certificate)
+        if block.work:
+            signers = self._check_quorum(Phase.AUDITED, tip, commit.audit)
+            for column in self.view.grid.column_voters:
+                _expect(
+                    2 * len(signers & set(column)) > len(column), f"step {block.step} has an unaudited slice"
+                )
+            _expect(block.work.audits, f"step {block.step} has no audited gradient")
+        self._check_hash(block.hashed_step, block.state_hash.hex(), f"block {block.height}")
+        self.view = ledger.extend(self.view, commit.block)
+        self._tips.append(tip)
+        self.blocks.append(block)
+        hostile = {self._simulation.hosts[number].identity.key for number in self._hostile}
+        for peer in self.view.state.banned:
+            _expect(self.view.state.members[peer].key in hostile, f"honest peer {peer} was banned")
+
+    def _check_quorum(self, phase: Phase, subject: bytes, certificate: Certificate | None) -> set[int]:
+        view = self.view
+        if certificate is None:
+            raise BrokenPromise(f"block {view.height} has no {phase.name} certificate")
+        signers = bitmap.unpack(certificate.signers)
+        message = view.domain.vote(view.height, certificate.round, phase, subject)
+        counted = view.grid.voters.intersection(signers)
+        _expect(3 * len(counted) > 2 * len(view.grid.voters), f"block {view.height} has too few signers")
+        _expect(view.verify_bls(signers, message, certificate.signature), f"block {view.height} is forged")
+        return set(signers)
+
+    def _watch_signing(self, host: Host, peer: Peer) -> None:
+        sign = peer.ctx.sign
+
+        def checked(statement: Statement) -> Signed:
+            if statement.slot is not None:
+                self._on_statement(host, peer.ctx.nonce, statement)
+            return sign(statement)
+
+        peer.ctx.sign = checked  # type: ignore[method-assign]
+
+    def _on_statement(self, host: Host, nonce: bytes, statement: Statement) -> None:
+        """Votes must agree across restarts and lost disks. Anything else need only agree within a life."""
+        lasting = isinstance(statement, Vote) and host.number not in self.rolled_back
+        key = host.number, None if lasting else nonce, type(statement), statement.slot
+        first = self._signed[statement.height].setdefault(key, statement)
+        _expect(first == statement, f"host {host.number} signed two versions of {type(statement).__name__}")
+        if isinstance(statement, Vote):
+            self._check_vote(host, statement)
+
+    def _check_vote(self, host: Host, vote: Vote) -> None:
+        who, kept = f"host {host.number}", stored_promises(host)
+        if kept is None or kept.height != vote.height:
+            raise BrokenPromise(f"{who} voted before its promise was on disk")
+        if vote.phase is Phase.COMMIT:
+            locked = kept.precommitted >= vote.round and kept.lock and kept.lock.round >= vote.round
+            _expect(locked, f"{who} voted before its lock was on disk")
+            return
+        _expect(kept.prevoted >= vote.round, f"{who} voted before its promise was on disk")
+        blocks = {digest(block): block for block in (*kept.earlier, kept.block) if block}
+        _expect(vote.subject in blocks, f"{who} voted before the block was on disk")
+        if work := decode_block(blocks[vote.subject]).work:
+            _expect(all(map(host.store.has, work.digests)), f"{who} voted before the aggregate was on disk")
+
+
+def stored_promises(host: Host) -> Promises | None:
+    data = host.store.get(PROMISES)
+    return msgspec.msgpack.decode(data, type=Promises) if data else None

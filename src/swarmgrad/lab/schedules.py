@@ -1,0 +1,159 @@
+"""Seeded schedules: a random swarm, random faults, and then a test that it heals. A seed repeats exactly."""
+
+import random
+from dataclasses import dataclass, replace
+
+from swarmgrad.lab.attacks import BUILT_IN, parts_for
+from swarmgrad.lab.mishaps import Mishaps, Remedy
+from swarmgrad.lab.promises import BrokenPromise, Checker
+from swarmgrad.lab.simulator import Host, Profile, Simulation
+from swarmgrad.protocol import bitmap
+from swarmgrad.protocol.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.run import Rules
+
+SIZES = range(1, 26)
+HEALING_SECONDS, HEALING_BLOCKS = 600, 100
+ENDLESS = 10_000
+FAULTS = {
+    Mishaps.crash: 8,
+    Mishaps.partition: 5,
+    Mishaps.pause: 3,
+    Mishaps.wipe_disk: 4,
+    Mishaps.restore_disk: 3,
+    Mishaps.back_up: 2,
+    Mishaps.rot_disk: 1,
+    Mishaps.fill_disk: 1,
+    Mishaps.corrupt_model: 1,
+    Mishaps.move: 1,
+    Mishaps.join: 3,
+    Mishaps.leave: 1,
+    Mishaps.destroy: 1,
+}
+"""How often each is drawn."""
+
+
+@dataclass(frozen=True)
+class Setting:
+    peers: int
+    hidden: frozenset[int]
+    """Behind NAT."""
+    hostile: frozenset[int]
+    attack: str
+    usual: Profile
+    uneven: bool
+    steps: int
+    rules: Rules
+
+
+def _draw_setting(chance: random.Random) -> Setting:
+    # Small swarms have the least slack and cost the least, so they come up most.
+    peers = chance.choices(SIZES, [1 / max(size, 7) ** 2.5 * min(size, 4) for size in SIZES])[0]
+    others = range(2, peers)
+    hostile = chance.sample(others, peers * HOSTILE_PERCENT // 100 if chance.random() < 0.7 else 0)
+    hidden = chance.sample(
+        others, chance.randint(0, peers // 2) if peers > 3 and chance.random() < 0.4 else 0
+    )
+    usual = Profile(gradient_seconds=0.2, delay_seconds=chance.choice([0.0005, 0.0005, 0.02, 0.15]))
+    rules = Rules(
+        admission=chance.choice(["invitation", "open"]),
+        layout_blocks=chance.choice([4, 7, 48]),
+        absence_blocks=16,
+        checkpoint_steps=chance.choice([1, 3, 8]),
+        mesh_peers=chance.choice([100, 100, 4]),
+    )
+    steps = chance.choice([chance.randint(1, 10), ENDLESS, ENDLESS, ENDLESS, ENDLESS])
+    attack, uneven = chance.choice(sorted(BUILT_IN)) if hostile else "", chance.random() < 0.4
+    return Setting(peers, frozenset(hidden), frozenset(hostile), attack, usual, uneven, steps, rules)
+
+
+class Schedule:
+    def __init__(self, seed: int) -> None:
+        self._random = random.Random(f"schedule {seed}")
+        self.setting = setting = _draw_setting(self._random)
+        profiles = [self._profile(number) for number in range(setting.peers)]
+        self.simulation = Simulation(
+            profiles, seed, steps=setting.steps, rules=setting.rules, options={"floats": 64}
+        )
+        self.checker = Checker(self.simulation, setting.hostile)
+        self.mishaps = Mishaps(self.simulation, self.checker, setting.hostile, setting.usual)
+
+    def _profile(self, number: int) -> Profile:
+        setting, chance = self.setting, self._random
+        profile = replace(setting.usual, dialable=number not in setting.hidden)
+        if setting.uneven:
+            profile.gradient_seconds *= chance.choice([0.3, 1, 1, 2, 8])
+            profile.disk_seconds *= chance.choice([1, 1, 10, 50])
+            profile.delay_seconds = chance.choice([0.0005, 0.02, 0.15])
+        if number in setting.hostile:
+            profile.parts = parts_for(
+                setting.attack, first_step=1, settings={}, allies=sorted(setting.hostile)
+            )
+        return profile
+
+    def run(self) -> None:
+        """Raises `BrokenPromise`, or whatever a peer has raised."""
+        chance, remedies = self._random, list[Remedy]()
+        for _ in range(chance.randint(1, 7)):
+            self._wait()
+            if remedy := chance.choices(list(FAULTS), list(FAULTS.values()))[0](self.mishaps):
+                remedies.append(remedy)
+            while remedies and chance.random() < 0.5:
+                self._wait()
+                remedies.pop(chance.randrange(len(remedies)))()
+        self._wait()
+        for remedy in remedies:
+            remedy()
+        self._expect_healing()
+
+    def _wait(self) -> None:
+        """Until a random instant, the moment of a commit, or for long enough to time links out and evict."""
+        chance, step = self._random, 0.25 + 12 * self.setting.usual.delay_seconds
+        seconds, blocks = chance.choices(
+            [
+                (chance.uniform(0, step / 10), 1),
+                (chance.uniform(0, 2 * step), 3),
+                (3 * step, 1),
+                (12, 3),
+                (40, 22),
+            ],
+            [4, 10, 4, 2, 1],
+        )[0]
+        end = self.checker.view.height + blocks
+        self.simulation.run_until(lambda: self.checker.view.height >= end, seconds)
+
+    def _expect_healing(self) -> None:
+        """Stragglers are meant to be dropped, so all machines first become equally fast."""
+        simulation, checker, usual = self.simulation, self.checker, self.setting.usual
+        for host in simulation.hosts:
+            host.profile = replace(usual, dialable=host.profile.dialable, parts=host.profile.parts)
+        start, left_out = checker.view.height, self.setting.hostile | self.mishaps.gone
+        self.mishaps.log.append(f"{simulation.now:.3f} h{start} healed")
+        waiting = [host for host in simulation.hosts if host.number not in left_out]
+
+        def done() -> bool:
+            while waiting and self._is_well(waiting[-1], start):
+                waiting.pop()
+            return not waiting or checker.view.height > start + HEALING_BLOCKS
+
+        simulation.run_until(done, HEALING_SECONDS)
+        if waiting := [host.number for host in waiting if not self._is_well(host, start)]:  # type: ignore[misc]
+            raise BrokenPromise(f"hosts {waiting} have not recovered by height {checker.view.height}")
+
+    def _is_well(self, host: Host, healed: int) -> bool:
+        """It has left if it wanted to, finished if the run has, and else contributed since the healing."""
+        state, simulation = self.checker.view.state, self.simulation
+        if host.peer is None or host.number in self.checker.corrupted:
+            return False
+        me, step = host.peer.ctx.me, simulation.step_of(host)
+        if step >= self.setting.steps:
+            return state.hashed_step == step and host.peer.ctx.view.state.hashed_step == step
+        if host.number in self.mishaps.leaving:
+            return any(
+                note.event == "departed" for _, number, note in simulation.notes if number == host.number
+            )
+        return me >= 0 and any(
+            block.work
+            and block.step <= step
+            and any(bitmap.contains(s.contributors, me) for s in block.work.slices)
+            for block in self.checker.blocks[healed:]
+        )
