@@ -199,8 +199,9 @@ class Shell:
                 "memory_bytes": self._process.memory_info().rss,
                 "links": self.transport.links,
             }
-        if name in ("applied", "resumed", "finished") and self.settings.evaluate:
-            self._evaluate(always=name != "applied")
+        # After my own gradient, which would otherwise have to queue behind the evaluation.
+        if name in ("resumed", "computed", "finished") and self.settings.evaluate:
+            self._evaluate(always=name != "computed")
         self.note(name, **fields)
 
     def _evaluate(self, *, always: bool) -> None:

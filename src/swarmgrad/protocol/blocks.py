@@ -6,7 +6,7 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
-from swarmgrad.crypto.hashing import derive
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.run import Member, PeerId
 
@@ -54,7 +54,7 @@ class Signed(Record, tag="signed", frozen=True):
 
     @property
     def digest(self) -> bytes:
-        return derive("statement", self.signer, self.nonce, self.body)
+        return digest(b"statement" + self.signer.to_bytes(8) + self.nonce + self.body)
 
 
 class Phase(IntEnum):

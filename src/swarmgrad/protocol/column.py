@@ -51,6 +51,7 @@ class Column:
         self.reported = False
         self.results: dict[bytes, tuple[Recipe, SliceResult] | None] = {}
         """By plan digest. None while the slice is being computed."""
+        self._attested: dict[bytes, HeldTile] = {}
         self._versions: Counter[tuple[str, int]] = Counter()
         self._plan: TileList | None = None
         self._report_due = False
@@ -121,16 +122,14 @@ class Column:
             self.attestations[fingerprint] = signed
             self._complete(fingerprint)
 
-    def _attested(self, fingerprint: bytes) -> HeldTile | None:
-        held, signed = self.tiles.get(fingerprint), self.attestations.get(fingerprint)
-        if held and signed and (found := read_as(signed, Attestation)).row == held.tile.row:
-            return held if found.tile == held.signed.digest else None
-        return None
-
     def _complete(self, fingerprint: bytes) -> None:
-        stage, held = self._stage, self._attested(fingerprint)
-        if held is None:
+        stage, held, signed = self._stage, self.tiles.get(fingerprint), self.attestations.get(fingerprint)
+        if held is None or signed is None:
             return
+        attestation = read_as(signed, Attestation)
+        if (attestation.row, attestation.tile) != (held.tile.row, held.signed.digest):
+            return
+        self._attested[fingerprint] = held
         self.ready.setdefault(held.tile.row, fingerprint)
         if all(row in self.ready for row in stage.grid.rows_owned(held.signed.signer)):
             self.gather.arrive(held.signed.signer)
@@ -167,7 +166,7 @@ class Column:
     def _pull(self, plan: TileList, attempt: int) -> None:
         """Ask the column for planned tiles that I lack, at first only for those that are not on their way."""
         stage, ctx = self._stage, self._stage.ctx
-        lacking = [fingerprint for _, fingerprint in plan if not self._attested(fingerprint)]
+        lacking = [fingerprint for _, fingerprint in plan if fingerprint not in self._attested]
         if plan != self._plan or not lacking:
             return
         peers = [peer for peer in stage.grid.column_members[stage.column] if ctx.is_lively(peer)]
@@ -178,17 +177,19 @@ class Column:
 
     def serve(self, peer: PeerId, fingerprint: bytes) -> None:
         ctx = self._stage.ctx
-        if held := self._attested(fingerprint):
+        if held := self._attested.get(fingerprint):
             ctx.send([peer], self.attestations[fingerprint])
             ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), expires=self._stage.expiry)
 
     def _compute(self, plan: TileList) -> None:
         stage, ctx, key = self._stage, self._stage.ctx, plan_digest(plan)
-        held = [self._attested(fingerprint) for _, fingerprint in plan]
+        if key in self.results:
+            return
+        held = [self._attested.get(fingerprint) for _, fingerprint in plan]
         tiles = [
             item.tile for item, (row, _) in zip(held, plan, strict=True) if item and item.tile.row == row
         ]
-        if key in self.results or len(tiles) < len(plan):
+        if len(tiles) < len(plan):
             return
         self.results[key] = None
         digests = tuple(tile.outcome.digest for tile in tiles)

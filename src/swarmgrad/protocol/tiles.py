@@ -11,6 +11,8 @@ from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import Attestation, Input, Tile
 
 INPUT_SLACK = 1.0
+SMALL_TILE_BYTES = 16 << 10
+"""A smaller tile waits for its attestation, so that both go out in one packet."""
 
 
 class TileOwner:
@@ -23,6 +25,7 @@ class TileOwner:
         self._auditors = stage.grid.tile_auditors(row, stage.column, stage.view.state.beacon)
         self._asked: dict[PeerId, float] = {}
         self._tile: Signed | None = None
+        self._unsent: Blob | None = None
         self._attested = False
 
     def on_input(self, signed: Signed, given: Input, blob: Blob) -> None:
@@ -54,7 +57,10 @@ class TileOwner:
             )  # fmt: skip
             self._tile = ctx.sign(tile)
             self._ask_auditor(self._tile, bundle)
-            stage.post(stage.grid.column_members[stage.column], self._tile, result.blob)
+            if result.blob.size > SMALL_TILE_BYTES:
+                stage.post(stage.grid.column_members[stage.column], self._tile, result.blob)
+            else:
+                self._unsent = result.blob
             if ctx.options.archive:
                 ctx.forever.run(Archive(stage.step, self._tile, bundle))
 
@@ -86,4 +92,7 @@ class TileOwner:
             if not self._attested:
                 self._attested = True
                 ctx.pace.record("attest", ctx.now - self._asked[signed.signer])
-                stage.post([p for p in stage.grid.column_members[stage.column] if p != ctx.me], signed)
+                members = stage.grid.column_members[stage.column]
+                stage.post([peer for peer in members if peer != ctx.me], signed)
+                if self._unsent:
+                    stage.post(members, self._tile, self._unsent)
