@@ -1,4 +1,4 @@
-"""Stand-ins that let thousands of simulated peers share one process: cheap signatures and a disk in memory."""
+"""Stand-ins that let thousands of simulated peers share one process: cheap signatures, a disk in memory."""
 
 import errno
 import random

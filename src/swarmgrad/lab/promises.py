@@ -11,9 +11,8 @@ from swarmgrad.node.history import PROMISES
 from swarmgrad.protocol import bitmap, ledger
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.blocks import Block, Certificate, Commit, Phase, Signed, decode_block
-from swarmgrad.protocol.jobs import SaveCommits
+from swarmgrad.protocol.jobs import Promises, SaveCommits
 from swarmgrad.protocol.peer import Peer
-from swarmgrad.protocol.promises import Promises
 from swarmgrad.protocol.statements import Statement, Vote
 
 
@@ -27,7 +26,7 @@ def _expect(condition: object, complaint: str) -> None:
 
 
 class Checker:
-    """Raises `BrokenPromise` out of the simulation. It does its own counting, so a wrong rule is caught too."""
+    """Raises `BrokenPromise` out of the simulation. It counts for itself, so wrong rules are caught too."""
 
     def __init__(self, simulation: Simulation, hostile: frozenset[int] = frozenset()) -> None:
         self._simulation, self._hostile = simulation, hostile
@@ -36,7 +35,7 @@ class Checker:
         self.blocks: list[Block] = []
         self.saved_step = 0
         self.corrupted: set[int] = set()
-        """Hosts whose model was tampered with. Their state hashes are excused until they load a checkpoint."""
+        """Hosts whose model was tampered with. Their hashes are excused until they load a checkpoint."""
         self.rolled_back: set[int] = set()
         """Hosts that were given an old disk, and so cannot always know that they have voted before."""
         self._tips: list[bytes] = []
@@ -146,7 +145,7 @@ class Checker:
             _expect(locked, f"{who} voted before its lock was on disk")
             return
         _expect(kept.prevoted >= vote.round, f"{who} voted before its promise was on disk")
-        blocks = {digest(block): block for block in (*kept.earlier, kept.block) if block}
+        blocks = {digest(block): block for block in kept.blocks}
         _expect(vote.subject in blocks, f"{who} voted before the block was on disk")
         if work := decode_block(blocks[vote.subject]).work:
             _expect(all(map(host.store.has, work.digests)), f"{who} voted before the aggregate was on disk")

@@ -13,8 +13,8 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import ledger
 from swarmgrad.protocol.blocks import Block, Commit, Work, decode_block, decode_commit, encode, parse
+from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.peer import Memory
-from swarmgrad.protocol.promises import UNKNOWN, Promises, no_promises
 from swarmgrad.protocol.run import Run
 from swarmgrad.protocol.state import State
 from swarmgrad.protocol.view import View
@@ -24,6 +24,7 @@ SNAPSHOT = "state-1"
 """A cache of the ledger's state. A new layout of `State` takes a new name, and the ledger is replayed."""
 PROMISES = "promises"
 PAGE = 256
+ANY_HEIGHT = 1 << 62
 
 _STATE = msgspec.msgpack.Decoder(State)
 _PROMISES = msgspec.msgpack.Decoder(Promises)
@@ -122,7 +123,7 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memor
 
 def _mark_lost(store: Store) -> Promises:
     """The mark outlives a second crash, which would otherwise hide the loss of the first."""
-    promises = no_promises(0, doubt=UNKNOWN)
+    promises = Promises(height=0, doubt=ANY_HEIGHT)
     store.put(PROMISES, encode(promises))
     return promises
 

@@ -1,4 +1,4 @@
-"""New addresses that the ledger does not have yet. A paused swarm cannot record them, so they are gossiped."""
+"""Addresses that the ledger does not have yet. A paused swarm cannot record them, so they are gossiped."""
 
 from msgspec.structs import replace
 

@@ -9,8 +9,7 @@ from dataclasses import dataclass
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.protocol import ledger
 from swarmgrad.protocol.blocks import Block, Commit, Phase, Signed, decode_block, require
-from swarmgrad.protocol.jobs import SavePromises
-from swarmgrad.protocol.promises import Promises, no_promises
+from swarmgrad.protocol.jobs import Promises, SavePromises
 from swarmgrad.protocol.signing import NO_SUBJECT
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import Certified, Proposal, Vote
@@ -36,7 +35,7 @@ class Agreement:
         on_change: Callable[[], None],
         on_commit: Callable[[Commit], None],
     ) -> None:
-        """`acceptable` holds the checks that need my model and my disk. It is asked again at each `review`."""
+        """`acceptable` holds the checks that need my model and my disk. It is asked at each `review`."""
         self._stage, self._acceptable, self._on_change, self._on_commit = (
             stage,
             acceptable,
@@ -44,12 +43,12 @@ class Agreement:
             on_commit,
         )
         if promises is None or promises.height != stage.height:
-            promises = no_promises(stage.height)
+            promises = Promises(stage.height)
         stage.round = self.saved_round = promises.round
         self._doubt, self._wish_due = doubt, -1
         self._prevoted, self._precommitted = promises.prevoted, promises.precommitted
         self.entry, self.lock = promises.entry, promises.lock
-        self.blocks = {digest(block): block for block in (*promises.earlier, promises.block) if block}
+        self.blocks = {digest(block): block for block in promises.blocks}
         self._voted = dict.fromkeys(self.blocks, promises.round)
         """The last round in which I may have voted for each block."""
         self.candidate: Candidate | None = None
@@ -59,16 +58,13 @@ class Agreement:
     def promises(self) -> Promises:
         """A block that I last voted for before my lock's round can no longer matter."""
         stage, lock = self._stage, self.lock
-        kept = [
-            key
-            for key, round in self._voted.items()
-            if not lock or round >= lock.round or key == lock.subject
-        ]
-        *earlier, block = [self.blocks[key] for key in kept] or [b""]
-        return Promises(
-            stage.height, stage.round, self._prevoted, self._precommitted, self.entry, lock, block or None,
-            tuple(earlier), self._doubt,
-        )  # fmt: skip
+        blocks = tuple(
+            self.blocks[subject]
+            for subject, round in self._voted.items()
+            if lock is None or round >= lock.round or subject == lock.subject
+        )
+        votes = self._prevoted, self._precommitted
+        return Promises(stage.height, stage.round, *votes, self.entry, lock, blocks, self._doubt)
 
     @property
     def proofs(self) -> tuple[Certified, ...]:

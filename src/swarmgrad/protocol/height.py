@@ -15,10 +15,10 @@ from swarmgrad.protocol.column import Column
 from swarmgrad.protocol.contributor import Contributor
 from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.fetch import Fetcher, Server
+from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantTile
 from swarmgrad.protocol.pacemaker import Pacemaker
-from swarmgrad.protocol.promises import Promises
 from swarmgrad.protocol.recovery import Recovery
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.slices import Slices

@@ -138,13 +138,15 @@ class Promises(Record, frozen=True):
     """What a voter must not forget within a height."""
 
     height: int
-    round: int
-    prevoted: int
-    precommitted: int
-    entry: Certified | None
-    lock: Certified | None
-    block: bytes | None
-    """The block that was last voted for, so that it can be proposed again if everybody restarts."""
+    round: int = 0
+    prevoted: int = -1
+    precommitted: int = -1
+    entry: Certified | None = None
+    lock: Certified | None = None
+    blocks: tuple[bytes, ...] = ()
+    """Those that I voted for. Any may turn out to be locked, and must be proposed again if all restart."""
+    doubt: int = 0
+    """Up to this height I may have made promises that were lost with a disk."""
 
 
 @dataclass(frozen=True)

@@ -55,7 +55,8 @@ class Leader:
         self._planned = self._proposed = -1
         self._keys: list[bytes] = []
         self._audits_due: float | None = None
-        self._rested = False
+        self._rest = (-1, 0.0)
+        """The last round that I led idly, and when its wait for dockets ends."""
 
     def on_note(self, signed: Signed, note: AuditNote) -> None:
         stage = self._stage
@@ -77,7 +78,7 @@ class Leader:
                 if entry not in self._entries:
                     ledger.check_entry(stage.view, entry)
             except Invalid:
-                # An honest peer checks its entries against the same view, so this one gets no more of my time.
+                # An honest peer checks its entries against the same view, so I am done with this one.
                 known[signed.digest] = DOCKET_BYTES_PER_PEER
                 return
             self._entries[entry] = None
@@ -182,10 +183,11 @@ class Leader:
     def _lead_idly(self) -> None:
         """Without training, blocks still publish the last hash, seat newcomers and end trials."""
         stage, state = self._stage, self._stage.view.state
-        if state.hashed_step == state.step and stage.elapsed < IDLE_SECONDS:
-            if not self._rested:
-                self._rested = True
-                stage.scope.after(IDLE_SECONDS, self.review)
+        if self._rest[0] < stage.round:
+            # Dockets are sent anew to each round's leader, and need time to come.
+            self._rest = stage.round, stage.ctx.now + IDLE_SECONDS
+            stage.scope.after(IDLE_SECONDS, self.review)
+        if state.hashed_step == state.step and stage.ctx.now < self._rest[1]:
             return
         entries, _ = ledger.select_entries(stage.view, self._entries)
         if entries or stage.round or not stage.settled:

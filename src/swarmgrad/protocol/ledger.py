@@ -101,7 +101,7 @@ def select_entries(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry
 
 
 def _check_parent(view: View, block: Block) -> None:
-    """The parent's certificate tells who was alive. Its quorum is counted among the voters of its own height."""
+    """The parent's certificate tells who was alive. Its quorum is that of its own height."""
     certificate, state = block.parent_certificate, view.state
     require(block.parent == state.tip and (certificate is None) == (state.height == 0), "the wrong parent")
     if certificate and (Phase.COMMIT, state.tip, certificate) not in view.parent_proofs:

@@ -65,7 +65,9 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
     oldest = max(state.announced.get(peer, 0) + 1, state.height - PRESENCE_BLOCKS)
     require(oldest <= presence.height <= state.height, "a stale presence")
     member, was_away = state.members[peer], peer in state.away
-    overdue = state.height - state.seen[peer] >= view.run.rules.absence_blocks // 4
+    # Judged before this block's parent certificate, which its proposer's choice of entries does not see.
+    seen = view.state.seen[peer] if peer < len(view.state.seen) else state.height
+    overdue = state.height - seen >= view.run.rules.absence_blocks // 4
     require(
         overdue or presence.leaving != was_away or presence.address != member.address, "a needless presence"
     )

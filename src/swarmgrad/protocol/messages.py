@@ -89,7 +89,7 @@ class Submit(Record, tag="submit", frozen=True):
 
 
 class Status(Record, tag="status", frozen=True):
-    """Where I stand. `hello` asks for your status, `ask` for whatever I lack, and `follow` for your next block too."""
+    """Where I stand. `hello` asks for your status, `ask` for what I lack, `follow` for the next block too."""
 
     mode: Literal["hello", "tell", "ask", "follow"]
     height: Count

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from swarmgrad.protocol.agreement import Agreement
 from swarmgrad.protocol.grid import quorum
+from swarmgrad.protocol.leader import IDLE_SECONDS
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import Vote
@@ -47,7 +48,7 @@ class Pacemaker:
             usual = ctx.pace.typical(what, max(0.5, self._own_seconds))
             failures = min(stage.round + 2 * stage.view.state.redraws, 12)
             self._patience = max(MIN_PATIENCE_SECONDS, 2 * usual, self._own_seconds / 4) * BACKOFF**failures
-            self._timer.after(self._patience, self._remind)
+            self._timer.after(self._patience + (0 if stage.training else IDLE_SECONDS), self._remind)
 
     def _remind(self) -> None:
         self._nudge()

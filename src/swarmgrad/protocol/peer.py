@@ -19,11 +19,10 @@ from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.early import Early
 from swarmgrad.protocol.fetch import Fetcher, Server
 from swarmgrad.protocol.height import Height, Services
-from swarmgrad.protocol.jobs import CHUNK_BYTES, SaveCommits
+from swarmgrad.protocol.jobs import CHUNK_BYTES, Promises, SaveCommits
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.pacemaker import OUTLIER
 from swarmgrad.protocol.petitions import Petitions
-from swarmgrad.protocol.promises import Promises
 from swarmgrad.protocol.recovery import Recovery
 from swarmgrad.protocol.replica import Replica
 from swarmgrad.protocol.routing import Router
@@ -78,8 +77,8 @@ class Peer:
         tail = [decode_block(commit.block) for commit in memory.tail]
         self.replica = Replica(ctx, self.fetcher, self._vault, tail, self._begin)
         self._services = Services(
-            self.fetcher, self._server, self._vault, self._court, self._contributor, self._census, self._recovery,
-            self._decide, partial(self._sync.say, "ask"), self._rebuild,
+            self.fetcher, self._server, self._vault, self._court, self._contributor, self._census,
+            self._recovery, self._decide, partial(self._sync.say, "ask"), self._rebuild,
         )  # fmt: skip
         self._find_myself(0)
 
@@ -250,8 +249,7 @@ class Peer:
 
     def _on_status(self, sender: PeerId, status: wire.Status) -> None:
         mine = self.ctx.view.height
-        if status.height > mine:
-            self._sync.notice(sender, status.height)
+        self._sync.hear(sender, status.height)
         if status.mode != "tell" and self._sync.may_reply(sender):
             if status.mode == "hello" or status.height > mine:
                 self._sync.say("tell", [sender])
@@ -335,6 +333,7 @@ class Peer:
         self._height, self._parent, ctx.view = None, commit.certificate, after
         self._find_myself(known)
         self._recovery.end()
+        self._court.record(after.news)
         self._sync.committed(commit)
         self.replica.learn(block)
         if block.work:
@@ -388,9 +387,8 @@ class Peer:
         return None
 
     def _knock(self) -> None:
-        """A seat taken before I can use it would count against the quorum."""
-        if not self.ctx.seated and self.replica.nearly_current:
-            self._petitions.knock()
+        if not self.ctx.seated:
+            self._petitions.knock(ready=self.replica.nearly_current and self._sync.abreast)
 
     def _docket_changed(self) -> None:
         if not self._docket_due:

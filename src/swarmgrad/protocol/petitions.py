@@ -61,17 +61,20 @@ class Petitions:
                 self._departed = True
                 ctx.note("departed")
 
-    def knock(self) -> None:
-        """Without a seat I have no route to the leader, so I ask members to carry my entry."""
+    def knock(self, *, ready: bool) -> None:
+        """Without a seat I have no route to the leader, so I ask members to carry my entry.
+
+        A seat taken before I am `ready` to use it would count against the quorum.
+        """
         ctx = self._ctx
         height, time = self._knocked
         if ctx.view.height < height + KNOCK_BLOCKS and ctx.now < time + KNOCK_SECONDS:
             return
-        self._knocked = ctx.view.height, ctx.now
         for entry in self._own():
             refusal = self._objection(entry)
             if refusal and refusal != self._refusal and ctx.me == NOBODY:
                 ctx.note("refused", reason=refusal)
             self._refusal = refusal
-            if not refusal:
+            if ready and not refusal:
+                self._knocked = ctx.view.height, ctx.now
                 ctx.send(ctx.some_links(3), Submit(entry))

@@ -106,7 +106,7 @@ class Recovery:
     def _enough(
         self, voters: Collection[PeerId], heard: Collection[PeerId], sound: Collection[PeerId]
     ) -> bool:
-        """Whether to go by the answers of `heard`, of which `sound` have their disks. If not, I keep asking."""
+        """Whether to go by the answers of `heard`, of which `sound` have their disks. If not, I ask on."""
         ctx = self._ctx
         others, seated = set(voters) - {ctx.me}, ctx.me in ctx.view.grid.voters
         count, missing = len(others) + seated, others.difference(heard)
@@ -143,7 +143,7 @@ class Recovery:
         return [proof for status in statuses for proof in status.proofs if proof.height == height]
 
     def begin(self, round: int) -> None:
-        """Call with the round that `proofs` led to. No forgotten lock is later, and no vote by more than one."""
+        """Call with the round that `proofs` led to. No forgotten lock is later, and no vote by over one."""
         ctx = self._ctx
         if ctx.view.height <= self._doubt and ctx.me in ctx.view.grid.voters:
             self._fence = round

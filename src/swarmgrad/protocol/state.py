@@ -26,7 +26,7 @@ class Case(Struct, frozen=True):
     """Every jury drawn so far. The case waits in line while there is none."""
     redraw_at: int = 0
     heeded: bool = False
-    """It acts before its trial: a gross charge, by an accuser with a clean record, while accusers are trusted."""
+    """It acts before its trial: a gross charge, by an accuser with a clean record, in trusting times."""
 
     @property
     def accuser(self) -> PeerId:

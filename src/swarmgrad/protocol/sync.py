@@ -1,6 +1,7 @@
 """Comparing notes with neighbours, and fetching the blocks that I have missed."""
 
 from collections.abc import Callable
+from statistics import median_low
 from typing import Literal
 
 from msgspec.structs import replace
@@ -12,7 +13,8 @@ from swarmgrad.protocol.messages import Commits, Status
 from swarmgrad.protocol.run import PeerId
 
 RETRY_SECONDS = 0.5
-REPLIES_PER_SECOND = 40
+REPLIES_PER_BEAT = 40
+NEAR_BLOCKS = 4
 
 
 class Sync:
@@ -25,6 +27,7 @@ class Sync:
         self._timer = ctx.forever.child()
         self._reading: set[PeerId] = set()
         self._replies: dict[PeerId, int] = {}
+        self._heights: dict[PeerId, int] = {}
         self._followers: set[PeerId] = set()
 
     def say(self, mode: Literal["hello", "tell", "ask", "follow"], peers: list[PeerId]) -> None:
@@ -41,6 +44,7 @@ class Sync:
 
     def forget(self, peer: PeerId) -> None:
         self._followers.discard(peer)
+        self._heights.pop(peer, None)
         self._ahead.pop(peer, None)
         if peer == self._waiting:
             self._pursue()
@@ -50,12 +54,24 @@ class Sync:
         """I know of nobody who is ahead."""
         return self._waiting is None
 
+    @property
+    def abreast(self) -> bool:
+        """Most neighbours, when they last said, were not far ahead of where I am."""
+        return (
+            bool(self._heights) and median_low(self._heights.values()) <= self._ctx.view.height + NEAR_BLOCKS
+        )
+
+    def hear(self, peer: PeerId, height: int) -> None:
+        self._heights[peer] = height
+        if height > self._ctx.view.height:
+            self.notice(peer, height)
+
     def refill(self) -> None:
         self._replies.clear()
 
     def may_reply(self, peer: PeerId) -> bool:
         self._replies[peer] = self._replies.get(peer, 0) + 1
-        return self._replies[peer] <= REPLIES_PER_SECOND
+        return self._replies[peer] <= REPLIES_PER_BEAT
 
     def notice(self, peer: PeerId, height: int) -> None:
         """A peer claims to be at a later height. A false claim costs me one request to it."""
