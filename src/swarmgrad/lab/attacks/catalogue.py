@@ -4,7 +4,7 @@ from typing import Annotated, ClassVar
 
 from msgspec import Meta
 
-from swarmgrad.lab.attacks import accusers, fuzz, gradients, leaders, network, poison, roles
+from swarmgrad.lab.attacks import accusers, fuzz, gradients, leaders, network, poison, roles, steering
 from swarmgrad.lab.attacks.base import Attack
 
 SINGLE: dict[str, type[Attack]] = {
@@ -25,7 +25,10 @@ SINGLE: dict[str, type[Attack]] = {
     "bad-slice": roles.BadSlice,
     "hoard": roles.Hoard,
     "decoy": roles.Decoy,
-    "drop-inputs": roles.DropInputs,
+    "drop-inputs": steering.DropInputs,
+    "sift": steering.Sift,
+    "withhold": steering.Withhold,
+    "cherry-pick": steering.CherryPick,
     "accomplice": roles.Accomplice,
     "idle": roles.Idle,
     "false-reports": roles.FalseReports,
@@ -80,7 +83,7 @@ class Unpunishable(Mixed):
     """Only what leaves no proof, in turns without end: the lasting cost of having attackers."""
 
     def kinds(self) -> list[type[Attack]]:
-        skipped = fuzz.Fuzz, network.Silent
+        skipped = fuzz.Fuzz, roles.Hoard, network.Silent
         return [kind for kind in SINGLE.values() if not kind.punishable and kind not in skipped]
 
     def current(self) -> Attack:

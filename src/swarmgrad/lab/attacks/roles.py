@@ -2,20 +2,19 @@
 
 from collections.abc import Iterable
 from dataclasses import replace
-from typing import Annotated, Any, ClassVar
+from typing import Any, ClassVar
 
 import numpy as np
-from msgspec import Meta, structs
+from msgspec import structs
 
-from swarmgrad.crypto import draws
-from swarmgrad.crypto.hashing import Blob, Buffer, derive
+from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.gradients import Size, drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.numeric.codec import Clipped
 from swarmgrad.protocol import evidence
 from swarmgrad.protocol.blocks import Signed
-from swarmgrad.protocol.effects import Received, Send
+from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, Job
 from swarmgrad.protocol.messages import Give
 from swarmgrad.protocol.statements import (
@@ -118,20 +117,6 @@ class Decoy(_OwnTileLiar):
         outcome = evidence.outcome_of(clipped)
         decoy = structs.replace(tile, inputs=tuple(inputs), bundle=bundle.digest, outcome=outcome)
         return self.sign_as_twin(decoy), Blob(outcome.digest, clipped.data)
-
-
-class DropInputs(Attack):
-    """As owner, ignores the same honest peers at every step."""
-
-    punishable: ClassVar[bool] = False
-    share: Annotated[float, Meta(gt=0, le=1)] = 1.0
-
-    def hears(self, received: Received) -> bool:
-        chosen = (
-            received.sender not in self.allies
-            and draws.fraction(derive("dropped", received.sender)) < self.share
-        )
-        return not (chosen and isinstance(statement_in(received.message), Input))
 
 
 class Accomplice(Attack):

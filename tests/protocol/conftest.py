@@ -1,0 +1,106 @@
+"""A ledger without a network, whose tests sign whatever they like in anybody's name."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.lab.fakes import FakeVerifier
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.protocol import bitmap, cases, evidence, ledger
+from swarmgrad.protocol.blocks import Block, Certificate, Phase, SliceResult, Verdict, encode
+from swarmgrad.protocol.statements import Accusation, Charge, Claim, Input, Recipe, Tile, tile_seed
+
+HASH = bytes(32)
+
+
+class Courtroom:
+    def __init__(self, peers):
+        simulation = Simulation([Profile() for _ in range(peers)])
+        self.identities = [host.identity for host in simulation.hosts]
+        self.view = ledger.genesis(simulation.run, simulation.run_id, FakeVerifier())
+        self._parent = None
+
+    @property
+    def state(self):
+        return self.view.state
+
+    def sign(self, signer, statement, nonce=bytes(8), *, by=None):
+        identity = self.identities[signer if by is None else by]
+        return self.view.domain.sign(identity, signer, nonce, statement)
+
+    def certify(self, signers, message):
+        signatures = [self.identities[peer].bls_sign(message) for peer in signers]
+        return Certificate(0, bitmap.pack(signers), self.view.verifier.bls_combine(signatures))
+
+    def commit(self, *entries):
+        """Add a block without a step, and return what it did."""
+        view, state = self.view, self.state
+        beacon = self.identities[view.leader(0)].bls_sign(view.domain.beacon(view.height, state.beacon))
+        block = Block(
+            view.height, 0, state.tip, self._parent, beacon, state.step, HASH, None, None, False, entries
+        )
+        self.view = ledger.extend(view, encode(block))
+        vote = view.domain.vote(view.height, 0, Phase.COMMIT, self.state.tip)
+        self._parent = self.certify(view.grid.voters, vote)
+        return [(news.event, news.peer) for news in self.view.news]
+
+    def wait(self, blocks):
+        return [news for _ in range(blocks) for news in self.commit()]
+
+    def gradient(self, peer):
+        return np.random.default_rng(peer).normal(size=self.view.run.calibration.floats).astype(np.float32)
+
+    def input(self, peer, gradient=None, **changes):
+        """A signed input for column 0, and its bytes."""
+        view, step = self.view, self.state.step + 1
+        values = self.gradient(peer) if gradient is None else gradient
+        blob = Blob.of(bytes(view.codec().encode(values, view.run.batch_seed(step, peer))[0]))
+        given = Input(view.height, step, 0, view.grid.columns, 8, HASH, blob.digest)
+        return self.sign(peer, replace(given, **changes)), blob
+
+    def tile(self, owner, inputs=None, **changes):
+        """A signed tile, and its bundle."""
+        view, inputs = self.view, inputs or [self.input(peer) for peer in (3, 4)]
+        parts = [blob.data for _, blob in inputs]
+        bundle = Blob.of(b"".join(parts))
+        clipped = view.codec().tile(0, parts, view.radius, tile_seed(view.height, 0, 0))
+        tile = Tile(
+            view.height, self.state.step + 1, 0, 0, view.grid.columns, view.radius, HASH,
+            tuple(signed for signed, _ in inputs), bundle.digest, evidence.outcome_of(clipped),
+        )  # fmt: skip
+        return self.sign(owner, replace(tile, **changes)), bundle
+
+    def claim(self, peer, **changes):
+        """A signed claim, its recipe and its tiles. `changes` apply to the recipe after the slice is made."""
+        view, codec = self.view, self.view.codec()
+        tiles = [
+            Blob.of(bytes(codec.tile(0, [self.input(p)[1].data], view.radius, b"").data)) for p in (3, 4)
+        ]
+        recipe = Recipe(
+            view.height, 0, view.grid.columns, view.radius, tuple(t.digest for t in tiles), (1, 2)
+        )
+        outcome = evidence.outcome_of(evidence.cook(view, recipe, tiles))
+        recipe = replace(recipe, **changes)
+        claim = Claim(view.height, HASH, SliceResult(b"", b"", recipe.digest, outcome, 0.0))
+        return self.sign(peer, claim), recipe, tiles
+
+    def accusation(self, accuser, statement, charge=Charge.GRADIENT, **details):
+        return self.sign(accuser, Accusation(self.view.height, charge, statement, **details))
+
+    def verdict(self, accusation, finding, jurors=None):
+        case = self.state.cases[accusation.digest]
+        if jurors is None:
+            jurors = case.panels[-1][: cases.votes_needed(case, case.panels[-1])]
+        ballot = self.view.domain.ballot(accusation.digest, finding)
+        return Verdict(accusation.digest, finding, self.certify(jurors, ballot))
+
+
+@pytest.fixture
+def court():
+    return Courtroom(20)
+
+
+@pytest.fixture
+def large_court():
+    return Courtroom(200)

@@ -1,0 +1,287 @@
+"""Each ledger rule about cases, met by an attempt to frame, to shield or to stall."""
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol import bitmap, cases
+from swarmgrad.protocol.blocks import Equivocation, Finding
+from swarmgrad.protocol.grid import hostile_odds
+from swarmgrad.protocol.state import FIRST_SUSPENSION_BLOCKS
+from swarmgrad.protocol.statements import Attestation, Charge, read
+
+LIFE = cases.TERMS * cases.TERM_BLOCKS
+
+
+def accuse(court, accuser=0, accused=1, **details):
+    accusation = court.accusation(accuser, court.input(accused)[0], **details)
+    court.commit(accusation)
+    return accusation
+
+
+def challenge(court, challenger=0, owner=1):
+    return court.accusation(challenger, court.tile(owner)[0], Charge.WITHHOLDING)
+
+
+def decide(court, accusation, finding):
+    return court.commit(court.verdict(accusation, finding))
+
+
+def refused(court, reason, *entries):
+    with pytest.raises(Invalid, match=reason):
+        court.commit(*entries)
+
+
+def vetoes(court, *entries):
+    before = court.view
+    court.commit(*entries)
+    return cases.justifies_veto(before, court.view.news)
+
+
+def equivocation(court, peer):
+    return Equivocation(court.input(peer)[0], court.input(peer, effort=1)[0])
+
+
+def test_accusations_alone_ban_nobody(court):
+    court.commit(*(court.accusation(accuser, court.input(1)[0]) for accuser in range(2, 20)))
+    court.wait(LIFE + 10)
+    assert not court.state.banned and not court.state.cases and not court.view.benched
+
+
+@pytest.mark.parametrize(
+    ("gross", "finding", "news"),
+    [
+        (True, Finding.GUILTY, [("banned", 1)]),
+        (True, Finding.SLOPPY, [("suspended", 1), ("suspended", 0)]),
+        (True, Finding.INNOCENT, [("banned", 0)]),
+        (False, Finding.GUILTY, [("banned", 1)]),
+        (False, Finding.SLOPPY, [("suspended", 1)]),
+        (False, Finding.INNOCENT, [("suspended", 0)]),
+    ],
+)
+def test_who_pays_for_each_finding(court, gross, finding, news):
+    assert decide(court, accuse(court, gross=gross), finding) == news
+    assert not court.state.cases
+
+
+def test_a_wrong_tile_bans_its_attester_too(court):
+    tile = court.tile(1)[0]
+    attestation = court.sign(2, Attestation(1, 0, tile.digest))
+    court.commit(accusation := court.accusation(0, tile, Charge.TILE, attestation=attestation))
+    assert decide(court, accusation, Finding.GUILTY) == [("banned", 1), ("banned", 2)]
+
+
+def test_nobody_can_be_made_a_false_accuser(court):
+    accusation = court.accusation(0, court.input(1)[0], gross=False)
+    refused(court, "bad signature", replace(accusation, signer=2))
+    refused(court, "bad signature", court.sign(0, replace(read(accusation), gross=True), by=2))
+
+
+def test_only_a_voter_accuses_and_only_another_member(court):
+    given = court.input(1)[0]
+    refused(court, "may not accuse", replace(court.accusation(0, given), signer=20))
+    refused(court, "nobody to accuse", court.accusation(1, given))
+    refused(court, "may not accuse", equivocation(court, 2), court.accusation(2, given))
+    refused(court, "nobody to accuse", equivocation(court, 1), court.accusation(0, given))
+
+
+def test_an_accuser_has_one_case_and_one_challenge_at_a_time(court):
+    accusation = accuse(court)
+    refused(court, "open case", accusation)
+    refused(court, "open case", court.accusation(0, court.input(2)[0]))
+    court.commit(challenge(court))
+    refused(court, "suspended accuser", challenge(court, owner=2))
+    assert len(court.state.cases) == 2
+
+
+def test_a_lost_case_cannot_be_replayed_against_its_accuser(court):
+    accusation = accuse(court, gross=False)
+    decide(court, accusation, Finding.INNOCENT)
+    early = court.sign(0, replace(read(accusation), height=99))
+    refused(court, "suspended accuser", early)
+    court.wait(FIRST_SUSPENSION_BLOCKS)
+    refused(court, "suspended accuser", accusation)
+    assert accuse(court).digest in court.state.cases
+
+
+def test_one_imprecise_input_is_punished_once(court):
+    given = court.input(1)[0]
+    first, second = (court.accusation(accuser, given, gross=False) for accuser in (0, 2))
+    court.commit(first, second)
+    assert decide(court, first, Finding.SLOPPY) == [("suspended", 1)]
+    assert decide(court, second, Finding.SLOPPY) == []
+    refused(court, "has been punished", first)
+
+
+def test_a_suspension_pardons_no_gross_lie(court):
+    lie = court.input(1, effort=1)[0]
+    decide(court, accuse(court, gross=False), Finding.SLOPPY)
+    court.commit(accusation := court.accusation(2, lie))
+    assert decide(court, accusation, Finding.GUILTY) == [("banned", 1)]
+
+
+def test_a_statement_can_be_accused_only_while_jurors_hold_its_step(court):
+    given = court.input(1)[0]
+    refused(court, "too old", court.accusation(0, court.input(1, height=2)[0]))
+    court.wait(cases.LIMITATION_BLOCKS)
+    assert court.commit(court.accusation(0, given)) == [("accused", 1)]
+    refused(court, "too old", court.accusation(2, given))
+
+
+@pytest.mark.parametrize(
+    ("odd", "reason"),
+    [({"columns": 1}, "another grid"), *(({"step": step}, "another time") for step in (0, 5, 7))],
+)
+def test_an_ally_cannot_sign_an_input_that_is_dear_to_try(court, odd, reason):
+    court.state.step = 5
+    refused(court, reason, court.accusation(0, court.input(1, **odd)[0]))
+
+
+def test_a_verdict_needs_enough_drawn_jurors(large_court):
+    court = large_court
+    accusation = accuse(court)
+    (jury,) = court.state.cases[accusation.digest].panels
+    outsiders = [peer for peer in range(200) if peer not in jury]
+    assert len(set(jury)) == cases.JURY_SIZE
+    for jurors in jury[:35], outsiders, [*jury[:35], outsiders[0]], [*jury[:36], outsiders[0]]:
+        refused(court, "enough jurors", court.verdict(accusation, Finding.GUILTY, jurors))
+    assert court.commit(court.verdict(accusation, Finding.GUILTY, jury[:36])) == [("banned", 1)]
+
+
+def test_votes_from_two_juries_do_not_add_up(large_court):
+    court = large_court
+    accusation = accuse(court)
+    court.wait(cases.TERM_BLOCKS)
+    first, second = map(set, court.state.cases[accusation.digest].panels)
+    pooled = sorted(first - second)[:20] + sorted(second - first)[:20]
+    refused(court, "enough jurors", court.verdict(accusation, Finding.GUILTY, pooled))
+    assert court.commit(court.verdict(accusation, Finding.GUILTY, first)) == [("banned", 1)]
+
+
+def test_a_small_swarm_convicts_with_over_a_third(court):
+    accusation = accuse(court)
+    refused(court, "enough jurors", court.verdict(accusation, Finding.GUILTY, range(2, 8)))
+    assert court.commit(court.verdict(accusation, Finding.GUILTY, range(2, 9))) == [("banned", 1)]
+
+
+def test_ballots_count_only_for_their_case_their_finding_and_their_signers(court):
+    accusation, other = accuse(court), accuse(court, 2, 3)
+    acquittal = court.verdict(accusation, Finding.INNOCENT)
+    few = court.verdict(accusation, Finding.GUILTY, [2, 3, 4])
+    for forged in [
+        replace(acquittal, finding=Finding.GUILTY),
+        replace(court.verdict(other, Finding.GUILTY), case=accusation.digest),
+        replace(few, certificate=replace(few.certificate, signers=bitmap.pack(range(20)))),
+    ]:
+        refused(court, "BLS", forged)
+    court.commit(acquittal)
+    refused(court, "without an open case", acquittal)
+
+
+def test_a_leader_cannot_try_accusations_until_it_likes_the_jury(large_court):
+    court, juries = large_court, set()
+    start = court.view
+    for accused in 1, 2, 3:
+        court.view, court._parent = start, None
+        accusation = accuse(court, accused=accused)
+        juries.add(court.state.cases[accusation.digest].panels)
+    assert len(juries) == 1
+
+
+@pytest.mark.parametrize("peers", [60, 240, 1000, 100_000])
+def test_a_hostile_jury_is_out_of_reach(peers):
+    assert hostile_odds(peers, cases.JURY_SIZE, cases.JURY_VOTES) < 1e-14
+
+
+def test_sham_cases_neither_shield_a_liar_nor_delay_its_trial_for_long(large_court):
+    court, allies = large_court, range(170, 200)
+    shams = [court.accusation(ally, court.input(1, effort=1)[0]) for ally in allies]
+    court.commit(*shams, real := court.accusation(0, court.input(1)[0]))
+    assert sum(bool(case.panels) for case in court.state.cases.values()) == 3
+    refused(court, "enough jurors", court.verdict(real, Finding.GUILTY, range(200)))
+    court.wait(10)
+    assert decide(court, real, Finding.GUILTY) == [("banned", 1)]
+    assert not court.state.cases
+
+
+def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(court):
+    for length in FIRST_SUSPENSION_BLOCKS, 2 * FIRST_SUSPENSION_BLOCKS:
+        accuse(court)
+        assert court.wait(LIFE) == [("suspended", 0)]
+        court.wait(length - 1)
+        assert court.state.suspended("accuser") == {0}
+        court.wait(1)
+    assert not court.state.banned and not court.state.suspended("accuser")
+
+
+def test_a_fresh_gross_charge_vetoes_benches_and_alerts(court):
+    assert vetoes(court, court.accusation(0, court.input(1)[0]))
+    assert court.view.benched == {1} and court.view.audit_share(0) == 1
+
+
+def test_lesser_charges_veto_nothing(court):
+    claim, recipe, _ = court.claim(3)
+    small = court.accusation(0, court.input(1)[0], gross=False)
+    assert not vetoes(court, small, challenge(court), court.accusation(2, claim, Charge.SLICE, recipe=recipe))
+    assert not court.view.benched and not court.view.alert
+    committed = court.input(1)[0]
+    court.commit()
+    court.state.step += 1
+    assert not vetoes(court, court.accusation(4, committed))
+
+
+def test_one_step_cannot_be_vetoed_without_end(court):
+    results = []
+    for accuser in range(cases.MAX_VETOES + 1):
+        verdicts = [court.verdict(case.accusation, Finding.GUILTY) for case in court.state.cases.values()]
+        results.append(vetoes(court, *verdicts, court.accusation(accuser, court.input(19 - accuser)[0])))
+    assert results == [True] * cases.MAX_VETOES + [False]
+
+
+@pytest.mark.parametrize("finding", [Finding.INNOCENT, Finding.SLOPPY, None])
+def test_a_veto_that_comes_to_nothing_ends_vetoes_for_a_while(court, finding):
+    accusation = accuse(court)
+    court.wait(cases.OVERDUE_BLOCKS) if finding is None else decide(court, accusation, finding)
+    assert not vetoes(court, court.accusation(2, court.input(3)[0]))
+    assert 3 not in court.view.benched and not court.view.alert
+    court.wait(cases.WARY_BLOCKS)
+    assert vetoes(court, court.accusation(4, court.input(5)[0]))
+
+
+def test_a_peer_that_has_lost_a_case_never_vetoes_or_benches_again(court):
+    accuse(court)
+    court.wait(cases.OVERDUE_BLOCKS + cases.WARY_BLOCKS)
+    assert not vetoes(court, court.accusation(0, court.input(1)[0]))
+    assert not court.view.benched
+    court.wait(LIFE)
+    assert court.view.trusting
+
+
+def test_an_unanswered_challenge_suspends_once_and_never_bans(court):
+    court.commit(challenge(court), challenge(court, 2))
+    assert court.wait(cases.TERMS * cases.CHALLENGE_TERM_BLOCKS) == [("suspended", 1)]
+    assert not court.view.grid.rows_owned(1) and 1 in court.view.grid.voters
+    refused(court, "suspended already", challenge(court, 5))
+
+
+@pytest.mark.parametrize("finding", list(Finding))
+def test_examiners_can_only_dismiss_a_challenge(court, finding):
+    court.commit(made := challenge(court))
+    (examiners,) = court.state.cases[made.digest].panels
+    assert not {0, 1} & set(examiners)
+    refused(court, "enough jurors", court.verdict(made, finding, examiners[:1]))
+    assert decide(court, made, finding) == []
+    assert not court.state.cases
+
+
+def test_a_challenge_must_come_while_the_owner_holds_its_inputs(court):
+    first, second = challenge(court), challenge(court, 2)
+    court.wait(cases.CHALLENGE_BLOCKS - 1)
+    court.commit(first)
+    refused(court, "too old", second)
+
+
+def test_an_equivocation_bans_once_and_never_the_last_voter(court):
+    assert court.commit(proof := equivocation(court, 1)) == [("banned", 1)]
+    refused(court, "banned already", proof)
+    refused(court, "last voter", *(equivocation(court, peer) for peer in range(20) if peer != 1))
