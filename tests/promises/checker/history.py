@@ -1,4 +1,4 @@
-"""What the peers reported. The logs are parsed here, so that a fault in the product's reader hides nothing."""
+"""What the peers reported. The logs are parsed here, so a fault in the product's reader hides nothing."""
 
 import gzip
 import json
@@ -58,6 +58,13 @@ class History:
         for life in self.each_life():
             for event in life.of(*kinds):
                 yield life.peer, event
+
+    def earliest(self, key: str, *kinds: str) -> dict[int, float]:
+        """When any honest peer first logged each step or height."""
+        times: dict[int, float] = {}
+        for _, event in self.of(*kinds):
+            times[event[key]] = min(event["time"], times.get(event[key], event["time"]))
+        return times
 
     @property
     def last_step(self) -> int:

@@ -1,4 +1,4 @@
-"""The promises that the honest peers' logs alone can break. Only `saved_steps` compares two peers' clocks."""
+"""The promises that the honest peers' logs alone can break. Clocks count only beyond the skew."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -7,7 +7,7 @@ from itertools import pairwise
 from checker.history import HOLDING, History, Life
 from checker.verdict import Verdict
 
-ENTERING = ("joined", "readmitted")
+ENTERING = ("joined", "promoted", "readmitted")
 EXITING = ("left", "banned", "evicted")
 NOTICE_BLOCKS = 3
 """A change of members takes effect up to this many blocks after the one that records it."""
@@ -18,8 +18,13 @@ class Roll:
 
     def __init__(self, history: History) -> None:
         self.founders = history.founders
+        on_probation = {event["peer"] for _, event in history.of("promoted")}
         self.changes = sorted(
-            {(e["height"], e["peer"], e["event"] in ENTERING) for _, e in history.of(*ENTERING, *EXITING)}
+            {
+                (event["height"], event["peer"], event["event"] in ENTERING)
+                for _, event in history.of(*ENTERING, *EXITING)
+                if event["event"] != "joined" or event["peer"] not in on_probation
+            }
         )
 
     def after(self, height: int) -> set[int]:
@@ -43,6 +48,8 @@ def same_state(history: History) -> Verdict:
         told[f"the step of block {event['height']}"][event["step"]].add(peer)
     for subject, versions in told.items():
         verdict.expect(len(versions) == 1, f"honest peers disagree on {subject}: {dict(versions)}")
+    for peer, event in history.of("diverged"):
+        verdict.expect(False, f"peer {peer} diverged from the published hash at step {event['step']}")
     for life in history.each_life():
         for before, after in pairwise(life.of(*HOLDING, "loaded")):
             if after["event"] != "loaded":
@@ -122,19 +129,23 @@ def _votes(life: Life, phase: str) -> set[int]:
     return {event["height"] for event in life.of("committed") if phase in event.get("marks", {})}
 
 
-def _possible_votes(history: History, lives: list[Life], top: int) -> set[int]:
+def _possible_votes(history: History, lives: list[Life], decided: dict[int, float]) -> set[int]:
     """The blocks that a peer may have voted for. Wherever its log could have missed a vote, it counts."""
     heights: set[int] = set()
-    reached = 0
+    reached, top = 0, max(decided, default=0)
     for life in lives:
         if not history.complete:
             # The lines between two lives may be lost. An empty disk does not tell how far they went.
             returned = next(iter(life.of("resumed")), {"height": top})["height"]
             heights |= set(range(reached + 1, (life.start["height"] or returned) + 2))
-        seen = {event["height"] for event in life.of("committed")}
-        stood = {event["height"] for event in life.of("started", "resumed", "committed")}
-        heights |= _votes(life, "precommit") | ({height + 1 for height in stood} - seen)
-        reached = max(stood)
+        # A block that was fetched, or never logged, has no marks. It counts if the peer was there in time.
+        marked = {event["height"] for event in life.of("committed") if event["marks"]}
+        stands = life.of("started", "committed")
+        in_time = {
+            e["height"] + 1 for e in stands if e["time"] <= decided.get(e["height"] + 1, 0) + history.skew
+        }
+        heights |= _votes(life, "precommit") | (in_time - marked)
+        reached = max(event["height"] for event in stands)
     if not history.complete and not lives[-1].of("finished", "departed"):
         heights |= set(range(reached + 1, top + 1))
     return heights
@@ -143,10 +154,9 @@ def _possible_votes(history: History, lives: list[Life], top: int) -> set[int]:
 def two_thirds(history: History) -> Verdict:
     """Each block had over two-thirds of the members to vote for it, even if every attacker did."""
     verdict = Verdict("two-thirds")
-    heights = sorted({event["height"] for _, event in history.of("committed")})
-    top, roll = max(heights, default=0), Roll(history)
-    possible = {peer: _possible_votes(history, lives, top) for peer, lives in history.lives.items()}
-    for height in heights:
+    decided, roll = history.earliest("height", "committed"), Roll(history)
+    possible = {peer: _possible_votes(history, lives, decided) for peer, lives in history.lives.items()}
+    for height in sorted(decided):
         counts = [
             (sum(peer not in possible or height in possible[peer] for peer in members), len(members))
             for members in roll.around(height)
@@ -175,7 +185,8 @@ def progress(history: History) -> Verdict:
     verdict = Verdict("progress")
     last = history.last_step
     verdict.expect(last > 0, "no honest peer applied any step")
-    verdict.expect(not history.crashes, f"peers crashed: {history.crashes}")
+    crashes = history.crashes + [f"peer {peer}: {event['reason']}" for peer, event in history.of("failed")]
+    verdict.expect(not crashes, f"peers crashed: {crashes}")
     for peer, lives in history.lives.items():
         if peer not in history.down and not lives[-1].of("departed"):
             reached = lives[-1].highest("step", *HOLDING, "loaded")
@@ -208,9 +219,7 @@ def remarks(history: History) -> Iterator[str]:
             yield f"honest peers {kind}: {sorted(honest)}"
     for reason, count in Counter(event["reason"] for _, event in history.of("paused")).most_common(3):
         yield f"{count} pauses: {reason!r}"
-    first: dict[int, float] = {}
-    for _, event in history.of(*HOLDING):
-        first[event["step"]] = min(event["time"], first.get(event["step"], event["time"]))
+    first = history.earliest("step", *HOLDING)
     gaps = [(end - start, start, step) for (_, start), (step, end) in pairwise(sorted(first.items()))]
     for seconds, start, step in sorted(gaps, reverse=True)[:3]:
         said = {peer for peer, event in history.of("paused") if start <= event["time"] <= start + seconds}

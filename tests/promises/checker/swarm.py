@@ -1,0 +1,158 @@
+"""Runs `swarmgrad local`, and strikes its peers through their pid files."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from checker.history import History, read_events, read_local
+
+PATIENCE_S = 150
+"""For each wait. It only turns a hang into a failure."""
+TASKS = Path(__file__).parent.parent
+
+
+def toml(tables: Iterable[tuple[str, dict[str, Any]]]) -> str:
+    return "".join(
+        f"{heading}\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
+        for heading, table in tables
+    )
+
+
+def fault(
+    action: str, step: int, seconds: float = 0, *numbers: int, **more: Any
+) -> tuple[str, dict[str, Any]]:
+    named = {"numbers": numbers} if numbers else {}
+    return "[[event]]", {"action": action, "step": step, "seconds": seconds, **named, **more}
+
+
+class Swarm:
+    """The last founder attacks. Seven is the fewest among whom one is under 15%."""
+
+    founders = 7
+
+    def __init__(self, folder: Path, build: Path | None = None) -> None:
+        """`build` holds another copy of the package for the peers. The checker's commands never use it."""
+        self.folder, self.directory = folder, folder / "run"
+        self.witness_file = folder / "witness.jsonl"
+        self.build = build
+        self.down: set[int] = set()
+        self.crashes: list[str] = []
+        self._launcher: psutil.Popen | None = None
+
+    def __enter__(self) -> "Swarm":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill()
+
+    def _environment(self, *paths: Path | None) -> dict[str, str]:
+        search = [*paths, TASKS, os.environ.get("PYTHONPATH")]
+        return os.environ | {
+            "PYTHONPATH": os.pathsep.join(str(path) for path in search if path),
+            "WITNESS_FILE": str(self.witness_file),
+        }
+
+    def start(
+        self,
+        steps: int,
+        attack: str,
+        *tables: tuple[str, dict[str, Any]],
+        archive: bool = False,
+        environment: dict[str, str] | None = None,
+    ) -> None:
+        scenario = self.folder / "scenario.toml"
+        scenario.write_text(toml(tables))
+        options = {"peers": self.founders, "task": "witness:make", "steps": steps, "attack": f"{attack}:1"}
+        options |= {"scenario": scenario, "dir": self.directory}
+        arguments = [f"--{name}={value}" for name, value in options.items()] + ["--archive"] * archive
+        with (self.folder / "output.log").open("ab") as output:
+            self._launcher = psutil.Popen(
+                [sys.executable, "-m", "swarmgrad", "local", *arguments],
+                env=self._environment(self.build) | (environment or {}),
+                stdout=output,
+                stderr=subprocess.STDOUT,
+            )
+
+    def command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(
+            [sys.executable, "-m", "swarmgrad", *map(str, arguments)],
+            env=self._environment(),
+            capture_output=True,
+            text=True,
+            timeout=PATIENCE_S,
+        )
+
+    def home(self, peer: int) -> Path:
+        return self.directory / "peers" / str(peer)
+
+    def status(self, peer: int) -> dict[str, Any]:
+        return json.loads(self.command("status", "--json", self.home(peer)).stdout)
+
+    @property
+    def output(self) -> str:
+        return (self.folder / "output.log").read_text()[-2000:]
+
+    def history(self) -> History:
+        history = read_local(self.directory, self.founders, {self.founders - 1})
+        history.down, history.crashes = self.down, self.crashes
+        return history
+
+    def pids(self) -> dict[int, int]:
+        """The peer behind every process so far, attackers included."""
+        return {
+            event["pid"]: int(log.parent.name)
+            for log in self.directory.glob("peers/*/events.jsonl")
+            for event in read_events(log)
+            if event["event"] == "started"
+        }
+
+    def wait_until(self, what: str, condition: Callable[[History], object]) -> None:
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            ended = self._launcher.poll() is not None
+            if condition(self.history()):
+                return
+            if ended or time.monotonic() > deadline:
+                raise TimeoutError(f"the swarm never came to {what}:\n{self.output}")
+            time.sleep(0.1)
+
+    def wait_for_step(self, step: int) -> None:
+        self.wait_until(f"step {step}", lambda history: history.last_step >= step)
+
+    def strike(self, sign: signal.Signals, *peers: int) -> None:
+        ours = {process.pid: process for process in self._launcher.children(recursive=True)}
+        for peer in peers:
+            ours[int((self.home(peer) / "pid").read_text())].send_signal(sign)
+
+    def finish(self) -> None:
+        try:
+            status = self._launcher.wait(PATIENCE_S)
+        except psutil.TimeoutExpired:
+            status = "a hang"
+        self.kill()
+        if status:
+            self.crashes.append(f"swarmgrad local ended with {status}:\n{self.output}")
+
+    def kill(self) -> None:
+        """All are frozen before any dies, so none sees another go, as in a power cut."""
+        if self._launcher is None or self._launcher.poll() is not None:
+            return
+        processes = [self._launcher, *self._launcher.children(recursive=True)]
+        for sign in (signal.SIGSTOP, signal.SIGKILL):
+            for process in processes:
+                with suppress(psutil.NoSuchProcess):
+                    process.send_signal(sign)
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):
+                while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                    time.sleep(0.01)
+        self._launcher.wait()

@@ -1,0 +1,141 @@
+"""Runs with faults and an attacker. Each returns its verdicts, so it serves sound and broken builds alike."""
+
+import random
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+from checker import stores
+from checker.history import History
+from checker.logs import check_logs
+from checker.power import Power
+from checker.swarm import Swarm, fault
+from checker.verdict import Verdict, broken
+
+SILENCE_S = 20
+"""Longer than the 14 s after which docs/wire.md says that a silent link closes."""
+
+
+def conclude(swarm: Swarm) -> list[Verdict]:
+    swarm.finish()
+    history = swarm.history()
+    return [
+        *check_logs(history),
+        *stores.exports(swarm, history),
+        *stores.ledgers(swarm, history),
+        *stores.witnessed(swarm, history),
+        stores.report(swarm, history),
+    ]
+
+
+def _paused(history: History, peer: int) -> bool:
+    changes = history.lives[peer][-1].of("paused", "unpaused")
+    return bool(changes) and changes[-1]["event"] == "paused"
+
+
+def signals(swarm: Swarm) -> list[Verdict]:
+    """One peer freezes and wakes. Then one is killed and two freeze, which leaves no quorum."""
+    swarm.start(120, "sign-flip", ("[[peer]]", {"gradient_seconds": 0.05}), fault("restart", 90, 0, 2))
+    swarm.wait_for_step(8)
+    swarm.strike(SIGSTOP, 1)
+    swarm.wait_for_step(swarm.history().last_step + 8)
+    swarm.strike(SIGCONT, 1)
+    swarm.wait_for_step(swarm.history().last_step + 8)
+    swarm.strike(SIGKILL, 2)
+    swarm.strike(SIGSTOP, 3, 4)
+    swarm.wait_until("a pause", lambda history: all(_paused(history, peer) for peer in (0, 1, 5)))
+    shown, status = Verdict("status-says-why"), swarm.status(0)
+    shown.expect(
+        status["condition"] == "paused" and "reachable" in status["reason"],
+        f"without a quorum, the status is {status['condition']!r}: {status['reason']!r}",
+    )
+    swarm.strike(SIGCONT, 3, 4)
+    return [shown, *conclude(swarm)]
+
+
+def even_partition(swarm: Swarm) -> list[Verdict]:
+    """Neither side has a quorum, for long enough that the links close."""
+    swarm.start(50, "cry-wolf", fault("partition", 15, 0.03, 0, 1, 2), fault("heal", 15, SILENCE_S))
+    return conclude(swarm)
+
+
+def narrow_partition(swarm: Swarm) -> list[Verdict]:
+    """The larger side is one member short of a quorum, with or without the attacker's seat."""
+    swarm.start(50, "sign-flip", fault("partition", 20, 0, 4, 5, 6), fault("heal", 20, SILENCE_S))
+    return conclude(swarm)
+
+
+def unsteady_partitions(swarm: Swarm) -> list[Verdict]:
+    """One-way partitions of one peer and of three, then flapping ones that begin at any instant of a step."""
+    draw = random.Random(0)
+    faults = [fault("partition", 5, 0, 0, one_way=True), fault("heal", 5, 3)]
+    faults += [fault("partition", 30, 0, 1, 2, 3, one_way=True), fault("heal", 30, 4)]
+    for second in range(10):
+        side = draw.sample(range(swarm.founders), draw.randint(1, 3))
+        faults += [fault("partition", 50, second + draw.random() / 3, *side), fault("heal", 50, second + 0.8)]
+    swarm.start(130, "two-blocks", *faults)
+    return conclude(swarm)
+
+
+def disks(swarm: Swarm) -> list[Verdict]:
+    """Empty, old, truncated and corrupted disks, and restarts of one peer and of all."""
+    swarm.start(
+        130,
+        "bad-slice",
+        fault("lose-disk", 1, 0, 5),
+        fault("copy-disk", 12, 0.02, 1),
+        fault("restart", 24, 0.04, 0),
+        fault("lose-disk", 38, 0.01, 2),
+        fault("restore-disk", 52, 0.03, 1),
+        fault("truncate-disk", 66, 0.05, 3),
+        fault("corrupt-disk", 80, 0.02, 4),
+        fault("restart", 100, 0.04, *range(swarm.founders)),
+    )
+    return conclude(swarm)
+
+
+def churn(swarm: Swarm) -> list[Verdict]:
+    """Two join, one leaves, and one is away for long enough to be evicted, while the attacker is silent."""
+    swarm.start(
+        130,
+        "silent",
+        ("[rules]", {"absence_blocks": 16}),
+        fault("join", 5, 0, 7, 8),
+        fault("leave", 35, 0, 3),
+        fault("kill", 50, 0.03, 1),
+        fault("restart", 85, 0, 1),
+    )
+    return conclude(swarm)
+
+
+def power_cuts(swarm: Swarm) -> list[Verdict]:
+    """All peers lose power at once, three times. The last two cuts come around a checkpoint."""
+    power, draw = Power(swarm.folder), random.Random(0)
+    for step in (8, 31, 64):
+        swarm.start(110, "drift", environment=power.environment)
+        swarm.wait_for_step(step)
+        time.sleep(draw.random() / 10)
+        swarm.kill()
+        for peer in range(swarm.founders):
+            power.cut(swarm.home(peer))
+        if broken(verdicts := stores.exports(swarm, swarm.history())):
+            return verdicts
+    swarm.start(110, "drift", environment=power.environment)
+    return conclude(swarm)
+
+
+def _archived(swarm: Swarm, attack: str) -> list[Verdict]:
+    swarm.founders = 8  # They fill the grid, so the attacker is sure to own a tile.
+    swarm.start(40, attack, fault("restart", 3, 0.03, 1), archive=True)
+    return [*conclude(swarm), *stores.archives(swarm, swarm.history())]
+
+
+def wrong_tiles(swarm: Swarm) -> list[Verdict]:
+    return _archived(swarm, "bad-tile")
+
+
+def wrong_gradients(swarm: Swarm) -> list[Verdict]:
+    return _archived(swarm, "sign-flip")
+
+
+def false_accusations(swarm: Swarm) -> list[Verdict]:
+    return _archived(swarm, "cry-wolf")

@@ -1,0 +1,30 @@
+"""Real peers keep every promise in docs/promises.md while faults strike and one of them attacks."""
+
+import pytest
+from checker import trials
+from checker.swarm import Swarm
+from checker.verdict import broken
+
+ALWAYS = {"same-state", "two-thirds", "progress", "export", "verify", "trains-on-state", "gradient-audit"}
+TRIED = {
+    trials.signals: {"saved-steps", "durable", "pause-says-why", "status-says-why"},
+    trials.even_partition: {"pause-says-why"},
+    trials.narrow_partition: {"pause-says-why"},
+    trials.unsteady_partitions: set(),
+    trials.disks: {"saved-steps", "durable"},
+    trials.churn: {"saved-steps"},
+    trials.power_cuts: {"saved-steps", "durable", "on-disk"},
+    trials.wrong_tiles: {"tile-audit", "shift", "ban-evidence"},
+    trials.wrong_gradients: {"tile-audit", "shift", "ban-evidence"},
+    trials.false_accusations: {"no-honest-ban", "ban-evidence"},
+}
+"""What each trial must really put to the test, so that none passes for want of observations."""
+
+
+@pytest.mark.parametrize("trial", TRIED, ids=lambda trial: trial.__name__)
+def test_promises_are_kept(trial, tmp_path):
+    with Swarm(tmp_path) as swarm:
+        verdicts = trial(swarm)
+    print(*verdicts, sep="\n")
+    assert not broken(verdicts)
+    assert {verdict.promise for verdict in verdicts if verdict.observations} >= ALWAYS | TRIED[trial]

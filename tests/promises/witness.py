@@ -1,0 +1,48 @@
+"""A task that writes down every gradient that it is asked for.
+
+The logs are what peers say. This shows what they do: which parameters they really train on, and whose
+batches they really recompute.
+"""
+
+import json
+import os
+import time
+
+import numpy as np
+from blake3 import blake3
+
+from swarmgrad.tasks import Setup, Task, task_factory
+
+FLOATS = 20_000
+
+
+def _uniform(seed: bytes) -> np.ndarray:
+    return np.frombuffer(blake3(seed).digest(length=FLOATS), np.int8).astype(np.float32) / np.float32(128)
+
+
+class Bowl(Task):
+    bit_reproducible = True
+    bottom = _uniform(b"bottom")
+
+    def initial(self):
+        return np.zeros(FLOATS, np.float32)
+
+    def gradient(self, parameters, seed, share):
+        line = {
+            "event": "gradient",
+            "pid": os.getpid(),
+            "parameters": blake3(parameters.tobytes()).hexdigest(),
+            "seed": seed.hex(),
+            "time": time.time(),
+        }
+        with open(os.environ["WITNESS_FILE"], "a") as file:
+            file.write(json.dumps(line) + "\n")
+        return parameters - self.bottom + _uniform(seed)
+
+    def loss(self, parameters):
+        return float(np.mean((parameters - self.bottom) ** 2))
+
+
+@task_factory
+def make(setup: Setup) -> Task:
+    return Bowl()
