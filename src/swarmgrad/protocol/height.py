@@ -42,6 +42,7 @@ from swarmgrad.protocol.tiles import TileOwner
 from swarmgrad.protocol.vault import Vault
 
 StepMessage = Certified | Abstain | Inspect | Locked | Offer | Push | WantTile
+MIN_FALLBACK_SECONDS = 0.5
 ROUNDS_AHEAD = 2
 """How far ahead of my round I keep a leader's messages."""
 
@@ -81,7 +82,7 @@ class Height:
         self.auditor = Auditor(stage, self._column, services.court, services.fetcher)
         self._plan: tuple[Signed, Plan] | None = None
         self._round = stage.round
-        self._hurried = False
+        self._hurried = self._timed = False
         self._asked: set[str] = set()
         self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, Plan | Proposal | Vote]] = {}
         self._seconded = False
@@ -94,15 +95,20 @@ class Height:
         self.dirty = True
 
     def _contributed(self) -> None:
-        """Every wait has a denominator. This is the fallback for when even that is never reached."""
+        """Every wait has a denominator. This is the fallback for when even that is never reached.
+
+        It goes by how long tiles take when they do come. A step's time would include the fallback itself.
+        """
+        stage = self.stage
 
         def close_tiles() -> None:
             for owner in self._owned.values():
                 owner.gather.close()
-            self.stage.scope.after(patience, self._column.report)
+            stage.scope.after(patience / 2, self._column.report)
 
-        patience = 1 + 2 * max(self.stage.ctx.step_seconds, self.stage.elapsed)
-        self.stage.scope.after(patience, close_tiles)
+        usual = stage.ctx.pace.typical("tiles", stage.ctx.step_seconds)
+        patience = (MIN_FALLBACK_SECONDS + 2 * max(usual, stage.elapsed)) * (1 + stage.view.state.redraws)
+        stage.scope.after(patience, close_tiles)
 
     def on_statement(
         self, sender: PeerId, signed: Signed, statement: AnyStatement, blob: Blob | None
@@ -274,6 +280,9 @@ class Height:
             self._enter_round()
         if stage.training:
             self.auditor.review()
+            if self._column.gather.closed and not self._timed:
+                self._timed = True
+                stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))
             if not self._hurried and 2 * len(self._column.ready) >= stage.grid.rows:
                 self._hurried = True
                 for owner in self._owned.values():

@@ -156,14 +156,11 @@ def _seating(state: State) -> tuple[list[PeerId], list[PeerId]]:
     active = _active(state)
     seated = set(state.layout.seats) - state.banned
     voters = [peer for peer in active if peer not in state.probation]
-    departing = sorted(seated & state.away)
+    # Somebody must stay to hold the ledger and to take the others' calls, so the dialable go last.
+    departing = sorted(seated & state.away, key=lambda peer: (bool(state.members[peer].address), peer))
     kept = departing[max(1, len(seated) // 4) :]
-    if not any(state.members[peer].address for peer in voters + kept):
-        # Somebody must stay to hold the ledger, and to take the others' calls.
-        kept += (
-            [peer for peer in departing if state.members[peer].address]
-            or ([] if voters + kept else departing)
-        )[:1]
+    if not kept and not any(state.members[peer].address for peer in voters):
+        kept = [peer for peer in departing if not voters or state.members[peer].address]
     return sorted(voters + kept), [peer for peer in active if peer in state.probation]
 
 

@@ -325,7 +325,7 @@ class Peer:
         self._auditor = self._height.auditor if self._height else None
         if self._height:
             marks = self._height.stage.marks | {"commit": self._height.stage.elapsed}
-            if block.work and (self._committed_at is not None or block.step == 1):
+            if block.work and marks["commit"] and (self._committed_at is not None or block.step == 1):
                 seconds = ctx.now - (self._committed_at or self._height.stage.started)
                 ctx.pace.record("step", min(seconds, OUTLIER * ctx.step_seconds))
             self._height.stage.close()

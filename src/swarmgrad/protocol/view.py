@@ -98,7 +98,8 @@ class View:
     @cached_property
     def _leaders(self) -> tuple[list[PeerId], list[PeerId]]:
         state, voters = self.state, sorted(self.grid.voters)
-        able = [peer for peer in voters if state.members[peer].address and peer not in state.away] or voters
+        dialable = [peer for peer in voters if state.members[peer].address] or voters
+        able = [peer for peer in dialable if peer not in state.away] or dialable
         signers = set(bitmap.unpack(state.signers))
         alive = [peer for peer in able if peer in signers] or able
         return draws.sample(alive, FAVOURED_ROUNDS, derive("leaders", state.beacon)), able
