@@ -19,11 +19,13 @@ from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.run import FULL_EFFORT
 
+SMALL_TEXT = {"width": 16, "layers": 1, "context": 16, "batch": 16}
 ATTACKS = [None, "withhold", "sift", "cherry-pick", "censor", "drop-inputs"]
 
 
 def measure(options: argparse.Namespace, attack: str | None) -> str:
-    skirmish = Skirmish(attack, options.peers, options.steps)
+    task = {"task": "text", "task_options": SMALL_TEXT} if options.task == "text" else {}
+    skirmish = Skirmish(attack, options.peers, options.steps, **task)
     run, witness = skirmish.simulation.run, skirmish.simulation.hosts[0]
     direction, shifts, variances = drift_direction(run), [], []
 
@@ -49,6 +51,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--peers", type=int, default=20)
     parser.add_argument("--steps", type=int, default=600)
+    parser.add_argument("--task", choices=["text", "synthetic"], default="text")
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
     with ProcessPoolExecutor(options.jobs) as pool:

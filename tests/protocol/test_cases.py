@@ -282,6 +282,7 @@ def test_a_challenge_must_come_while_the_owner_holds_its_inputs(court):
 
 
 def test_an_equivocation_bans_once_and_never_the_last_voter(court):
-    assert court.commit(proof := equivocation(court, 1)) == [("banned", 1)]
+    proof = equivocation(court, 1)
+    assert court.commit(proof) == [("banned", 1)]
     refused(court, "banned already", proof)
     refused(court, "last voter", *(equivocation(court, peer) for peer in range(20) if peer != 1))

@@ -1,7 +1,7 @@
 """One attack on a simulated swarm, and what came of it."""
 
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from swarmgrad.lab.attacks import parts_for
@@ -29,6 +29,8 @@ class Skirmish:
     settings: dict[str, Any] = field(default_factory=dict)
     rules: Rules = field(default_factory=Rules)
     gradient_seconds: float = 0.05
+    task: str = "synthetic"
+    task_options: dict[str, Any] | None = None
 
     def __post_init__(self) -> None:
         self.attackers = set(range(self.peers - self.peers * HOSTILE_PERCENT // 100, self.peers))
@@ -42,7 +44,9 @@ class Skirmish:
             profiles[peer].parts = parts_for(
                 str(self.attack), first_step=FIRST_STEP, settings=self.settings, allies=sorted(self.attackers)
             )
-        self.simulation = Simulation(profiles, self.seed, steps=self.steps, rules=self.rules)
+        self.simulation = Simulation(
+            profiles, self.seed, steps=self.steps, rules=self.rules, task=self.task, options=self.task_options
+        )
         self.simulation.observers.append(self._observe)
 
     def _observe(self, host: Host, effect: Effect) -> None:
@@ -63,6 +67,19 @@ class Skirmish:
     def run(self) -> "Skirmish":
         self.simulation.run_until(self._all_finished, SECONDS_PER_STEP * (self.steps + 4))
         return self
+
+    def run_until_caught(self) -> "Skirmish":
+        """End the run a few steps after the last attacker's ban, if that comes before `steps`."""
+        simulation = self.simulation
+        simulation.run_until(
+            lambda: self.banned.keys() >= self.attackers or self._all_finished(),
+            SECONDS_PER_STEP * self.steps,
+        )
+        self.steps = min(self.steps, max(self.applied_at, default=0) + 3)
+        for host in simulation.hosts:
+            if host.peer:
+                host.peer.ctx.options = replace(host.peer.ctx.options, stop_at=self.steps)
+        return self.run()
 
     @property
     def violations(self) -> list[str]:

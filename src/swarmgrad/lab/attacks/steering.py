@@ -46,7 +46,7 @@ class Withhold(Attack):
 
 
 class CherryPick(Attack):
-    """Computes the true gradient of every batch size that it may declare, and sends the one that leans most."""
+    """Of the true gradients of all the batch sizes that it may declare, sends the one that leans most."""
 
     punishable: ClassVar[bool] = False
 

@@ -1,0 +1,149 @@
+"""Every built-in attack against a simulated swarm, and the interface for writing another."""
+
+import numpy as np
+import pytest
+
+from swarmgrad.errors import UserError
+from swarmgrad.lab.attacks import BUILT_IN, check_attack
+from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.protocol import cases
+from swarmgrad.protocol.run import Rules
+
+PEERS = 14
+RELAYED = Rules(mesh_peers=8)
+PROVABLE = [name for name, kind in BUILT_IN.items() if kind.punishable]
+UNPROVABLE = [name for name in BUILT_IN if name not in [*PROVABLE, "mixed", "fuzz"]]
+SMALL_TEXT = {"task": "text", "task_options": {"width": 16, "layers": 1, "context": 16, "batch": 8}}
+
+
+def assert_unharmed(skirmish):
+    assert skirmish.violations == []
+    assert skirmish.suspended.keys() <= skirmish.attackers
+
+
+@pytest.mark.parametrize("name", PROVABLE)
+def test_every_provable_liar_is_banned(name):
+    skirmish = Skirmish(name, PEERS, steps=300, rules=RELAYED).run_until_caught()
+    assert_unharmed(skirmish)
+    assert skirmish.banned.keys() == skirmish.attackers
+
+
+@pytest.mark.parametrize("name", UNPROVABLE)
+def test_what_cannot_be_proved_neither_stops_the_swarm_nor_bans_anybody(name):
+    skirmish = Skirmish(name, PEERS, steps=10, rules=RELAYED).run()
+    assert_unharmed(skirmish)
+    assert skirmish.banned == {}
+
+
+@pytest.mark.parametrize("rules", [Rules(), RELAYED], ids=["meshed", "relayed"])
+@pytest.mark.parametrize("name", ["mixed", "fuzz"])
+def test_everything_at_once(name, rules):
+    assert_unharmed(
+        Skirmish(name, 27, steps=14, rules=rules, settings={"turn": 1} if name == "mixed" else {}).run()
+    )
+
+
+@pytest.mark.parametrize(
+    "settings", [{"share": 0.001}, {"chance": 0.2}, {"slices": 1}, {"accomplices": True}]
+)
+def test_no_bias_is_too_small_or_too_rare(settings):
+    skirmish = Skirmish("drift", PEERS, steps=300, settings=settings).run_until_caught()
+    assert skirmish.banned == dict.fromkeys(skirmish.attackers, "wrong gradient")
+
+
+def test_an_old_false_accusation_is_refuted_by_replaying_the_steps_since():
+    skirmish = Skirmish("cry-wolf", 8, steps=60, settings={"age": 20}).run_until_caught()
+    assert_unharmed(skirmish)
+    assert skirmish.banned == {7: "false accusation"}
+
+
+def test_a_liar_that_hides_its_inputs_loses_its_tile():
+    skirmish = Skirmish("hoard", 8, steps=40).run()
+    assert_unharmed(skirmish)
+    assert skirmish.suspended[7].startswith("owner")
+
+
+def test_an_honest_owner_answers_the_latest_possible_challenge():
+    skirmish, opened = (
+        Skirmish("challenger", PEERS, steps=cases.TERMS * cases.CHALLENGE_TERM_BLOCKS + 12),
+        set(),
+    )
+    witness = skirmish.simulation.hosts[0]
+    skirmish.simulation.observers.append(lambda *_: opened.update(witness.peer.ctx.view.state.cases))
+    assert_unharmed(skirmish.run())
+    assert opened
+
+
+def test_a_lie_in_the_last_step_is_still_tried():
+    skirmish = Skirmish("two-versions", PEERS, steps=2).run()
+    assert skirmish.banned.keys() == skirmish.attackers
+    skirmish = Skirmish("cry-wolf", 27, steps=2).run()
+    assert_unharmed(skirmish)
+    assert skirmish.banned.keys() == skirmish.attackers
+
+
+def test_false_bounces_depose_no_leader():
+    skirmish = Skirmish("bounce", PEERS, steps=6).run()
+    assert not [note for _, _, note in skirmish.simulation.notes if note.event == "round"]
+
+
+def test_crying_wolf_costs_under_a_tenth_of_goodput():
+    calm, storm = (Skirmish(attack, 27, steps=30).run() for attack in (None, "cry-wolf"))
+    assert storm.banned.keys() == storm.attackers
+    assert storm.goodput > 0.9 * calm.goodput
+
+
+def test_a_newcomer_catches_up_past_false_history():
+    skirmish = Skirmish("false-history", 8, steps=60, rules=Rules(checkpoint_steps=8))
+    simulation = skirmish.simulation
+    simulation.run_until(lambda: 20 in skirmish.applied_at, 60)
+    newcomer = simulation.join(Profile())
+    assert simulation.run_until(lambda: newcomer.number in skirmish.finished, 120)
+    assert np.array_equal(newcomer.engine.model.parameters, simulation.hosts[0].engine.model.parameters)
+    assert all(len(hashes) == 1 for hashes in skirmish.hashes.values())
+
+
+@pytest.mark.parametrize("name", ["label-flip", "backdoor"])
+def test_a_poisoned_batch_of_text_is_banned(name):
+    pytest.importorskip("torch")
+    skirmish = Skirmish(name, 7, steps=40, **SMALL_TEXT).run_until_caught()
+    assert skirmish.banned == {6: "wrong gradient"}
+
+
+def test_a_bias_between_the_thresholds_suspends_and_does_not_ban():
+    pytest.importorskip("torch")
+    skirmish = Skirmish("drift", 7, steps=12, settings={"share": 0.03}, **SMALL_TEXT).run()
+    assert_unharmed(skirmish)
+    assert not skirmish.banned and skirmish.suspended[6].startswith("contributor")
+
+
+def test_an_outside_attack_takes_three_lines(tmp_path, monkeypatch):
+    (tmp_path / "my_attacks.py").write_text(
+        "from swarmgrad.lab.attacks import Attack\n"
+        "class Scaled(Attack):\n"
+        "    factor: float = 1.0\n"
+        "    def gradient(self, honest, scene):\n"
+        "        return honest * self.factor\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    assert Skirmish("my_attacks:Scaled", 8, steps=8).run().banned == {}
+    assert Skirmish(
+        "my_attacks:Scaled", 8, steps=40, settings={"factor": 2}
+    ).run_until_caught().banned.keys() == {7}
+
+
+@pytest.mark.parametrize(
+    ("name", "settings", "advice"),
+    [
+        ("sign_flip", {}, "sign-flip"),
+        ("no_such_module:Attack", {}, "PYTHONPATH"),
+        ("json:loads", {}, "subclass"),
+        ("drift", {"size": 1}, "share, chance"),
+        ("drift", {"chance": 2}, "chance"),
+    ],
+)
+def test_a_mistaken_attack_gets_one_line_of_advice(name, settings, advice):
+    with pytest.raises(UserError, match=advice) as caught:
+        check_attack(name, settings)
+    assert "\n" not in str(caught.value)
