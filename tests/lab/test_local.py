@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -13,6 +14,7 @@ import psutil
 import pytest
 
 from swarmgrad.cli.main import main
+from swarmgrad.lab.faults import lose_disk
 from swarmgrad.node.events import parse_events
 from swarmgrad.node.home import Home
 
@@ -156,11 +158,24 @@ def test_a_swarm_without_peers_fails_with_the_reason(lab):
 
 
 def test_a_peer_that_forgot_a_step_fails_the_run(lab):
+    """When every disk goes back in time together, no peer can tell, and only the logs show it."""
+    lab.run(*SMALL, "--peers", 2, "--steps", 3)
+    shutil.copytree(lab.dir, lab.folder / "old")
+    lab.run("--steps", 6)
+    for number in range(2):
+        lose_disk(lab.home(number))
+    shutil.copytree(lab.folder / "old", lab.dir, ignore=shutil.ignore_patterns("*.json*"), dirs_exist_ok=True)
+    assert "peer 0 resumed at step 3 after applying 6" in lab.run(code=1)["violations"]
+
+
+def test_a_swarm_that_lost_every_disk_fails_with_the_reason(lab, monkeypatch, capsys):
     lab.run(*SMALL, "--peers", 2, "--steps", 3)
     for number in range(2):
-        for path in lab.home(number).path.glob("ledger.sqlite*"):
-            path.unlink()
-    assert "peer 0 resumed at step 0 after applying 3" in lab.run(code=1)["violations"]
+        lose_disk(lab.home(number))
+    monkeypatch.setattr("swarmgrad.lab.launcher.HOPELESS_SECONDS", 1.0)
+    assert main(["local", "--dir", str(lab.dir)]) == 1
+    assert "every peer has paused" in capsys.readouterr().err
+    assert len(lab.events(0, "resumed")) == 1
 
 
 @pytest.mark.parametrize("action", ["restart", "lose-disk", "restore-disk", "truncate-disk", "corrupt-disk"])

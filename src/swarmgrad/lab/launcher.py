@@ -22,7 +22,7 @@ STRAGGLER_SECONDS = 5.0
 CATCH_UP_SECONDS = 60.0
 """The longest wait at the end for peers that are still catching up."""
 HOPELESS_SECONDS = 60.0
-"""A swarm that has lost too many processes gets this long, in case they are started again by hand."""
+"""A swarm in which every peer has paused, and nothing changes, gets this long."""
 BANNED_SECONDS = 60.0
 """Banned peers hear nothing more, so a machine that holds only attackers stops after this much silence."""
 NEWS = {"banned": -1, "suspended": 0, "joined": 1, "left": -1, "evicted": -1, "readmitted": 1}
@@ -43,7 +43,7 @@ class Launcher:
         self._progress = Progress(self.trace, swarm.plan.steps, swarm.plan.peers)
         self._tails: dict[int, Tail] = {}
         self._announced: set[object] = set()
-        self._pauses: dict[int, str] = {}
+        self._pauses: dict[int, Event] = {}
         self._launched = self._stirred = time.time()
         self._finished_at: float | None = None
         self._last_exit = ""
@@ -116,11 +116,11 @@ class Launcher:
             who = f"peer {event['peer']}" if event["peer"] < self.swarm.plan.peers else "a newcomer"
             self._progress.say(f"step {event['step']}: {who} {name}: {event['reason']}".rstrip(": "))
         elif name == "paused":
-            self._pauses[number] = event["reason"]
+            self._pauses[number] = event
             if (pause := (name, self.trace.last_step)) not in self._announced:
                 self._announced.add(pause)
                 self._progress.say(f"peer {number} has paused: {event['reason']}")
-        elif name == "unpaused":
+        elif name in ("unpaused", "started"):
             self._pauses.pop(number, None)
 
     def _mourn(self, exits: list[Exited]) -> None:
@@ -147,37 +147,37 @@ class Launcher:
         return current and lives[-1].finished_step >= self.swarm.plan.steps
 
     def _is_over(self) -> bool:
-        swarm, trace, now = self.swarm, self.trace, time.time()
-        # A machine that holds only attackers has nobody else to go by.
-        judges = [number for number in swarm.numbers if number not in swarm.attackers] or swarm.numbers
-        running = [number for number in judges if number in self._crew.running]
-        if self._finished_at is None and any(map(self._has_finished, judges)):
-            self._finished_at = now
+        swarm, silence = self.swarm, time.time() - self._stirred
+        honest = [number for number in swarm.numbers if number not in swarm.attackers]
+        running = [number for number in honest or swarm.numbers if number in self._crew.running]
+        if self._finished_at is None and any(map(self._has_finished, honest or swarm.numbers)):
+            self._finished_at = time.time()
         if self._finished_at is not None:
-            done = all(self._has_finished(number) or number in trace.banned for number in running)
-            measured = trace.last_step in trace.losses or not any(map(swarm.evaluates, running))
-            recent = [
-                trace.steps[step].time
-                for step in (trace.last_step - 1, trace.last_step)
-                if step in trace.steps
-            ]
-            patience = STRAGGLER_SECONDS + (2 * (recent[-1] - recent[0]) if recent else 0)
-            return (
-                (done and measured)
-                or now - self._stirred > patience
-                or now - self._finished_at > CATCH_UP_SECONDS
-            )
-        if judges[0] in swarm.attackers:
-            return not running or now - self._stirred > BANNED_SECONDS
-        if not self._faults.waiting_on_clock(trace.last_step):
-            if not running:
-                raise Invalid(f"no honest peer is left at step {trace.last_step}: {self._last_exit}")
-            stuck = (
-                all(number in self._pauses for number in running) and now - self._stirred > HOPELESS_SECONDS
-            )
-            if stuck and self._last_exit:
-                raise Invalid(f"the swarm cannot go on: {self._pauses[running[0]]}; {self._last_exit}")
+            late = time.time() - self._finished_at > CATCH_UP_SECONDS
+            return late or silence > STRAGGLER_SECONDS + 2 * self._last_step_seconds() or self._done(running)
+        if not honest:
+            return not running or silence > BANNED_SECONDS
+        if not self._faults.waiting_on_clock(self.trace.last_step):
+            self._check_hope(running)
         return False
+
+    def _done(self, running: list[int]) -> bool:
+        trace = self.trace
+        measured = trace.last_step in trace.losses or not any(map(self.swarm.evaluates, running))
+        return measured and all(map(self._has_finished, running))
+
+    def _last_step_seconds(self) -> float:
+        last, before = (self.trace.steps.get(self.trace.last_step - back) for back in (0, 1))
+        return last.time - before.time if last and before and before.time > self._launched else 0.0
+
+    def _check_hope(self, running: list[int]) -> None:
+        """A frozen peer reports no pause, so the launcher waits for whoever froze it."""
+        if not running:
+            raise Invalid(f"no honest peer is left at step {self.trace.last_step}: {self._last_exit}")
+        if self.swarm.site.holds_all and all(number in self._pauses for number in running):
+            latest = max((self._pauses[number] for number in running), key=lambda event: event["time"])
+            if time.time() - max(latest["time"], self._stirred) > HOPELESS_SECONDS:
+                raise Invalid(f"every peer has paused: {latest['reason']}; {self._last_exit}".rstrip("; "))
 
     def chronicle(self) -> tuple[int, Chronicle]:
         """The longest ledger that an honest peer holds, with that peer's number."""

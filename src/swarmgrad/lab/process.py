@@ -23,7 +23,6 @@ from swarmgrad.protocol.run import FULL_EFFORT
 from swarmgrad.tasks.base import Vector
 
 ORDERS_SIGNAL = signal.SIGUSR1
-_SEAT_POLL_SECONDS = 0.2
 
 
 class Role(Struct, frozen=True):
@@ -89,26 +88,18 @@ def _parts(role: Role, line: EmulatedLink) -> Parts:
     return parts
 
 
-def _leave(shell: Shell) -> None:
-    ctx = shell.peer.ctx
-    if ctx.me in ctx.view.state.away and not ctx.seated:
-        shell.note("departed")
-        shell.stop()
-    else:
-        shell.feed(fx.Leave())
-        asyncio.get_running_loop().call_later(_SEAT_POLL_SECONDS, _leave, shell)
-
-
 async def _serve(role: Role, wait_for_start: Callable[[], None] | None) -> None:
     home, traits, loop = Home(Path(role.home)), role.traits, asyncio.get_running_loop()
     line = EmulatedLink(traits.upload_mbit, traits.download_mbit, traits.delay_ms / 1000)
-    shell = Shell(home, _parts(role, line))
+    parts = _parts(role, line)
+    parts.observers.append(lambda event: shell.stop() if event["event"] == "departed" else None)
+    shell = Shell(home, parts)
 
     def obey() -> None:
         orders = read_orders(home)
         line.blocked, line.muted = set(orders.blocked), set(orders.muted)
         if orders.leave:
-            loop.call_soon(_leave, shell)
+            loop.call_soon(shell.feed, fx.Leave())
 
     if wait_for_start:
         # Loading the task is the slow and uneven part of a start. A missing shard would have to be fetched.

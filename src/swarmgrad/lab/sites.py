@@ -16,6 +16,7 @@ SPREAD_PORTS = range(10000, 16384)
 
 class Site(Protocol):
     listen_host: str
+    holds_all: bool
     linger_seconds: float
     """How long finished peers stay, for the sake of peers that this launcher cannot see."""
 
@@ -32,6 +33,7 @@ class Loopback:
     """Every peer on this machine."""
 
     listen_host = "127.0.0.1"
+    holds_all = True
     linger_seconds = 0.0
 
     def __init__(self) -> None:
@@ -75,6 +77,7 @@ class Spread:
     """One of several machines that derive the same run. Anyone can compute its keys: for labs only."""
 
     listen_host = "0.0.0.0"
+    holds_all = False
 
     def __init__(self, hosts: Sequence[str], index: int, first_port: int, linger_seconds: float) -> None:
         self._hosts, self._index, self._first_port = hosts, index, first_port
