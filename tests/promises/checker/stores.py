@@ -3,6 +3,7 @@
 import json
 import re
 from collections import defaultdict
+from itertools import takewhile
 
 import numpy as np
 from blake3 import blake3
@@ -56,12 +57,14 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
     trained, audited = Verdict("trains-on-state"), Verdict("gradient-audit")
     pids, hashes = swarm.pids(), history.hashes
     notes = read_events(swarm.witness_file)
-    # The first note is the founder's calibration, on the initial parameters.
-    hashes[0] = notes[0]["parameters"] if notes else ""
+    # The founder calibrates first, on the initial parameters. Each peer repeats a batch of it as a self-test.
+    calibration = list(takewhile(lambda note: note["pid"] not in pids, notes))
+    hashes[0] = calibration[0]["parameters"] if calibration else ""
+    rehearsed = {note["seed"] for note in calibration}
     published = set(hashes.values())
     batches: dict[str, dict[str, dict[int, float]]] = defaultdict(lambda: defaultdict(dict))
     for note in notes:
-        if (peer := pids.get(note["pid"])) is not None:
+        if (peer := pids.get(note["pid"])) is not None and note["seed"] not in rehearsed:
             batches[note["parameters"]][note["seed"]].setdefault(peer, note["time"])
             if peer not in history.attackers:
                 trained.expect(note["parameters"] in published, f"peer {peer} used unpublished parameters")

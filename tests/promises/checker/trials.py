@@ -72,7 +72,8 @@ def unsteady_partitions(swarm: Swarm) -> list[Verdict]:
     for second in range(10):
         side = draw.sample(range(swarm.founders), draw.randint(1, 3))
         faults += [fault("partition", 50, second + draw.random() / 3, *side), fault("heal", 50, second + 0.8)]
-    swarm.start(130, "two-blocks", *faults)
+    # The pace makes the run outlast its partitions, since a peer that is cut off at the end cannot finish.
+    swarm.start(130, "two-blocks", ("[[peer]]", {"gradient_seconds": 0.15}), *faults)
     return conclude(swarm)
 
 

@@ -1,0 +1,81 @@
+"""check.py on logs from separate machines, each time with one breach or one harmless oddity written in."""
+
+import gzip
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import pytest
+
+PEERS, STEPS = 7, 10
+VOTED = {"prevote": 0.1, "precommit": 0.2, "commit": 0.3}
+
+
+def line(kind, time, **fields):
+    return {"event": kind, "time": time, **fields}
+
+
+def life(first, last, height=None):
+    """A process that resumes after step `first`. Step k is block k, and is committed at second k."""
+    events = [line("started", first + 0.5, pid=first, height=first if height is None else height)]
+    events.append(line("resumed", first + 0.6, step=first, height=first))
+    for step in range(first + 1, last + 1):
+        events.append(line("committed", step, height=step, step=step, marks=VOTED))
+        events.append(line("applied", step, step=step, state_hash=f"hash {step}", radius=1.0))
+    return events + [line("finished", last, step=last)] * (last == STEPS)
+
+
+def edited(events, kind, at, **changes):
+    return [e | changes if e["event"] == kind and e["step"] == at else e for e in events]
+
+
+def check(folder, logs, *options):
+    """Each log is on a machine of its own. A peer with a list of logs had its machine replaced."""
+    host = {"run_id": b"run", "founders": PEERS, "attackers": [PEERS - 1], "crashes": []}
+    for peer in range(PEERS):
+        for index, events in enumerate(logs.get(peer, [life(0, STEPS)])):
+            machine = folder / f"fetch{index}" / f"node{peer}"
+            machine.mkdir(parents=True)
+            text = "".join(json.dumps(event) + "\n" for event in events) + '{"event": "torn\0\0'
+            (machine / f"events-{peer}.jsonl.gz").write_bytes(gzip.compress(text.encode()))
+            (machine / "host.msgpack.gz").write_bytes(gzip.compress(msgspec.msgpack.encode(host)))
+    command = [sys.executable, Path(__file__).with_name("check.py"), folder, *options]
+    result = subprocess.run(command, capture_output=True, text=True)
+    breaches = set(re.findall(r"^BROKEN +(\S+)", result.stdout, re.M))
+    assert (result.returncode, result.stderr) == (bool(breaches), "")
+    return breaches
+
+
+FORKED = edited(life(0, STEPS), "applied", 4, state_hash="another")
+STALE = life(0, 3) + edited(life(6, STEPS), "resumed", 6, step=5)
+ABSTAINING = edited(life(0, STEPS), "committed", 5, marks={"commit": 0.3})
+BAN = line("banned", 5, peer=2, height=5, step=5)
+CASES = {
+    "nothing": ({}, set()),
+    "an attacker's lie": ({6: [FORKED]}, set()),
+    "a replaced machine": ({0: [life(0, 3), life(6, STEPS, height=0)]}, set()),
+    "a log collected twice": ({0: [life(0, 3), life(0, STEPS)]}, set()),
+    "tails lost with the power": ({peer: [life(0, 3) + life(6, STEPS)] for peer in range(4)}, set()),
+    "two abstentions": ({0: [ABSTAINING], 1: [ABSTAINING]}, set()),
+    "three abstentions": ({0: [ABSTAINING], 1: [ABSTAINING], 2: [ABSTAINING]}, {"two-thirds"}),
+    "a fork": ({0: [FORKED]}, {"same-state"}),
+    "an early resume": ({0: [STALE]}, {"saved-steps"}),
+    "a lost block": ({0: [life(0, 3) + life(6, STEPS, height=2)]}, {"durable"}),
+    "an honest ban": ({0: [[*life(0, STEPS), BAN]]}, {"no-honest-ban"}),
+    "a mute pause": ({0: [[*life(0, STEPS), line("paused", STEPS, reason="")]]}, {"pause-says-why"}),
+    "a stuck peer": ({0: [life(0, 3)]}, {"progress"}),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_finds_exactly_the_breach(name, tmp_path):
+    logs, expected = CASES[name]
+    assert check(tmp_path, logs) == expected
+
+
+def test_options_excuse_what_was_done_on_purpose(tmp_path):
+    logs = {0: [STALE], 1: [life(0, 3)], 2: [life(0, 8) + life(8, STEPS, height=2)]}
+    assert not check(tmp_path, logs, "--skew=1", "--down=1", "--damaged=2")
