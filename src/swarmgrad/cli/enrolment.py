@@ -11,6 +11,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node import addresses, capacity
 from swarmgrad.node.bootstrap import fetch_run
 from swarmgrad.node.founding import settle
+from swarmgrad.node.holdings import repair
 from swarmgrad.node.home import Home, Settings
 from swarmgrad.node.invitations import Invite, check_admission, read_invite
 from swarmgrad.protocol.run import Run, decode_run
@@ -24,11 +25,17 @@ _PLACES = {"machine": "this machine", "private": "a private network", "internet"
 
 def enrol(arguments: Namespace) -> None:
     home: Home = arguments.home
+    with home.locked():
+        _prepare(home, arguments)
+    if arguments.repair:
+        repair(home, home.run())
+        say("Checked every pack and data shard, and dropped whatever was damaged.")
+
+
+def _prepare(home: Home, arguments: Namespace) -> None:
     text = sys.stdin.read(1 << 16) if arguments.invite == ["-"] else " ".join(arguments.invite)
     invite = read_invite(text) if arguments.invite else None
     new = not home.run_file.exists()
-    if not new:
-        home.refuse_if_running()
     settings = home.settings() if home.settings_file.exists() else Settings()
     settings = _with_options(settings, arguments)
     if invite:
@@ -46,7 +53,8 @@ def enrol(arguments: Namespace) -> None:
         settings = replace(settings, disk_bytes=_disk_budget(run, arguments.disk_gb))
 
     had_key = home.key_file.exists()
-    home.create_identity() if new else home.identity()
+    if new:
+        home.create_identity()
     home.save_settings(settings)
     if new and had_key:
         # This key may have voted from a disk that is gone. Left without a ledger, the peer allows for that.
@@ -64,7 +72,7 @@ def _with_options(settings: Settings, arguments: Namespace) -> Settings:
         raise UserError("a peer behind NAT has no address: leave out --behind-nat, or --address and --listen")
     if arguments.behind_nat or arguments.address or arguments.listen:
         changes["address"], changes["listen"] = addresses.endpoints(arguments.address, arguments.listen)
-    return replace(settings, stop_at=arguments.steps, **changes)
+    return replace(settings, stop_at=None, **changes)
 
 
 def _run_file(home: Home, invite: Invite | None) -> bytes:

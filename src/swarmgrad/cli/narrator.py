@@ -62,7 +62,7 @@ class Narrator:
         elif (sentence := self._sentence(event, ctx)) and self._is_news(sentence):
             self._last = sentence, time.monotonic()
             self.say(sentence)
-        self._taking_part |= name == "resumed"
+        self._taking_part |= name in ("resumed", "finished")
 
     def _is_news(self, sentence: str) -> bool:
         return sentence != self._last[0] or time.monotonic() > self._last[1] + REPEAT_SECONDS
@@ -74,6 +74,8 @@ class Narrator:
             return f"Running a peer of {run.name[:100]!r} {address}."
         if name == "resumed" and not event["step"] and len(ctx.view.grid.voters) < run.rules.min_peers:
             return f"Training starts once {run.rules.min_peers} peers have joined."
+        if name in ("paused", "unpaused", "unreachable") and ctx.view.state.hashed_step >= run.steps:
+            return ""
         if name == "lingering":
             until = "you press Ctrl-C" if event["stay"] else "this peer's neighbours have it too"
             return f"The run has ended. Serving the model until {until}."
@@ -118,7 +120,7 @@ class Narrator:
         self._line_is_open = False
 
     def close(self) -> None:
-        if self.ctx and self._applied:
+        if self.ctx and self._applied and self._taking_part:
             self.say(self.progress(self.ctx))
 
     def _write(self, text: str) -> None:

@@ -26,7 +26,7 @@ def run(arguments: Namespace) -> None:
     if report.replayed:
         say(f"Recomputed the state hashes of steps {_ranges(report.replayed)}.")
     if report.checkpoints:
-        say(f"Checked {len(report.checkpoints)} checkpoints, the last at step {report.checkpoints[-1]}.")
+        say(f"Checked each checkpoint held, up to that of step {report.checkpoints[-1]}.")
     if skipped := sorted(set(range(1, report.steps + 1)) - set(report.replayed)):
         why = report.obstacle or "this peer never held or has pruned the data"
         say(f"Not recomputed, so resting on their certificates alone: steps {_ranges(skipped)} ({why}).")

@@ -39,7 +39,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         say(f"The dashboard is at {serve_in_background(home, *dashboard)}")
 
     async def attend() -> None:
-        attendance = Attendance(home, observers, stay=arguments.stay)
+        attendance = Attendance(home, observers, leave_at=arguments.steps, stay=arguments.stay)
         narrator.ctx = attendance.shell.peer.ctx
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, attendance.interrupt)

@@ -10,7 +10,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.blocks import encode
-from swarmgrad.protocol.context import Options
+from swarmgrad.protocol.context import NOBODY, Options
 from swarmgrad.protocol.messages import Status, Want
 from swarmgrad.protocol.peer import Memory, Peer
 from swarmgrad.protocol.run import PeerId
@@ -42,12 +42,15 @@ class _Listener(Peer):
 class Attendance:
     """Make it inside a running event loop."""
 
-    def __init__(self, home: Home, observers: list[Callable[[Event], None]], *, stay: bool) -> None:
+    def __init__(
+        self, home: Home, observers: list[Callable[[Event], None]], *, leave_at: int | None, stay: bool
+    ) -> None:
+        """It trains on past `leave_at` until its seat is gone: an idle seat would stall a small swarm."""
         self.shell = Shell(home, Parts(peer=self._make_peer, observers=[self._observe, *observers]))
-        self._ctx, self._stay = self._peer.ctx, stay
+        self._ctx, self._leave_at, self._stay = self._peer.ctx, leave_at, stay
         self._interrupted = False
         self._refusal = ""
-        self._loss_is_due = False
+        self._finished = self._departed = self._loss_is_due = False
 
     def _make_peer(self, options: Options, memory: Memory) -> Peer:
         self._peer = _Listener(options, memory)
@@ -58,7 +61,9 @@ class Attendance:
         if event["event"] == "refused" and "probation" not in event["reason"]:
             self._refusal = event["reason"]
         elif event["event"] == "finished":
-            self._loss_is_due = self.shell.settings.evaluate
+            self._finished, self._loss_is_due = True, self.shell.settings.evaluate
+        elif event["event"] == "departed":
+            self._departed = True
         elif event["event"] == "loss" and event["step"] >= self._ctx.view.state.step:
             self._loss_is_due = False
 
@@ -81,14 +86,12 @@ class Attendance:
             deciding.result()
 
     async def _attend(self) -> None:
-        ctx, last = self._ctx, self._ctx.view.run.steps
-        stop_at = min(ctx.options.stop_at, last)
-        while not (self._interrupted or self._has_finished(stop_at) or self._is_past(stop_at)):
+        while not (self._interrupted or self._finished or self._has_done_its_part()):
             self._check_standing()
             await asyncio.sleep(POLL_SECONDS)
-        if not self._has_finished(last):
+        if not self._finished:
             return await self._leave()
-        self.shell.note("lingering", step=last, stay=self._stay)
+        self.shell.note("lingering", stay=self._stay)
         if self._stay:
             await self._until(lambda: self._interrupted, float("inf"))
         return await self._linger()
@@ -106,34 +109,23 @@ class Attendance:
                 else f"the run refuses this peer ({self._refusal}): ask its organizer"
             )
 
-    def _has_finished(self, step: int) -> bool:
-        view = self._ctx.view
-        if view.state.step < step or not view.settled or not self._peer.replica.current:
-            return False
-        return self.shell.engine.store.height() >= view.state.height
-
-    def _is_past(self, step: int) -> bool:
-        model = self._peer.replica.model
-        return model is not None and model.step >= step and self._ctx.view.state.step > step
-
-    def _holds_seat(self) -> bool:
-        """The last voter keeps its seat, since only a voter can readmit the others."""
-        view, me = self._ctx.view, self._ctx.me
-        if me < 0 or me in view.state.banned or view.grid.voters == {me}:
-            return False
-        return me in view.grid.voters or me not in view.state.away
+    def _has_done_its_part(self) -> bool:
+        model, last = self._peer.replica.model, self._ctx.view.run.steps
+        return bool(model and self._leave_at and self._leave_at <= model.step < last)
 
     async def _leave(self) -> None:
+        ctx = self._ctx
         self.shell.note("leaving")
-        if self._holds_seat():
+        # The last voter keeps its seat, since only a voter can readmit the others.
+        if ctx.me != NOBODY and ctx.view.grid.voters != {ctx.me}:
             self.shell.feed(fx.Leave())
-            patience = max(LEAVE_SECONDS, LEAVE_STEPS * self._ctx.step_seconds)
             # Without links no block can come, but a peer that has only just started may get them yet.
-            await self._until(lambda: bool(self._ctx.links), QUIET_SECONDS)
-            await self._until(lambda: not self._holds_seat() or not self._ctx.links, patience)
+            await self._until(lambda: self._departed or bool(ctx.links), QUIET_SECONDS)
+            patience = max(LEAVE_SECONDS, LEAVE_STEPS * ctx.step_seconds)
+            await self._until(lambda: self._departed or self._finished or not ctx.links, patience)
             # The block that released me may have come from me, and others cannot go on without it.
-            await self._neighbours_reach(self._ctx.view.height, QUIET_SECONDS)
-        self.shell.note("stopped", seat_released=self._ctx.me not in self._ctx.view.grid.voters)
+            await self._neighbours_reach(ctx.view.height, QUIET_SECONDS)
+        self.shell.note("stopped", seat_released=ctx.me not in ctx.view.grid.voters)
 
     async def _linger(self) -> None:
         start = time.monotonic()

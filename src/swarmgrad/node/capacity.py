@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import suppress
+from math import ceil
 from pathlib import Path
 
 import psutil
@@ -16,7 +17,7 @@ WORKING_BYTES_PER_FLOAT = 12
 
 
 def amount(size: float) -> str:
-    return f"{size / 1e9:.1f} GB" if size >= 1e9 else f"{size / 1e6:.1f} MB"
+    return f"{size / 1e9:.1f} GB" if size >= 1e9 else f"{ceil(size / 1e6)} MB"
 
 
 def _state_bytes(run: Run) -> int:

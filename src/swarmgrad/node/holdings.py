@@ -3,20 +3,21 @@
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import msgspec
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
-from swarmgrad.node.events import parse_events
+from swarmgrad.node.events import EventLog, parse_events
 from swarmgrad.node.home import Home
-from swarmgrad.node.packs import _ENTRY, _MAGIC, _TRAILER, _load
+from swarmgrad.node.packs import Packs, check_packs
 from swarmgrad.node.store import Store
 from swarmgrad.protocol.blocks import require
 from swarmgrad.protocol.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.run import Run
 
-_MILESTONES = ("started", "resumed", "loaded", "applied", "replayed", "diverged", "finished")
+_MILESTONES = ("started", "resumed", "loaded", "applied", "replayed", "diverged", "finished", "repaired")
 
 
 class Milestone(msgspec.Struct, gc=False):
@@ -62,8 +63,8 @@ def duty_of(log: list[Milestone], step_at: Callable[[int], int]) -> Duty:
             duty.checkpoints.add(entry.step)
         elif entry.event == "diverged":
             duty.hashes.clear()
-        elif entry.event == "started" and step_at(entry.height) < reached:
-            # The peer came back with an old or empty disk, and need not fetch again what it can skip.
+        elif entry.event == "repaired" or (entry.event == "started" and step_at(entry.height) < reached):
+            # After a repair, or with an old or empty disk, a peer does not fetch again what it can skip.
             duty, reached = Duty(hashes=duty.hashes), 0
     return duty
 
@@ -83,23 +84,28 @@ def pruned_through(home: Home, run: Run) -> int:
     return oldest if not settings.archive and before > settings.disk_bytes else 0
 
 
+def _held_shards(home: Home, run: Run) -> dict[Path, bool]:
+    """Each data shard that is here, and whether it is right."""
+    paths = {home.shards / shard.hex(): shard for shard in run.task.shards}
+    return {path: digest(path.read_bytes()) == shard for path, shard in paths.items() if path.exists()}
+
+
 def check_files(home: Home, run: Run) -> int:
     """Hash every byte of every pack and data shard, and return how many files that was."""
-    count = 0
-    for path in sorted((home.path / "packs").glob("*.pack")):
-        try:
-            pack = _load(path)
-            framing = len(_MAGIC) + len(pack.extents) * _ENTRY.size + _TRAILER.size
-            whole = pack.size == framing + sum(size for _, size in pack.extents.values())
-            require(whole and all(map(pack.read, pack.extents)), f"{path} is damaged")
-            count += 1
-        except (Invalid, FileNotFoundError):
-            # A running peer may have pruned it just now.
-            if path.exists():
-                raise
-    for shard in set(run.task.shards):
-        path = home.shards / shard.hex()
-        if path.exists():
-            require(digest(path.read_bytes()) == shard, f"{path} is damaged")
-            count += 1
+    shards = _held_shards(home, run)
+    for path, right in shards.items():
+        require(right, f"{path} is damaged")
+    return len(shards) + check_packs(home.packs)
+
+
+def repair(home: Home, run: Run) -> int:
+    """Drop what is damaged, and log that the history has gaps. The peer fetches again what it needs."""
+    with home.locked():
+        wrong = [path for path, right in _held_shards(home, run).items() if not right]
+        for path in wrong:
+            path.unlink()
+        home.packs.mkdir(exist_ok=True)
+        count = len(wrong) + Packs(home.packs, readonly=False).scrub()
+        with closing(EventLog(home.events_file)) as log:
+            log.write("repaired", {"files": count})
     return count

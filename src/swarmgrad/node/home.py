@@ -3,7 +3,8 @@
 import fcntl
 import os
 import secrets
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
@@ -97,6 +98,10 @@ class Home:
         return self.path / "pid"
 
     @property
+    def packs(self) -> Path:
+        return self.path / "packs"
+
+    @property
     def shards(self) -> Path:
         return self.path / "shards"
 
@@ -106,18 +111,20 @@ class Home:
         except (FileNotFoundError, NotADirectoryError):
             raise UserError(f"{self.path} is not a peer's folder: it has no {path.name}") from None
 
-    def refuse_if_running(self) -> None:
-        """A running peer holds the lock on its packs."""
-        with suppress(FileNotFoundError):
-            descriptor = os.open(self.path / "packs", os.O_RDONLY)
-            try:
-                fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise UserError(
-                    f"a peer is running in {self.path}: stop it, or choose another --home"
-                ) from None
-            finally:
-                os.close(descriptor)
+    @contextmanager
+    def locked(self) -> Iterator[None]:
+        """Takes the lock that a running peer holds on its packs."""
+        with ExitStack() as held:
+            if self.packs.is_dir():
+                descriptor = os.open(self.packs, os.O_RDONLY)
+                held.callback(os.close, descriptor)
+                try:
+                    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    raise UserError(
+                        f"a peer is running in {self.path}: stop it, or choose another --home"
+                    ) from None
+            yield
 
     def create_identity(self, seed: bytes | None = None) -> Identity:
         """Make a key unless there is one."""

@@ -55,6 +55,11 @@ class _Pack:
             raise
         return blob if blob.digest == digest else None
 
+    def is_sound(self) -> bool:
+        framing = len(_MAGIC) + len(self.extents) * _ENTRY.size + _TRAILER.size
+        filled = self.size == framing + sum(size for _, size in self.extents.values())
+        return filled and all(map(self.read, self.extents))
+
 
 @dataclass(slots=True)
 class _Spare:
@@ -154,6 +159,21 @@ class Packs:
                 if spares >= _SPARES_PER_KIND or pack.size > _MAX_SPARE_BYTES or not self._keep_spare(pack):
                     pack.path.unlink(missing_ok=True)
 
+    def scrub(self) -> int:
+        """Write each damaged pack again with the blobs that are still right. Returns how many there were."""
+        with self._lock:
+            packs = list(self._packs.values())
+        damaged = [pack for pack in packs if not pack.is_sound()]
+        for pack in damaged:
+            if sound := [digest for digest in pack.extents if pack.read(digest)]:
+                self.write(pack.kind, pack.number, filter(None, map(pack.read, sound)), durable=True)
+            # With the same blobs, the new pack has the old one's name.
+            if self._packs[pack.path] is pack:
+                with self._lock:
+                    self._forget(pack.path)
+                pack.path.unlink()
+        return len(damaged)
+
     def delete_spares(self) -> None:
         with self._lock:
             spares, self._spares = self._spares, []
@@ -205,6 +225,21 @@ class Packs:
                 self._holders[digest] = others
 
 
+def check_packs(directory: Path) -> int:
+    """Hash each file by itself, since `Packs.read` hides a damaged copy behind a sound one. Counts them."""
+    count = 0
+    for path in sorted(directory.glob(f"*{_SYNCED}")):
+        try:
+            if not _load(path).is_sound():
+                raise Invalid(f"{path} is damaged")
+            count += 1
+        except (Invalid, FileNotFoundError, struct.error):
+            # A running peer may have pruned it just now.
+            if path.exists():
+                raise
+    return count
+
+
 def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY)
     try:
@@ -232,7 +267,7 @@ def _load(path: Path) -> _Pack:
         raise Invalid(f"{path} has a damaged index")
     pack = _Pack(path, kind, number, size, _extents(index))
     # Without an fsync, a power cut can keep the index and lose the data before it.
-    if path.suffix == _UNSYNCED and not all(map(pack.read, pack.extents)):
+    if path.suffix == _UNSYNCED and not pack.is_sound():
         raise Invalid(f"{path} is torn")
     return pack
 

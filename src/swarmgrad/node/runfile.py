@@ -72,7 +72,7 @@ class RunFile:
         precision = self._table(document.precision, Precision, "precision")
         try:
             Codec(1, 1, precision)
-        except ValueError as error:
+        except (ValueError, OverflowError) as error:
             raise UserError(f"{self.path}: fix [precision]: {error}") from error
         self._table(document.optimizer, OptimizerSpec, "optimizer")
         name, options, data = self._task(document.task)

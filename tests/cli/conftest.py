@@ -1,0 +1,144 @@
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+import pytest
+
+from swarmgrad.cli.main import main
+from swarmgrad.node.events import parse_events
+
+PATIENCE_SECONDS = 180
+
+
+def free_address():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{probe.getsockname()[1]}"
+
+
+class Running:
+    """One `swarmgrad join` process."""
+
+    def __init__(self, home, process, log):
+        self.home, self.process, self.log = home, process, log
+        self._earlier = len(self._all_events())
+
+    def _all_events(self):
+        path = self.home / "events.jsonl"
+        return list(parse_events(path.read_bytes())) if path.exists() else []
+
+    def events(self, name):
+        return [event for event in self._all_events()[self._earlier :] if event["event"] == name]
+
+    @property
+    def step(self):
+        return max((event["step"] for event in self.events("applied")), default=0)
+
+    @property
+    def output(self):
+        return self.log.read_text()
+
+    def until(self, condition):
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not condition():
+            assert self.process.poll() is None or condition(), self.output
+            assert time.monotonic() < deadline, self.output
+            time.sleep(0.05)
+
+    def takes_part(self):
+        self.until(lambda: self.events("resumed"))
+        return self
+
+    def advances(self, steps=5):
+        target = self.step + steps
+        self.until(lambda: self.step >= target)
+
+    def wait(self):
+        return self.process.wait(PATIENCE_SECONDS)
+
+    def leave(self, how=signal.SIGINT):
+        self.process.send_signal(how)
+        assert self.wait() == 0, self.output
+
+
+class Collective:
+    """Runs the commands as people would, with every home under one folder."""
+
+    address = staticmethod(free_address)
+
+    def __init__(self, folder):
+        self.folder = folder
+        self.environment = {**os.environ, "PYTHONPATH": str(folder), "HOME": str(folder)}
+        self._processes = []
+
+    def command(self, *words):
+        line = [sys.executable, "-m", "swarmgrad", *map(str, words)]
+        return subprocess.run(
+            line, capture_output=True, text=True, env=self.environment, timeout=PATIENCE_SECONDS
+        )
+
+    def succeed(self, *words):
+        result = self.command(*words)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    def found(self, address=None, name="test", steps=100_000, task=None, **rules):
+        tables = {"task": task or {"name": "synthetic", "floats": 500}, "rules": rules}
+        lines = [f"name = {json.dumps(name)}", f"steps = {steps}"]
+        for title, table in tables.items():
+            lines += [f"[{title}]", *(f"{key} = {json.dumps(value)}" for key, value in table.items())]
+        (self.folder / "run.toml").write_text("\n".join(lines))
+        home = self.folder / "organizer"
+        self.succeed("init", self.folder / "run.toml", "--home", home, "--address", address or free_address())
+
+    def invite(self, count=1, name="organizer"):
+        return self.succeed("invite", "--home", self.folder / name, "--count", count).split()
+
+    def join(self, name, *words, prefix=(), **environment):
+        home, log = self.folder / name, self.folder / f"{name}.{len(self._processes)}.log"
+        line = [*prefix, sys.executable, "-m", "swarmgrad", "join", "--home", home, *map(str, words)]
+        running = Running(home, None, log)
+        with log.open("w") as output:
+            running.process = subprocess.Popen(
+                line, stdout=output, stderr=output, env=self.environment | environment
+            )
+        self._processes.append(running.process)
+        return running
+
+    def close(self):
+        for process in self._processes:
+            process.kill()
+            process.wait()
+
+
+@pytest.fixture
+def collective(tmp_path):
+    made = Collective(tmp_path)
+    yield made
+    made.close()
+
+
+@pytest.fixture(scope="module")
+def shared_collective(tmp_path_factory):
+    made = Collective(tmp_path_factory.mktemp("collective"))
+    yield made
+    made.close()
+
+
+@pytest.fixture
+def cli(capsys):
+    """Runs a command in this process. Returns what it printed, or with `fails` its one line of complaint."""
+
+    def run(*words, fails=False):
+        capsys.readouterr()
+        code = main([str(word) for word in words])
+        output, complaint = capsys.readouterr()
+        assert bool(code) == fails, output + complaint
+        assert not fails or complaint.count("\n") == 1
+        return complaint if fails else output
+
+    return run

@@ -1,0 +1,154 @@
+import asyncio
+import textwrap
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.errors import UserError
+from swarmgrad.node import capacity, greeting
+from swarmgrad.node.bootstrap import _Caller, fetch_run
+from swarmgrad.node.home import Contact, Home
+from swarmgrad.node.invitations import check_admission, new_secret, read_invite
+from swarmgrad.node.runfile import TEMPLATE, RunFile
+
+RUN = 'name = "bowl"\nsteps = 10\n[task]\nname = "synthetic"\nfloats = 100\n'
+
+
+@pytest.fixture
+def init(cli, tmp_path):
+    def run(text=RUN, address="127.0.0.1:7433", **expectation):
+        (tmp_path / "run.toml").write_bytes(text.encode())
+        return cli(
+            "init", tmp_path / "run.toml", "--home", tmp_path / "home", "--address", address, **expectation
+        )
+
+    return run
+
+
+@pytest.fixture
+def home(init, tmp_path):
+    init()
+    return Home(tmp_path / "home")
+
+
+def test_a_file_saved_on_windows_founds_a_run(init, tmp_path):
+    init("\ufeff" + (RUN + "\n[optimizer]\nlearning_rate = 0.25\n").replace("\n", "\r\n"))
+    home = Home(tmp_path / "home")
+    run = home.run()
+    assert (run.name, run.optimizer.learning_rate, run.calibration.floats) == ("bowl", 0.25, 100)
+    assert [(member.key, member.address) for member in run.founders] == [
+        (home.identity().key, "127.0.0.1:7433")
+    ]
+    assert home.key_file.stat().st_mode & 0o777 == home.settings_file.stat().st_mode & 0o777 == 0o600
+    assert "holds a run already" in init(fails=True)
+    assert home.run() == run
+
+
+@pytest.mark.parametrize(
+    ("text", "advice"),
+    [
+        (RUN.replace("steps", "stpes"), "did you mean 'steps'"),
+        (RUN.replace("floats", "flots"), "did you mean 'floats'"),
+        (RUN + "[optimiser]\n", "did you mean 'optimizer'"),
+        (RUN + "[optimizer]\nlearningrate = 1", "did you mean 'learning_rate'"),
+        (RUN + "min_peers = 3", "belongs under [rules]"),
+        (RUN + "[optimizer]\nlearning_rate = inf", "optimizer.learning_rate"),
+        (RUN + "[rules]\nadmission = 'anyone'", "rules.admission"),
+        (RUN + "[precision]\ninput_bits = 77", "[precision]"),
+        (RUN + "[precision]\ninput_bits = 9999999999999", "[precision]"),
+        (RUN.replace("10\n", "0\n", 1), "steps"),
+        (RUN.replace('name = "synthetic"', ""), "[task] has no name"),
+        (RUN.replace("synthetic", "absent:make"), "not installed"),
+        (RUN + "data = 'absent.txt'", "absent.txt' does not exist"),
+        (RUN + "[task", "is not TOML"),
+        ("", "name"),
+    ],
+)
+def test_a_mistake_in_the_file_is_named_and_founds_nothing(init, tmp_path, text, advice):
+    assert advice in init(text, fails=True)
+    assert not (tmp_path / "home" / "run.bin").exists()
+
+
+@pytest.mark.parametrize("address", ["", "7433", "127.0.0.1:0", "0.0.0.0:7433"])
+def test_an_organizer_needs_an_address(init, address):
+    assert "address" in init(address=address, fails=True)
+
+
+def test_the_example_is_a_run_file_with_data_beside_it(cli, tmp_path, monkeypatch):
+    pytest.importorskip("torch")
+    path = tmp_path / "run.toml"
+    cli("init", "--example", path)
+    assert "exists" in cli("init", "--example", path, fails=True)
+    assert path.read_text() == TEMPLATE
+    path.write_text(TEMPLATE.replace("data = []", 'data = ["story.txt"]').replace("# warmup", "warmup"))
+    (tmp_path / "story.txt").write_text("Once upon a time. " * 500)
+    monkeypatch.chdir(Path("/"))
+    charter = RunFile(path).charter(tmp_path / "shards")
+    assert (
+        charter.task.shards and charter.optimizer.warmup_steps == 50 and charter.optimizer.decay_steps == 1000
+    )
+
+
+def test_each_invitation_has_a_pass_of_its_own(cli, home):
+    invites = [read_invite(line) for line in cli("invite", "--home", home.path, "--count", 3).splitlines()]
+    assert len({invite.secret for invite in invites}) == 3
+    for invite in invites:
+        check_admission(invite, home.run())
+        assert invite.callees == (Contact(home.identity().key, "127.0.0.1:7433"),)
+    with pytest.raises(UserError, match="did not sign"):
+        check_admission(
+            replace(invites[0], secret=new_secret(Identity(bytes(32)), invites[0].run_id)), home.run()
+        )
+    with pytest.raises(UserError, match="by invitation only"):
+        check_admission(replace(invites[0], secret=None), home.run())
+
+
+def test_an_invitation_survives_mail_and_chat(cli, home):
+    text = cli("invite", "--home", home.path).strip()
+    wrapped = textwrap.wrap(text, 60)
+    for mangled in ("> " + "\r\n> ".join(wrapped), f"Here: `{text}`.", "\u200b".join(wrapped), text.upper()):
+        assert str(read_invite(mangled)) == text
+
+
+def test_a_damaged_invitation_is_refused(cli, home):
+    text = cli("invite", "--home", home.path).strip()
+    for place in range(11, len(text) - 1):
+        for damaged in (
+            text[:place],
+            text[:place] + ("a" if text[place] != "a" else "b") + text[place + 1 :],
+        ):
+            with pytest.raises(UserError, match="copy all of it"):
+                read_invite(damaged)
+    with pytest.raises(UserError, match="upgrade swarmgrad"):
+        read_invite(text.replace("swarmgrad1", "swarmgrad2"))
+    with pytest.raises(UserError, match="not an invitation"):
+        read_invite("hello")
+
+
+def test_a_machine_without_room_is_told_what_it_lacks(home, monkeypatch):
+    run = home.run()
+    capacity.check_room(run, home.path)
+    vast = replace(run, calibration=replace(run.calibration, floats=1 << 44, trainable=1 << 44))
+    with pytest.raises(UserError, match="of memory"):
+        capacity.check_room(vast, home.path)
+    monkeypatch.setattr(capacity.shutil, "disk_usage", lambda _: SimpleNamespace(free=10))
+    with pytest.raises(UserError, match="of disk"):
+        capacity.check_room(run, home.path / "not" / "yet")
+
+
+def test_a_contact_of_another_version_is_named_at_once(monkeypatch):
+    async def call():
+        with monkeypatch.context() as patch:
+            patch.setattr(greeting, "VERSION", greeting.VERSION + 1)
+            contact = _Caller(bytes(32), ()).transport
+        port = await contact.listen("127.0.0.1", 0)
+        try:
+            await fetch_run(bytes(32), [Contact(bytes(32), f"127.0.0.1:{port}")], seconds=10_000)
+        finally:
+            await contact.close()
+
+    with pytest.raises(UserError, match=r"wrong version.*upgrade"):
+        asyncio.run(call())

@@ -1,0 +1,227 @@
+import os
+import random
+import shutil
+import sqlite3
+from contextlib import closing
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from safetensors import safe_open
+
+from swarmgrad.crypto.hashing import Blob, digest
+from swarmgrad.errors import Invalid
+from swarmgrad.node.events import recent_events
+from swarmgrad.node.history import SNAPSHOT
+from swarmgrad.node.home import Home
+from swarmgrad.node.offline import Reader
+from swarmgrad.node.retrial import Ban, retry
+from swarmgrad.node.store import Store
+from swarmgrad.node.verification import verify
+from swarmgrad.protocol.blocks import decode_block, decode_commit, encode
+from swarmgrad.protocol.state import State
+
+STEPS = 70
+
+
+@pytest.fixture(scope="module")
+def original(shared_collective):
+    """An honest peer's folder, from a run with a ban for each kind of trial."""
+    folder = shared_collective.folder / "swarm"
+    attacks = [word for name in ("sign-flip", "cry-wolf") for word in ("--attack", f"{name}:1")]
+    options = ["--task", "synthetic", "--floats", 600, "--peers", 8, "--steps", STEPS, "--dir", folder]
+    shared_collective.succeed("local", *options, *attacks)
+    report = msgspec.json.decode((folder / "report.json").read_bytes())
+    assert sorted(report["banned"]) == sorted(report["attackers"])
+    return folder / "peers" / str(min(set(range(8)) - set(report["attackers"])))
+
+
+@pytest.fixture
+def home(original, tmp_path):
+    copy = shutil.copytree(original, tmp_path / "home")
+    Store(copy).close()  # Folds SQLite's log into the database.
+    return copy
+
+
+def flip(path, offset):
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 1
+    path.write_bytes(data)
+
+
+def remove(home, *patterns):
+    for pattern in patterns:
+        paths = list(home.glob(f"packs/{pattern}.*"))
+        assert paths, pattern
+        for path in paths:
+            path.unlink()
+
+
+def keep_events(home, wanted):
+    events = [event for event in recent_events(home / "events.jsonl", 1 << 30) if wanted(event)]
+    (home / "events.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(events))
+
+
+def test_a_sound_home_is_recomputed_in_full_and_left_untouched(original, cli):
+    before = {path: path.read_bytes() for path in original.rglob("*") if path.is_file()}
+    report = verify(Home(original))
+    assert report.replayed == list(range(1, STEPS + 1)) and report.checkpoints == [32, 64]
+    gaps = {ban.news.reason: ban.gap for ban in report.bans}
+    assert gaps["wrong gradient"] > 0.1 and gaps["false accusation"] == 0
+    assert "Not recomputed" not in cli("verify", original)
+    assert before == {path: path.read_bytes() for path in original.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("pattern", ["aggregate.17.*", "checkpoint.32.*", "evidence.*"])
+def test_any_change_to_a_pack_is_a_fault(home, cli, pattern):
+    path = next(home.glob(f"packs/{pattern}"))
+    data = path.read_bytes()
+    for offset in (0, 7, 8, len(data) // 2, -81, -41, -40, -33, -32, -1):
+        flip(path, offset)
+        assert path.name in cli("verify", home, fails=True)
+        path.write_bytes(data)
+    index = 40 + 40 * int.from_bytes(data[-40:-32], "little")
+    for changed in (b"", data[:-1], data + b"\0", data[:-index] + b"\0" + data[-index:]):
+        path.write_bytes(changed)
+        assert path.name in cli("verify", home, fails=True)
+
+
+def test_any_change_to_the_run_file_is_a_fault(home, cli):
+    path = home / "run.bin"
+    data = path.read_bytes()
+    for offset in random.Random(1).sample(range(len(data)), 150):
+        path.write_bytes(data[:offset] + bytes([data[offset] ^ 0x81]) + data[offset + 1 :])
+        cli("verify", home, fails=True)
+    path.write_bytes(data[:-1])
+    cli("verify", home, fails=True)
+
+
+@pytest.mark.parametrize("table", ["ledger", "named"])
+def test_a_changed_record_is_a_fault(home, cli, table):
+    with closing(sqlite3.connect(home / "ledger.sqlite")) as database:
+        value = database.execute(f"SELECT value FROM {table}").fetchall()[-1][0]
+        changed = value[:-1] + bytes([value[-1] ^ 1])
+        database.execute(f"UPDATE {table} SET value = ? WHERE value = ?", (changed, value))
+        database.commit()
+    assert "damaged" in cli("verify", home, fails=True)
+
+
+@pytest.mark.parametrize("forgery", ["state hash", "audit", "certificate"])
+def test_a_forged_record_with_a_right_checksum_is_a_fault(home, cli, forgery):
+    with closing(Store(home)) as store:
+        commit, other = map(decode_commit, store.records(store.height() - 5, 2))
+        block = decode_block(commit.block)
+        forged = {
+            "state hash": replace(commit, block=encode(replace(block, state_hash=bytes(32)))),
+            "audit": replace(commit, audit=None if commit.audit else other.certificate),
+            "certificate": replace(commit, certificate=other.certificate),
+        }
+        store.append(block.height, encode(forged[forgery]))
+    assert f"block {block.height} is not valid" in cli("verify", home, fails=True)
+
+
+def test_a_forged_snapshot_is_a_fault(home, cli):
+    with closing(Store(home)) as store:
+        state = msgspec.msgpack.decode(store.get(SNAPSHOT), type=State)
+        state.banned.clear()
+        store.put(SNAPSHOT, encode(state))
+    assert "snapshot" in cli("verify", home, fails=True)
+
+
+@pytest.mark.parametrize(
+    "pack", ["aggregate.1", "aggregate.33", f"aggregate.{STEPS}", "checkpoint.32", "checkpoint.64"]
+)
+def test_a_missing_pack_is_a_fault(home, cli, pack):
+    remove(home, pack)
+    assert f"{pack.replace('.', ' of step ')} is missing" in cli("verify", home, fails=True)
+
+
+def test_a_well_formed_pack_with_other_contents_is_a_fault(home, cli):
+    remove(home, "aggregate.9")
+    with closing(Store(home)) as store:
+        store.write_pack("aggregate", 9, [Blob.of(bytes(600))])
+    assert "step 9 is missing" in cli("verify", home, fails=True)
+
+
+@pytest.mark.parametrize("blocks", [1, 3, 50])
+def test_a_ledger_cut_short_is_a_fault(home, cli, blocks):
+    with closing(Store(home)) as store:
+        store.truncate(store.height() + 1 - blocks)
+        store.put(SNAPSHOT, b"")
+        store.put("promises", b"")
+    assert "the ledger" in cli("verify", home, fails=True)
+
+
+def test_a_truncated_database_is_a_fault(home, cli):
+    path = home / "ledger.sqlite"
+    for size in (path.stat().st_size - 4096, 100, 0):
+        os.truncate(path, size)
+        cli("verify", home, fails=True)
+
+
+def test_a_false_hash_in_the_log_is_a_fault(home, cli):
+    path = home / "events.jsonl"
+    logged = next(event for event in recent_events(path) if event["event"] == "applied")["state_hash"]
+    path.write_text(path.read_text().replace(logged, "0" * 64))
+    assert "wrong state hash for step 1" in cli("verify", home, fails=True)
+
+
+def test_what_a_kill_leaves_behind_is_no_fault(home, cli):
+    keep_events(home, lambda event: event.get("step", 0) < 64)
+    with (home / "events.jsonl").open("a") as log:
+        log.write('{"event": "applied", "st')
+    (home / "packs" / "0123456789abcdef.unfinished").write_bytes(b"SGPACK")
+    remove(home, "checkpoint.64", "aggregate.66")
+    assert f"steps 66 to {STEPS} (this peer never held" in cli("verify", home)
+
+
+def test_pruned_history_is_no_fault_and_is_named(home, cli):
+    remove(home, *(f"aggregate.{step}" for step in range(1, 33)))
+    output = cli("verify", home)
+    assert f"hashes of steps 33 to {STEPS}" in output and "certificates alone: steps 1 to 32" in output
+    remove(home, "aggregate.33")
+    assert "step 33 is missing" in cli("verify", home, fails=True)
+
+
+def test_a_ban_without_its_exhibits_is_said_to_rest_on_the_jury(home, cli):
+    remove(home, "evidence")
+    assert cli("verify", home).count("resting on the jury's certificate alone") == 2
+
+
+def test_a_verdict_that_the_evidence_contradicts_is_a_fault(original):
+    opposite = {"wrong gradient": "false accusation", "false accusation": "wrong gradient"}
+    with closing(Reader(Home(original))) as reader:
+        for ban in verify(Home(original)).bans:
+            unjust = Ban(replace(ban.news, reason=opposite[ban.news.reason]), ban.height)
+            with pytest.raises(Invalid, match="does not support the ban"):
+                retry(unjust, reader, reader.view(), reader.history.model_at(ban.needs_step or 0))
+
+
+def exported(path):
+    with safe_open(path, "numpy") as file:
+        return file.get_tensor("parameters"), file.metadata()
+
+
+@pytest.mark.parametrize("name", ["model.safetensors", "model"])
+def test_the_export_is_the_last_step(home, cli, tmp_path, name):
+    cli("export", home, tmp_path / name)
+    parameters, facts = exported(tmp_path / name)
+    last = [event for event in recent_events(home / "events.jsonl") if event["event"] == "applied"][-1]
+    assert digest(parameters.view(np.uint8).data).hex() == facts["state_hash"] == last["state_hash"]
+    assert facts["step"] == str(STEPS)
+    assert {path.name for path in tmp_path.iterdir()} == {"home", name}
+
+
+def test_an_export_says_when_it_is_behind_the_ledger(home, cli, tmp_path):
+    remove(home, "aggregate.67")
+    assert f"has reached step {STEPS}" in cli("export", home, tmp_path / "m.safetensors")
+    assert exported(tmp_path / "m.safetensors")[1]["step"] == "66"
+
+
+def test_an_export_overwrites_nothing_of_the_peers(home, cli, tmp_path):
+    key = (home / "key").read_bytes()
+    assert "belongs to the peer" in cli("export", home, home / "key", fails=True)
+    assert "no folder" in cli("export", home, tmp_path / "absent" / "m.safetensors", fails=True)
+    assert "not a peer's folder" in cli("export", tmp_path, tmp_path / "m.safetensors", fails=True)
+    assert (home / "key").read_bytes() == key
