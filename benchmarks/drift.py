@@ -1,0 +1,213 @@
+"""How far can 15% of colluders drag the model with a small bias, and how many lies does each get committed?
+
+    python benchmarks/drift.py curves --plot docs/drift.png
+    python benchmarks/drift.py lies --peers 100 --starts together alone sacrifice --trials 40
+
+Both run the real protocol and arithmetic in the simulator. drift_policies.py compares other audit policies.
+"""
+
+import argparse
+import json
+import math
+import statistics
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+from unittest.mock import patch
+
+import numpy as np
+
+from swarmgrad.lab.attacks import Scene, drift_direction, parts_for
+from swarmgrad.lab.attacks.gradients import Drift
+from swarmgrad.lab.attacks.harness import Workshop
+from swarmgrad.lab.simulator import Host, Profile, Simulation
+from swarmgrad.node.history import History
+from swarmgrad.node.shell import Parts
+from swarmgrad.protocol import bitmap, evidence, jobs, view
+from swarmgrad.protocol.effects import Effect, Perform
+from swarmgrad.protocol.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.statements import Input, read_as
+from swarmgrad.tasks.base import Vector
+
+BIASES = (1.0, 0.1, 0.01, 0.001)
+FLAT_BOWL = {"floats": 16_384, "noise": 1e4}
+"""So much noise that the bowl pulls nothing back, as in the many flat directions of a real model."""
+FIRST_LIE = 6
+"""Late enough that peers have learned how long a step takes."""
+NEVER = 1 << 30
+
+
+class Sleeper(Drift):
+    """Covers for its allies from the start, and lies at every step from `begin` on."""
+
+    begin: int = 1
+
+    def gradient(self, honest: Vector, scene: Scene) -> Vector:
+        return super().gradient(honest, scene) if scene.step >= self.begin else honest
+
+
+def swarm(peers: int, begins: list[int], bias: float, **machine: float) -> list[Profile]:
+    allies, profiles = frozenset(range(len(begins))), [Profile(**machine) for _ in range(peers)]
+    for profile, begin in zip(profiles, begins, strict=False):
+        workshop = Workshop(lambda begin=begin: Sleeper(share=bias, begin=begin), 1, allies)
+        profile.parts = Parts(peer=workshop.peer, engine=workshop.engine)
+    return profiles
+
+
+def lies_of(simulation: Simulation, begins: list[int]) -> list[int]:
+    """For each liar, the committed steps that used a false gradient of its own in any slice."""
+    lies = Counter[int]()
+    for block in History(simulation.hosts[-1].store, simulation.run, lambda: None).blocks(1):
+        used = {p for s in (block.work.slices if block.work else ()) for p in bitmap.unpack(s.contributors)}
+        lies.update(peer for peer, begin in enumerate(begins) if peer in used and block.step >= begin)
+    return [lies[peer] for peer, begin in enumerate(begins) if begin != NEVER]
+
+
+def curve(bias: float, audited: bool, peers: int, steps: int) -> dict[str, Any]:
+    """The distance moved along the attackers' direction, and along a typical one, every 10 steps."""
+    begins, points = [FIRST_LIE] * (peers * HOSTILE_PERCENT // 100), []
+    measure = evidence.measure if audited else lambda *_: 0.0
+    # A small swarm would audit more than a large one. It is held to the large one's share.
+    with patch.object(view, "MIN_EXPECTED_AUDITS", 0), patch.object(evidence, "measure", measure):
+        simulation = Simulation(swarm(peers, begins, bias), seed=1, steps=steps, options=FLAT_BOWL)
+        witness, direction = simulation.hosts[-1], drift_direction(simulation.run)
+        for step in range(10, steps + 1, 10):
+            if not simulation.run_until(lambda step=step: simulation.step_of(witness) >= step, 600):
+                raise RuntimeError(f"the swarm stalled before step {step}")
+            moved = witness.engine.model.parameters
+            along = -float(moved @ direction)
+            points.append((step, along, float(np.std(moved + along * direction))))
+            simulation.notes.clear()
+    return {"bias": bias, "audited": audited, "lies": lies_of(simulation, begins), "points": points}
+
+
+def plot(curves: list[dict[str, Any]], path: Path) -> None:
+    from matplotlib.figure import Figure
+
+    figure = Figure(figsize=(12, 3.4), layout="constrained")
+    for axes, bias in zip(figure.subplots(1, len(BIASES), sharey=True), BIASES, strict=True):
+        for found in (found for found in curves if found["bias"] == bias):
+            steps, along, chance = np.array(found["points"]).T
+            name, colour = ("swarmgrad", "tab:blue") if found["audited"] else ("clipping alone", "tab:red")
+            axes.plot(steps, along, colour, label=name)
+            if found["audited"]:
+                axes.fill_between(steps, -2 * chance, 2 * chance, color="0.88", label="chance (2 s.d.)")
+        axes.set_yscale("symlog", linthresh=10)
+        axes.set(title=f"bias: {bias:.1%} of the noise".replace(".0%", "%"), xlabel="step")
+    figure.axes[0].set_ylabel("distance along the attackers' direction")
+    figure.axes[-1].legend(loc="upper left")
+    figure.savefig(path, dpi=110)
+
+
+@dataclass(frozen=True)
+class Trial:
+    peers: int
+    start: str
+    seed: int
+    delay: float
+    gap: int
+
+
+def begins_for(trial: Trial) -> list[int]:
+    hostile = trial.peers * HOSTILE_PERCENT // 100
+    return {
+        "together": [FIRST_LIE] * hostile,
+        "alone": [FIRST_LIE] + [NEVER] * (hostile - 1),
+        "in-turn": [FIRST_LIE + trial.gap * place for place in range(hostile)],
+        # The last of them is the false accuser. The others wait until it has been banned.
+        "sacrifice": [2 * FIRST_LIE] * (hostile - 1) + [NEVER],
+        "sacrifice-alone": [2 * FIRST_LIE] + [NEVER] * (hostile - 1),
+    }[trial.start]
+
+
+def count_lies(trial: Trial) -> dict[str, Any]:
+    begins, work, suspected = begins_for(trial), Counter[type](), dict[int, int]()
+    profiles = swarm(trial.peers, begins, 0.1, delay_seconds=trial.delay)
+    if trial.start.startswith("sacrifice"):
+        profiles[len(begins) - 1].parts = parts_for(
+            "cry-wolf", first_step=2, settings={}, allies=range(len(begins))
+        )
+    simulation = Simulation(profiles, trial.seed, steps=NEVER)
+    witness, liars = simulation.hosts[-1], {peer for peer, begin in enumerate(begins) if begin != NEVER}
+
+    def observe(host: Host, effect: Effect) -> None:
+        seen = host.peer.ctx.view
+        if isinstance(effect, Perform) and not (seen.alert or seen.state.banned):
+            work[type(effect.job)] += 1
+        if (
+            isinstance(effect, Perform)
+            and isinstance(job := effect.job, jobs.Measure)
+            and job.gradient is not None
+        ):
+            signed = job.accusation.statement
+            step = read_as(signed, Input).step
+            if host.number >= len(begins) and signed.signer in liars and step >= begins[signed.signer]:
+                suspected.setdefault(signed.signer, step)
+
+    simulation.observers.append(observe)
+    if not simulation.run_until(lambda: liars <= witness.peer.ctx.view.state.banned, 3600):
+        raise RuntimeError(f"a liar was never banned in {trial}")
+    state = witness.peer.ctx.view.state
+    return {
+        **asdict(trial),
+        "lies": lies_of(simulation, begins),
+        "lies_once_suspected": sum(
+            lies_of(simulation, [suspected.get(p, NEVER) for p in range(len(begins))])
+        ),
+        "blocks_without_a_step": state.height - state.step,
+        "honest_banned": sum(peer >= len(begins) for peer in state.banned),
+        "calm_audits": work[jobs.Recompute],
+        "calm_gradients": work[jobs.Contribute],
+    }
+
+
+def summarize(found: list[dict[str, Any]]) -> str:
+    means = [statistics.mean(trial["lies"]) for trial in found]
+    total, liars = Counter[str](), sum(len(trial["lies"]) for trial in found)
+    for trial in found:
+        total.update({key: value for key, value in trial.items() if isinstance(value, int)})
+    return (
+        f"{found[0]['peers']} peers, {found[0]['start']}: {statistics.mean(means):.2f} "
+        f"+- {statistics.stdev(means) / math.sqrt(len(means)):.2f} lies per liar in {len(means)} trials, "
+        f"{total['lies_once_suspected'] / liars:.2f} of them once audited, "
+        f"{total['blocks_without_a_step'] / len(means):.1f} blocks without a step per trial, audits "
+        f"{total['calm_audits'] / (total['calm_audits'] + total['calm_gradients']):.1%} of calm compute, "
+        f"{total['honest_banned']} honest peers banned"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("what", choices=["curves", "lies"])
+    parser.add_argument("--peers", type=int, default=20)
+    parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--steps", type=int, default=5000, help="curves: the length of each run")
+    parser.add_argument("--plot", type=Path, help="curves: the picture to write")
+    starts = ["together", "alone", "in-turn", "sacrifice", "sacrifice-alone"]
+    parser.add_argument(
+        "--starts", nargs="+", default=starts[:2], choices=starts, help="lies: how liars begin"
+    )
+    parser.add_argument("--trials", type=int, default=20)
+    parser.add_argument("--gap", type=int, default=40, help="lies: steps between liars that start in turn")
+    parser.add_argument(
+        "--delay", type=float, default=0.005, help="lies: one-way seconds. A gradient takes 0.05"
+    )
+    args = parser.parse_args()
+    with ProcessPoolExecutor(args.jobs) as pool:
+        if args.what == "lies":
+            for start in args.starts:
+                trials = [Trial(args.peers, start, seed, args.delay, args.gap) for seed in range(args.trials)]
+                print(summarize(list(pool.map(count_lies, trials))), flush=True)
+            return
+        cases = [(bias, audited, args.peers, args.steps) for bias in BIASES for audited in (True, False)]
+        curves = list(pool.map(curve, *zip(*cases, strict=True)))
+    for found in curves:
+        print(json.dumps({**found, "points": np.round(found["points"], 2).tolist()}))
+    if args.plot:
+        plot(curves, args.plot)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,128 @@
+"""Does a real swarm learn as well as one process, and does it tolerate honest machines that differ?
+
+    python benchmarks/learning.py loss TEXT --peers 16 --seeds 3
+    python benchmarks/learning.py machines TEXT --steps 2000
+
+`loss` compares `swarmgrad local` with PyTorch's AdamW in fp32, on the same batches and schedule.
+`machines` trains a small ReLU model on peers with different thread counts and vector instructions.
+Each exits with 1 if its target is missed.
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from swarmgrad.node.home import Home
+from swarmgrad.node.shelf import Shelf
+from swarmgrad.numeric.model import learning_rate
+from swarmgrad.tasks.base import Machine
+from swarmgrad.tasks.registry import load_task
+
+TARGET = 0.01
+MIXED_MACHINES = """
+[task]
+activation = "relu"
+width = 32
+layers = 2
+context = 32
+batch = 8
+
+[[peer]]
+numbers = [1, 5]
+threads = 2
+
+[[peer]]
+numbers = [2, 5]
+env = { ATEN_CPU_CAPABILITY = "avx2", MKL_ENABLE_INSTRUCTIONS = "AVX2", ONEDNN_MAX_CPU_ISA = "AVX2" }
+
+[[peer]]
+numbers = [3, 4]
+env = { ATEN_CPU_CAPABILITY = "default", MKL_CBWR = "COMPATIBLE", ONEDNN_MAX_CPU_ISA = "SSE41" }
+
+[[peer]]
+number = 4
+threads = 3
+"""
+
+
+def run_swarm(folder: Path, *options: object) -> dict[str, Any]:
+    """The report of `swarmgrad local`, which fails if honest peers ever held different bytes."""
+    command = [sys.executable, "-m", "swarmgrad", "local", "--dir", folder, *options]
+    subprocess.run([str(word) for word in command], check=True, stdout=subprocess.DEVNULL)
+    return json.loads((folder / "report.json").read_text())
+
+
+def loss_in_one_process(home: Home) -> float:
+    """Every founder's batch counts here, including any that came too late for the swarm."""
+    import torch
+
+    run = home.run()
+    task, spec = load_task(run.task, Machine(Shelf(home.shards).path)), run.optimizer
+    weights, betas = torch.tensor(task.initial()), (spec.momentum, spec.beta2)
+    optimizer = torch.optim.AdamW([weights], betas=betas, eps=spec.epsilon, weight_decay=spec.weight_decay)
+    for step in range(1, run.steps + 1):
+        total = np.zeros(len(weights), np.float32)
+        for peer in range(len(run.founders)):
+            total += task.gradient(weights.numpy(), run.batch_seed(step, peer), 1.0)
+        weights.grad = torch.from_numpy(total / len(run.founders))
+        optimizer.param_groups[0]["lr"] = learning_rate(spec, step - 1)
+        optimizer.step()
+    return task.loss(weights.numpy())
+
+
+def compare_losses(args: argparse.Namespace, folder: Path) -> bool:
+    runs = []
+    with ProcessPoolExecutor(args.seeds) as pool:
+        for seed in range(args.seeds):
+            options = "--data", args.text, "--peers", args.peers, "--seed", seed
+            report = run_swarm(folder / str(seed), *options, *(("--steps", args.steps) if args.steps else ()))
+            print(
+                f"seed {seed}: swarm {report['last_loss']:.4f}, {report['honest_share']:.1%} used", flush=True
+            )
+            runs.append((report, pool.submit(loss_in_one_process, Home(folder / str(seed) / "peers" / "0"))))
+    swarm, alone = [report["last_loss"] for report, _ in runs], [loss.result() for _, loss in runs]
+    excess = statistics.mean(swarm) / statistics.mean(alone) - 1
+    print("one process:", " ".join(f"{loss:.4f}" for loss in alone))
+    print(f"{runs[0][0]['steps']} steps, {Home(folder / '0/peers/0').run().precision}: {excess:+.2%}")
+    return excess <= TARGET
+
+
+def mix_machines(args: argparse.Namespace, folder: Path) -> bool:
+    scenario = folder / "machines.toml"
+    scenario.write_text(MIXED_MACHINES)
+    options = "--data", args.text, "--peers", 6, "--steps", args.steps or 2000, "--scenario", scenario
+    report = run_swarm(folder / "run", *options)
+    lines = (
+        line for file in folder.glob("run/peers/*/events.jsonl") for line in file.read_text().splitlines()
+    )
+    suspicions = sum(json.loads(line)["event"] == "suspect" for line in lines)
+    shown = ("steps", "first_loss", "last_loss", "honest_share", "banned", "suspended")
+    print({key: report[key] for key in shown} | {"suspicions": suspicions})
+    return not (report["banned"] or report["suspended"])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("what", choices=["loss", "machines"])
+    parser.add_argument("text", type=Path)
+    parser.add_argument("--peers", type=int, default=16)
+    parser.add_argument(
+        "--steps", type=int, help="by default, the swarm's own for `loss` and 2000 for `machines`"
+    )
+    parser.add_argument("--seeds", type=int, default=3)
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name:
+        met = (compare_losses if args.what == "loss" else mix_machines)(args, Path(name))
+    sys.exit(0 if met else 1)
+
+
+if __name__ == "__main__":
+    main()
