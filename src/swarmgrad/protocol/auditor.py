@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from swarmgrad.crypto import draws
-from swarmgrad.crypto.hashing import Blob, derive
+from swarmgrad.crypto.hashing import Blob, derive, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Floats
 from swarmgrad.protocol import evidence
@@ -20,6 +20,10 @@ from swarmgrad.protocol.statements import FINGERPRINT_BYTES, Accusation, AuditNo
 
 SECOND_AUDIT_SHARE = 0.5
 """How often an auditor also recomputes the whole tile, in case its first auditor was friendly."""
+MAX_REPLACING_SHARE = 0.25
+RESERVE_SECONDS = 0.15
+VOLUNTEER_SHARE = 0.35
+"""Once a cheat has been found, this share of idle peers audit without being drawn. Nobody waits for them."""
 
 
 def _senders(tiles: Iterable[HeldTile]) -> set[PeerId]:
@@ -29,22 +33,37 @@ def _senders(tiles: Iterable[HeldTile]) -> set[PeerId]:
 class Auditor:
     """It outlives its height by one block, so that a hasty commit does not cancel an audit."""
 
-    def __init__(self, stage: Stage, column: Column, court: Court, fetcher: Fetcher) -> None:
+    def __init__(self, stage: Stage, column: Column, court: Court, fetcher: Fetcher, *, idle: bool) -> None:
         self.stage, self.column, self.court, self.fetcher = stage, column, court, fetcher
         self.scope = stage.ctx.forever.child()
         self.ticket = stage.ctx.options.identity.bls_sign(stage.view.ticket_message)
+        self._draw = draws.fraction(digest(self.ticket))
         self._secret = derive("audit", stage.ctx.options.secret, stage.height)
+        watching = idle and stage.view.state.height < stage.view.state.watch_until
+        self._volunteering = watching and draws.fraction(derive("volunteer", self._secret)) < VOLUNTEER_SHARE
         self._audits: list[_Audit] = []
         self._followed: set[Recipe] = set()
+        self._thrifty = not idle and not stage.view.alert
+        """A gradient takes most of a step, so one more than my share would make me late for the next."""
+        self._called_up: bool | None = None
 
     @property
     def drawn(self) -> bool:
         stage = self.stage
-        return stage.ctx.me in stage.grid.voters and stage.view.is_drawn(self.ticket, stage.round)
+        return stage.ctx.me in stage.grid.voters and self._draw < stage.view.audit_share(stage.round)
+
+    @property
+    def replaces_gradient(self) -> bool:
+        """I audit instead of contributing. Other drawn peers that are short of time stand in reserve."""
+        return self._thrifty and self.drawn and self._draw < MAX_REPLACING_SHARE
+
+    @property
+    def active(self) -> bool:
+        return self._volunteering or self.drawn
 
     def review(self) -> None:
         """Call at the start, and whenever tiles arrive or the round changes."""
-        if not self.drawn:
+        if not self.active:
             return
         if not any(audit.held for audit in self._audits):
             self._find_input()
@@ -56,13 +75,28 @@ class Auditor:
     def _find_input(self) -> None:
         stage, column = self.stage, self.column
         ready = [column.tiles[fingerprint] for fingerprint in column.ready.values()]
-        if not self._audits:
+        free = not self._thrifty or self._is_called_up()
+        if not self._audits and (free or self.replaces_gradient):
             self._begin(set(stage.grid.place) - stage.view.benched)
         present = _senders(ready) if column.reported else set()
-        if present and not (self._audits and self._audits[-1].target in present):
+        if free and present and not (self._audits and self._audits[-1].target in present):
             self._begin(present)
         if self._audits:
             self._inspect(self._audits[-1], ready)
+
+    def _is_called_up(self) -> bool:
+        """Whether the step seems to be waiting for audits: its slices are done, and no block has followed."""
+        stage = self.stage
+
+        def call_up() -> None:
+            self._called_up = "proposal" not in stage.marks
+            self.review()
+
+        if self._called_up is None and "slice" in stage.marks:
+            self._called_up = False
+            exchange = stage.elapsed - stage.marks.get("inputs", 0)
+            stage.scope.after(RESERVE_SECONDS + 2 * exchange, call_up)
+        return bool(self._called_up) or stage.round > 1
 
     def _follow_plan(self, recipe: Recipe) -> None:
         """An owner could dodge me with a late tile, or show me one version and have another planned."""
@@ -96,7 +130,7 @@ class Auditor:
     def _inspect(self, audit: "_Audit", tiles: Iterable[HeldTile]) -> None:
         view = self.stage.view
         # When everybody audits, each checks fewer tiles, so that the swarm moves no more bundles than usual.
-        share = SECOND_AUDIT_SHARE * (view.run.rules.audit_rate if view.alert else 1)
+        share = SECOND_AUDIT_SHARE * (view.run.rules.audit_rate if view.alert else self.drawn)
         for held in tiles:
             if audit.target in _senders([held]):
                 return audit.inspect(held, thorough=draws.fraction(derive("second", self._secret)) < share)
@@ -164,14 +198,14 @@ class _Audit:
         reaudit = partial(auditor.court.reaudit, held.signed, attestation)
         self._demand(held, held.tile.bundle, len(held.tile.inputs), reaudit)
 
-    def _demand(self, held: HeldTile, digest: bytes, inputs: int, then: Callable[[Blob], None]) -> None:
+    def _demand(self, held: HeldTile, name: bytes, inputs: int, then: Callable[[Blob], None]) -> None:
         def obtained(blob: Blob) -> None:
             self.withheld = False
             then(blob)
 
         auditor, size = self._auditor, inputs * self._stage.codec.size("input")
         self.withheld = True
-        auditor.fetcher.get(digest, size, auditor.scope, obtained, [held.signed.signer], exclusive=True)
+        auditor.fetcher.get(name, size, auditor.scope, obtained, [held.signed.signer], exclusive=True)
 
     def _compare(self) -> None:
         if self._input is None or self._gradient is None:
@@ -180,7 +214,7 @@ class _Audit:
         self._input = self._gradient = None
 
         def passed() -> None:
-            if stage.scope.open:
+            if stage.scope.open and self._auditor.drawn:
                 stage.tell_leader(AuditNote(stage.height, self._auditor.ticket, self.target))
 
         self._auditor.court.examine(

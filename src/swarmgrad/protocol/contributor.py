@@ -13,7 +13,6 @@ from swarmgrad.protocol.statements import Input
 
 COMPUTE_BOUND_SHARE = 0.35
 """Above this share of a step, a second gradient no longer hides behind the exchange."""
-MAX_SKIPPING_SHARE = 0.25
 
 
 class Contributor:
@@ -23,14 +22,15 @@ class Contributor:
         self._seconds = 0.0
         self._misses = 0
 
+    @property
+    def compute_bound(self) -> bool:
+        return self._seconds > COMPUTE_BOUND_SHARE * self._ctx.step_seconds
+
     def begin(self, stage: Stage, auditing: bool, then: Callable[[], None]) -> None:
-        """`then` runs once I have nothing more to send, whether or not I contributed."""
+        """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
         ctx, view = self._ctx, stage.view
         owners = [stage.grid.owner(stage.row, column) for column in range(stage.grid.columns)]
-        compute_bound = self._seconds > COMPUTE_BOUND_SHARE * ctx.step_seconds
-        if ctx.me in view.benched or (
-            auditing and compute_bound and view.audit_share(0) <= MAX_SKIPPING_SHARE
-        ):
+        if auditing or ctx.me in view.benched:
             # This shows that I audit, but not whom: the target may be in any row.
             stage.post(owners, Abstain(stage.height))
             self._misses -= 1

@@ -79,7 +79,8 @@ class Height:
         self._slices = Slices(stage)
         rows = stage.grid.rows_owned(stage.ctx.me) if stage.training else []
         self._owned = {row: TileOwner(stage, row) for row in rows}
-        self.auditor = Auditor(stage, self._column, services.court, services.fetcher)
+        idle = not services.contributor.compute_bound
+        self.auditor = Auditor(stage, self._column, services.court, services.fetcher, idle=idle)
         self._plan: tuple[Signed, Plan] | None = None
         self._round = stage.round
         self._hurried = self._timed = False
@@ -89,7 +90,7 @@ class Height:
         """Another peer has proposed a block with my state hash."""
         self.dirty = True
         if stage.training:
-            services.contributor.begin(stage, self.auditor.drawn, self._contributed)
+            services.contributor.begin(stage, self.auditor.replaces_gradient, self._contributed)
 
     def touch(self) -> None:
         self.dirty = True
@@ -124,7 +125,7 @@ class Height:
                 self._owned[place[0]].on_input(signed, statement, blob)
             case Tile() if blob and stage.training:
                 self._column.on_tile(signed, statement, blob)
-                self.dirty |= self.auditor.drawn
+                self.dirty |= self.auditor.active
             case Attestation() if stage.training:
                 if statement.row in self._owned:
                     self._owned[statement.row].on_attestation(signed, statement)

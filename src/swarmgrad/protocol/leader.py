@@ -30,7 +30,7 @@ from swarmgrad.protocol.tally import Tally
 ENTRIES_PER_PEER = 8
 DOCKETS_PER_PEER, DOCKET_BYTES_PER_PEER = 32, 1 << 19
 IDLE_SECONDS = 0.25
-AUDIT_SLACK = 0.25
+AUDIT_SLACK = 0.4
 
 
 class Leader:
@@ -162,7 +162,7 @@ class Leader:
         hoped = view.audit_share(0) * len(stage.grid.voters) * (0.7 if view.alert else 0.5)
         if len(self._notes) < hoped:
             if self._audits_due is None:
-                delay = JITTER_SECONDS + AUDIT_SLACK * stage.elapsed
+                delay = JITTER_SECONDS + AUDIT_SLACK * (stage.elapsed - stage.marks.get("inputs", 0))
                 self._audits_due = stage.ctx.now + delay
                 stage.scope.after(delay, self.review)
             if stage.ctx.now < self._audits_due or len(self._notes) < view.min_audits:
