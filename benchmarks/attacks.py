@@ -20,6 +20,7 @@ from statistics import mean
 
 from swarmgrad.lab.attacks import BUILT_IN
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
+from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.protocol.grid import HOSTILE_PERCENT
 from swarmgrad.protocol.run import Rules
 
@@ -45,9 +46,13 @@ def simulate(options: argparse.Namespace, attack: str, seed: int) -> Result:
     skirmish = Skirmish(
         None if name == CALM else name, options.peers, options.steps, seed, settings,
         Rules(mesh_peers=options.mesh_peers), options.gradient_seconds,
-    ).run()  # fmt: skip
+    )  # fmt: skip
+    try:
+        skirmish.run()
+    except BrokenPromise as error:
+        return Result(0, len(skirmish.banned), 0, [str(error)])
     suspended = skirmish.suspended.keys() - skirmish.attackers
-    return Result(skirmish.goodput, len(skirmish.banned), len(suspended), skirmish.violations)
+    return Result(skirmish.goodput, len(skirmish.banned), len(suspended), [])
 
 
 def processes(options: argparse.Namespace, attack: str, seed: int) -> Result:

@@ -9,6 +9,7 @@ from swarmgrad.protocol.blocks import Equivocation, Finding
 from swarmgrad.protocol.grid import hostile_odds
 from swarmgrad.protocol.state import FIRST_SUSPENSION_BLOCKS
 from swarmgrad.protocol.statements import Attestation, Charge, read
+from swarmgrad.protocol.view import BRIEF_BENCH_BLOCKS
 
 LIFE = cases.TERMS * cases.TERM_BLOCKS
 
@@ -225,9 +226,17 @@ def test_lesser_charges_veto_nothing(court):
     assert not vetoes(court, small, challenge(court), court.accusation(2, claim, Charge.SLICE, recipe=recipe))
     assert not court.view.benched and not court.view.alert
     committed = court.input(1)[0]
+    court.wait(2)
+    court.state.step += 2
+    assert not vetoes(court, court.accusation(4, committed))
+
+
+def test_a_lie_in_the_last_step_vetoes_this_one_and_a_wrong_tile_does_not(court):
+    given, tile = court.input(1)[0], court.tile(2)[0]
     court.commit()
     court.state.step += 1
-    assert not vetoes(court, court.accusation(4, committed))
+    assert not vetoes(court, court.accusation(0, tile, Charge.TILE))
+    assert vetoes(court, court.accusation(4, given))
 
 
 def test_one_step_cannot_be_vetoed_without_end(court):
@@ -243,7 +252,9 @@ def test_a_veto_that_comes_to_nothing_ends_vetoes_for_a_while(court, finding):
     accusation = accuse(court)
     court.wait(cases.OVERDUE_BLOCKS) if finding is None else decide(court, accusation, finding)
     assert not vetoes(court, court.accusation(2, court.input(3)[0]))
-    assert 3 not in court.view.benched and not court.view.alert
+    assert 3 in court.view.benched and not court.view.alert
+    court.wait(BRIEF_BENCH_BLOCKS)
+    assert court.view.benched == court.state.suspended("contributor")
     court.wait(cases.WARY_BLOCKS)
     assert vetoes(court, court.accusation(4, court.input(5)[0]))
 

@@ -26,6 +26,8 @@ OVERDUE_BLOCKS = 4
 """A sound case takes one or two blocks, so a jury that has sat this long suggests a sham."""
 ALERT_BLOCKS = 8
 WARY_BLOCKS = 64
+WATCH_BLOCKS = 8192
+"""A cheat rarely comes alone, so idle peers audit more for this long after one is found."""
 MAX_VETOES = 6
 
 _NAMES = {Charge.GRADIENT: "wrong gradient", Charge.TILE: "wrong tile", Charge.SLICE: "wrong slice"}
@@ -63,8 +65,12 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     step = state.step if isinstance(subject, Recipe) else subject.step
     # A charge of poison acts before its trial, if it comes from a peer that has never lost a case.
     poison = accusation.gross and accusation.charge in (Charge.GRADIENT, Charge.TILE)
-    heeded = poison and view.trusting and term is None
-    case = Case(signed, accusation.charge, accusation.gross, accused, step, state.height, heeded=heeded)
+    credible = poison and term is None
+    heeded = credible and view.trusting
+    case = Case(
+        signed, accusation.charge, accusation.gross, accused, step, state.height,
+        credible=credible, heeded=heeded,
+    )  # fmt: skip
     state.cases[signed.digest] = case
     if challenge:
         state.suspend(accuser, "challenger", doubling=False)
@@ -90,7 +96,9 @@ def _punished(state: State, peer: PeerId, subject: Input | Tile | Recipe) -> boo
 def justifies_veto(view: View, news: Iterable[News]) -> bool:
     """Whether a block's new cases are grounds to drop the step at hand and redo it without the accused."""
     opened = [item.case for item in news if item.event == "accused" and item.case]
-    fresh = any(case.heeded and case.step > view.state.step for case in opened)
+    # An audit often ends just after its step, and a steady liar is then in the step at hand as well.
+    oldest = {Charge.GRADIENT: view.state.step, Charge.TILE: view.state.step + 1}
+    fresh = any(case.heeded and case.step >= oldest[case.charge] for case in opened)
     return fresh and view.state.vetoes < MAX_VETOES
 
 
@@ -122,7 +130,7 @@ def rule(view: View, state: State, verdict: Verdict) -> list[News]:
         return []
     if verdict.finding is Finding.GUILTY:
         if case.charge is not Charge.SLICE:
-            state.alert_until = state.height + ALERT_BLOCKS
+            state.alert_until, state.watch_until = state.height + ALERT_BLOCKS, state.height + WATCH_BLOCKS
         return [news for peer in case.accused for news in _ban(state, peer, _NAMES[case.charge], case)]
     _doubt(state, case)
     if verdict.finding is Finding.SLOPPY:
@@ -155,7 +163,7 @@ def _doubt(state: State, case: Case) -> None:
     if case.heeded:
         if state.height >= state.wary_until:
             state.alert_until = 0
-        state.wary_until = state.height + WARY_BLOCKS
+        state.wary_until, state.watch_until = state.height + WARY_BLOCKS, state.height + WATCH_BLOCKS
 
 
 def _expire(state: State, case: Case) -> list[News]:

@@ -25,8 +25,10 @@ class Case(Struct, frozen=True):
     panels: tuple[tuple[PeerId, ...], ...] = ()
     """Every jury drawn so far. The case waits in line while there is none."""
     redraw_at: int = 0
+    credible: bool = False
+    """A gross charge of poison, by an accuser with a clean record."""
     heeded: bool = False
-    """It acts before its trial: a gross charge, by an accuser with a clean record, in trusting times."""
+    """It acts in full before its trial: it is credible, and was made while accusers were trusted."""
 
     @property
     def accuser(self) -> PeerId:
@@ -86,6 +88,7 @@ class State(Struct, kw_only=True):
     judged: dict[PeerId, int] = {}
     """For each peer, the height up to which its statements have been punished."""
     alert_until: int = 0
+    watch_until: int = 0
     wary_until: int = 0
     vetoes: int = 0
 

@@ -21,6 +21,8 @@ from swarmgrad.protocol.statements import AuditNote, Certified, Charge, read_as
 MIN_EXPECTED_AUDITS = 4
 MAX_REQUIRED_AUDITS = 4
 FAVOURED_ROUNDS = 4
+BRIEF_BENCH_BLOCKS = 3
+"""Even a wary swarm does without the accused for as long as a sound case takes."""
 
 
 class Forged(Invalid):
@@ -86,8 +88,13 @@ class View:
     @cached_property
     def benched(self) -> frozenset[PeerId]:
         """Seated peers whose gradients are not wanted."""
-        cases = self.state.cases.values() if self.trusting else ()
-        accused = {case.accused[0] for case in cases if case.charge is Charge.GRADIENT and case.heeded}
+        accused = {
+            case.accused[0]
+            for case in self.state.cases.values()
+            if case.charge is Charge.GRADIENT
+            and case.credible
+            and ((case.heeded and self.trusting) or self.height <= case.opened + BRIEF_BENCH_BLOCKS)
+        }
         return frozenset(accused | self.state.suspended("contributor"))
 
     @cached_property

@@ -46,7 +46,9 @@ class Scene:
         """The true gradient of any peer's batch at this step."""
         point = self.parameters if parameters is None else parameters
         effort = self.effort if peer == self.me else FULL_EFFORT
-        return np.array(self.engine.gradient(point, self.step, peer, effort))
+        # Straight from the task, so that a scenario's slow machines do not make a studious attacker late.
+        seed = self.view.run.batch_seed(self.step, peer)
+        return np.array(self.engine.task.gradient(point, seed, effort / FULL_EFFORT))
 
     def noise(self, honest: Vector) -> float:
         """How far one batch's gradient lies from the mean of all, judged from mine and one other."""

@@ -1,21 +1,19 @@
 """One attack on a simulated swarm, and what came of it."""
 
-from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
-from swarmgrad.node.history import commits
 from swarmgrad.protocol import bitmap
-from swarmgrad.protocol.blocks import decode_block
 from swarmgrad.protocol.effects import Effect, Note
 from swarmgrad.protocol.grid import HOSTILE_PERCENT
 from swarmgrad.protocol.run import Rules
 
 FIRST_STEP = 2
-SECONDS_PER_STEP = 5
-"""A swarm that needs more simulated time than this, some thirty calm steps, counts as stalled."""
+STALL_SECONDS, STALL_GRADIENTS = 4.5, 10
+"""A swarm whose mean step takes longer than these two together counts as stalled."""
 
 
 @dataclass
@@ -37,7 +35,6 @@ class Skirmish:
         self.finished: set[int] = set()
         self.banned: dict[int, str] = {}
         self.suspended: dict[int, str] = {}
-        self.hashes: defaultdict[int, set[str]] = defaultdict(set)
         self.applied_at: dict[int, float] = {}
         profiles = [Profile(self.gradient_seconds) for _ in range(self.peers)]
         for peer in self.attackers if self.attack else ():
@@ -48,6 +45,7 @@ class Skirmish:
             profiles, self.seed, steps=self.steps, rules=self.rules, task=self.task, options=self.task_options
         )
         self.simulation.observers.append(self._observe)
+        self.checker = Checker(self.simulation, frozenset(self.attackers))
 
     def _observe(self, host: Host, effect: Effect) -> None:
         if not isinstance(effect, Note) or host.number in self.attackers:
@@ -56,7 +54,6 @@ class Skirmish:
         if effect.event == "finished":
             self.finished.add(host.number)
         elif effect.event == "applied":
-            self.hashes[fields["step"]].add(fields["state_hash"])
             self.applied_at.setdefault(fields["step"], self.simulation.now)
         elif effect.event in ("banned", "suspended"):
             getattr(self, effect.event)[fields["peer"]] = fields["reason"]
@@ -64,8 +61,14 @@ class Skirmish:
     def _all_finished(self) -> bool:
         return len(self.finished) >= self.peers - len(self.attackers)
 
+    @property
+    def _patience(self) -> float:
+        return (STALL_SECONDS + STALL_GRADIENTS * self.gradient_seconds) * (self.steps + 4)
+
     def run(self) -> "Skirmish":
-        self.simulation.run_until(self._all_finished, SECONDS_PER_STEP * (self.steps + 4))
+        """Raises `BrokenPromise` at a fork, an honest ban, an unaudited commit or a stall."""
+        if not self.simulation.run_until(self._all_finished, self._patience):
+            raise BrokenPromise(f"stalled at step {max(self.applied_at, default=0)}")
         return self
 
     def run_until_caught(self) -> "Skirmish":
@@ -73,7 +76,7 @@ class Skirmish:
         simulation = self.simulation
         simulation.run_until(
             lambda: self.banned.keys() >= self.attackers or self._all_finished(),
-            SECONDS_PER_STEP * self.steps,
+            self._patience,
         )
         self.steps = min(self.steps, max(self.applied_at, default=0) + 3)
         for host in simulation.hosts:
@@ -82,21 +85,12 @@ class Skirmish:
         return self.run()
 
     @property
-    def violations(self) -> list[str]:
-        found = [f"a fork at step {step}" for step, hashes in self.hashes.items() if len(hashes) > 1]
-        found += [f"honest peer {peer} was banned" for peer in self.banned.keys() - self.attackers]
-        if not self._all_finished():
-            found.append(f"stalled at step {max(self.applied_at, default=0)}")
-        return found
-
-    @property
     def goodput(self) -> float:
         """Honest gradients in committed steps for each simulated second of the attack."""
         used = 0.0
-        for commit in commits(self.simulation.hosts[0].store):
-            block = decode_block(commit.block)
+        for block in self.checker.blocks:
             if block.work and block.step >= FIRST_STEP:
                 slices = [set(bitmap.unpack(result.contributors)) for result in block.work.slices]
                 used += sum(len(peers - self.attackers) for peers in slices) / len(slices)
-        end = self.applied_at.get(self.steps, self.simulation.now)
+        end = self.applied_at[self.steps]
         return used / (end - self.applied_at.get(FIRST_STEP - 1, 0))

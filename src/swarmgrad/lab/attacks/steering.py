@@ -92,7 +92,8 @@ class Sift(Attack):
         if not (isinstance(given, Input) and blob and blob.size == codec.size("input") and self.ctx.seated):
             return True
         column = view.grid.place[self.ctx.me][1]
-        leaning = codec.decode("input", column, blob.data) @ codec.take(column, drift_direction(view.run))
-        self._leanings[given.height].append(float(leaning))
+        aim = codec.take(column, drift_direction(view.run))
+        leaning = float(codec.decode("input", column, blob.data) @ aim)
+        self._leanings[given.height].append(leaning)
         self._leanings.pop(given.height - 2, None)
-        return bool(leaning >= median(self._leanings[given.height - 1] or [leaning]))
+        return leaning >= median(self._leanings[given.height - 1] or [leaning])
