@@ -18,7 +18,7 @@ from swarmgrad.protocol.fetch import Fetcher, Server
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantTile
-from swarmgrad.protocol.pacemaker import Pacemaker
+from swarmgrad.protocol.pacemaker import Pacemaker, backoff
 from swarmgrad.protocol.recovery import Recovery
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.slices import Slices
@@ -108,7 +108,7 @@ class Height:
             stage.scope.after(patience / 2, self._column.report)
 
         usual = stage.ctx.pace.typical("tiles", stage.ctx.step_seconds)
-        patience = (MIN_FALLBACK_SECONDS + 2 * max(usual, stage.elapsed)) * (1 + stage.view.state.redraws)
+        patience = (MIN_FALLBACK_SECONDS + 2 * max(usual, stage.elapsed)) * backoff(stage, 0)
         stage.scope.after(patience, close_tiles)
 
     def on_statement(
@@ -293,7 +293,11 @@ class Height:
             hint = None if candidate.proposal.justification else self._slices.hint
             services.vault.secure(stage.step, work, self.touch, hint)
         may_vote = services.recovery.may_vote(stage.round)
-        self._pacemaker.expect(self._awaited())
+        # Time spent waiting out the fallback says nothing of how fast the swarm is.
+        worked = stage.elapsed if self._timed else stage.marks.get("gradient", 0)
+        self._pacemaker.expect(self._awaited(), worked)
+        if stage.doomed:
+            self._leader.give_up()
         self._pacemaker.check_round(
             services.census.sitting_out(stage.round) | (set() if may_vote else {stage.ctx.me})
         )

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from swarmgrad.protocol.agreement import Agreement
 from swarmgrad.protocol.grid import quorum
 from swarmgrad.protocol.leader import IDLE_SECONDS
+from swarmgrad.protocol.ledger import REDRAW_ROUND
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import Vote
@@ -18,6 +19,11 @@ OUTLIER = 4
 """A wait counts for at most this many times my patience, so that a pause does not set the next timeout."""
 
 
+def backoff(stage: Stage, timeouts: int) -> float:
+    """Only rounds that timed out lengthen a wait. One redraw is usually for the dead, not the slow."""
+    return float(BACKOFF ** min(timeouts + 2 * max(0, stage.view.state.redraws - 1), 12))
+
+
 class Pacemaker:
     def __init__(self, stage: Stage, agreement: Agreement, on_nudge: Callable[[], None]) -> None:
         self._stage, self._agreement, self._on_nudge = stage, agreement, on_nudge
@@ -26,14 +32,20 @@ class Pacemaker:
         self._since = self._patience = 0.0
         self._own_seconds: float | None = None
         self._timer = stage.scope.child()
-        self._wishes = 0
+        self._wishes = self._timeouts = 0
+        self._timed_out = False
         self._collector: PeerId | None = None
         self._bounces: defaultdict[PeerId, set[PeerId]] = defaultdict(set)
 
-    def expect(self, what: str | None) -> None:
-        """Say what I now wait for from the leader. Each new thing, and each new round, restarts the clock."""
+    def expect(self, what: str | None, worked: float) -> None:
+        """Say what I now wait for from the leader. Each new thing, and each new round, restarts the clock.
+
+        `worked` is how long my own part of the step took, which stands in for waits that I have never timed.
+        """
         stage, ctx = self._stage, self._stage.ctx
         if stage.round != self._round:
+            self._timeouts += self._timed_out
+            self._timed_out = False
             self._round, self._wishes, self._collector = stage.round, 0, None
         elif what == self._waiting:
             return
@@ -44,13 +56,15 @@ class Pacemaker:
         self._timer = stage.scope.child()
         if what:
             if self._own_seconds is None:
-                self._own_seconds = min(stage.elapsed, OUTLIER * ctx.step_seconds)
+                self._own_seconds = min(worked, OUTLIER * ctx.step_seconds)
             usual = ctx.pace.typical(what, max(0.5, self._own_seconds))
-            failures = min(stage.round + 2 * stage.view.state.redraws, 12)
-            self._patience = max(MIN_PATIENCE_SECONDS, 2 * usual, self._own_seconds / 4) * BACKOFF**failures
+            self._patience = max(MIN_PATIENCE_SECONDS, 2 * usual, self._own_seconds / 4) * backoff(
+                stage, self._timeouts
+            )
             self._timer.after(self._patience + (0 if stage.training else IDLE_SECONDS), self._remind)
 
     def _remind(self) -> None:
+        self._timed_out = True
         self._nudge()
         self._timer.after(self._patience, lambda: self._give_up(self._patience))
 
@@ -78,12 +92,12 @@ class Pacemaker:
         return stage.grid.relays(ctx.me, peer) - ctx.down <= self._bounces[peer]
 
     def check_round(self, sitting_out: set[PeerId]) -> None:
-        """A round that cannot succeed gets no timeout: its leader is gone, or too few will vote in it."""
+        """A round that cannot succeed gets no timeout: its leader, a column or a quorum is missing."""
         stage, ctx = self._stage, self._stage.ctx
         if self._collector is not None:
             if self._lost(self._collector) and not self._lost(self._collectors()[0]):
                 self._wish()
-        elif self._lost(stage.leader):
+        elif self._lost(stage.leader) or (stage.round < REDRAW_ROUND and stage.doomed):
             self._wish()
         elif sitting_out:
             known = stage.grid.voters & {ctx.me, *ctx.links, *ctx.down}

@@ -162,7 +162,7 @@ class Peer:
         except Invalid as error:
             if isinstance(error, Forged) and author not in (NOBODY, self.ctx.me):
                 neighbourhood.ignored.add(author)
-            if sender == self.ctx.me:
+            if author == self.ctx.me == sender:
                 self.ctx.note("ignored", reason=str(error))
             elif author == sender:
                 neighbourhood.rejected(sender, str(error))

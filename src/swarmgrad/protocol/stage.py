@@ -53,6 +53,16 @@ class Stage:
     def elapsed(self) -> float:
         return self.ctx.now - self.started
 
+    @property
+    def doomed(self) -> bool:
+        """So much of a column is known to be gone that only a new layout can help."""
+        down = self.ctx.down
+        return (
+            self.training
+            and 2 * len(down) >= self.grid.rows - len(self.view.state.banned)
+            and any(2 * len(down.intersection(column)) >= len(column) for column in self.grid.column_voters)
+        )
+
     def model_matches(self, block: Block) -> bool:
         return (block.state_hash, block.checkpoint) == (self.model.state_hash, self.model.checkpoint)
 
