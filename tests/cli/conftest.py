@@ -72,7 +72,8 @@ class Collective:
 
     def __init__(self, folder):
         self.folder = folder
-        self.environment = {**os.environ, "PYTHONPATH": str(folder), "HOME": str(folder)}
+        modules = os.pathsep.join([str(folder), *filter(None, [os.environ.get("PYTHONPATH")])])
+        self.environment = {**os.environ, "PYTHONPATH": modules, "HOME": str(folder)}
         self._processes = []
 
     def command(self, *words):

@@ -1,6 +1,7 @@
 """`swarmgrad export`: write the latest parameters that a peer holds."""
 
 import os
+import shutil
 import tempfile
 from argparse import ArgumentParser, Namespace
 from collections.abc import Iterator
@@ -73,7 +74,12 @@ def _atomically(target: Path) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(prefix=".export-", dir=target.parent) as folder:
         draft = Path(folder, "draft")
         yield draft
+        # safetensors makes its files private, although a model is for sharing.
+        ordinary = Path(folder, "ordinary")
+        ordinary.touch()
         for path in (*draft.rglob("*"), draft):
+            if path.is_file():
+                shutil.copymode(ordinary, path)
             descriptor = os.open(path, os.O_RDONLY)
             os.fsync(descriptor)
             os.close(descriptor)

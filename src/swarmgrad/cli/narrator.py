@@ -21,6 +21,7 @@ _SENTENCES = {
     "unreachable": "No peer can be reached ({reason}). Still trying.",
     "refused": "Not admitted: {reason}.",
     "downloading": "Downloading the model of step {step}.",
+    "stocking": "Downloading the task's files: {held} of {shards} are here.",
     "diverged": "This machine's model differs from the swarm's at step {step}. Fetching the swarm's.",
     "disk": "The disk is in trouble: {reason}.",
     "resumed": "Taking part from step {step}.",

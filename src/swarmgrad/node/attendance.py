@@ -18,6 +18,7 @@ from swarmgrad.protocol.run import PeerId
 POLL_SECONDS = 0.05
 LEAVE_SECONDS, LEAVE_STEPS = 15.0, 8
 LINGER_SECONDS = 120.0
+REPORT_SECONDS = 5.0
 QUIET_SECONDS = 3.0
 """Longer than a peer that lacks something waits between two requests."""
 
@@ -48,6 +49,7 @@ class Attendance:
         """It trains on past `leave_at` until its seat is gone: an idle seat would stall a small swarm."""
         self.shell = Shell(home, Parts(peer=self._make_peer, observers=[self._observe, *observers]))
         self._ctx, self._leave_at, self._stay = self._peer.ctx, leave_at, stay
+        self._home, self._reported_at = home, time.monotonic()
         self._interrupted = False
         self._refusal = ""
         self._finished = self._departed = self._loss_is_due = False
@@ -88,10 +90,11 @@ class Attendance:
     async def _attend(self) -> None:
         while not (self._interrupted or self._finished or self._has_done_its_part()):
             self._check_standing()
+            self._report_data()
             await asyncio.sleep(POLL_SECONDS)
         if not self._finished:
             return await self._leave()
-        self.shell.note("lingering", stay=self._stay)
+        self.shell.note("lingering", step=self._ctx.view.state.step, stay=self._stay)
         if self._stay:
             await self._until(lambda: self._interrupted, float("inf"))
         return await self._linger()
@@ -108,6 +111,14 @@ class Attendance:
                 if "invitation" in self._refusal
                 else f"the run refuses this peer ({self._refusal}): ask its organizer"
             )
+
+    def _report_data(self) -> None:
+        """A pretrained model comes as shards, and can keep a newcomer waiting for many minutes."""
+        if self._peer.replica.model is None and time.monotonic() > self._reported_at + REPORT_SECONDS:
+            self._reported_at, shards = time.monotonic(), set(self._ctx.view.run.task.shards)
+            held = sum((self._home.shards / shard.hex()).exists() for shard in shards)
+            if held < len(shards):
+                self.shell.note("stocking", held=held, shards=len(shards))
 
     def _has_done_its_part(self) -> bool:
         model, last = self._peer.replica.model, self._ctx.view.run.steps
