@@ -21,6 +21,8 @@ from swarmgrad.protocol.statements import FINGERPRINT_BYTES, Accusation, AuditNo
 SECOND_AUDIT_SHARE = 0.5
 """How often an auditor also recomputes the whole tile, in case its first auditor was friendly."""
 MAX_REPLACING_SHARE = 0.25
+MIN_THRIFTY_VOTERS = 8
+"""A smaller swarm cannot spare gradients, so there an audit always follows the auditor's own."""
 RESERVE_SECONDS = 0.15
 VOLUNTEER_SHARE = 0.35
 """Once a cheat has been found, this share of idle peers audit without being drawn. Nobody waits for them."""
@@ -43,7 +45,7 @@ class Auditor:
         self._volunteering = watching and draws.fraction(derive("volunteer", self._secret)) < VOLUNTEER_SHARE
         self._audits: list[_Audit] = []
         self._followed: set[Recipe] = set()
-        self._thrifty = not idle and not stage.view.alert
+        self._thrifty = not idle and not stage.view.alert and len(stage.grid.voters) >= MIN_THRIFTY_VOTERS
         """A gradient takes most of a step, so one more than my share would make me late for the next."""
         self._called_up: bool | None = None
 
@@ -96,7 +98,7 @@ class Auditor:
             self._called_up = False
             exchange = stage.elapsed - stage.marks.get("inputs", 0)
             stage.scope.after(RESERVE_SECONDS + 2 * exchange, call_up)
-        return bool(self._called_up) or stage.round > 1
+        return bool(self._called_up) or stage.round > 0
 
     def _follow_plan(self, recipe: Recipe) -> None:
         """An owner could dodge me with a late tile, or show me one version and have another planned."""

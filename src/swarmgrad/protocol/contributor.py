@@ -19,8 +19,11 @@ class Contributor:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._effort = FULL_EFFORT
-        self._seconds = 0.0
         self._misses = 0
+
+    @property
+    def _seconds(self) -> float:
+        return self._effort * self._ctx.pace.typical("gradient", 0)
 
     @property
     def compute_bound(self) -> bool:
@@ -40,7 +43,7 @@ class Contributor:
 
         def computed(result: Contribution | None) -> None:
             if result and result.seconds:
-                self._seconds = result.seconds
+                ctx.pace.record("gradient", stage.elapsed / result.effort)
                 ctx.note("computed", step=stage.step, effort=result.effort, seconds=result.seconds)
             if result and stage.scope.open:
                 stage.mark("gradient")
@@ -60,6 +63,6 @@ class Contributor:
         self._misses = 0 if 2 * used >= len(work.slices) else self._misses + 1
         share = self._seconds / self._ctx.step_seconds
         if self._misses >= 2 and share > 0.5 and self._effort > 1:
-            self._effort, self._seconds, self._misses = self._effort // 2, self._seconds / 2, 0
+            self._effort, self._misses = self._effort // 2, 0
         elif used and share < 0.25 and self._effort < FULL_EFFORT:
-            self._effort, self._seconds = self._effort * 2, self._seconds * 2
+            self._effort *= 2
