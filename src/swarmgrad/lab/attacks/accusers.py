@@ -11,6 +11,7 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol import bitmap, cases
 from swarmgrad.protocol.blocks import Certificate, Entry, Equivocation, Finding, Signed, Verdict, encode
 from swarmgrad.protocol.effects import Received
+from swarmgrad.protocol.messages import Want
 from swarmgrad.protocol.run import FULL_EFFORT
 from swarmgrad.protocol.statements import Accusation, AnyStatement, Charge, Docket, Input, Tile, read_as
 
@@ -54,22 +55,34 @@ class CryWolf(_Petitioner):
     def start(self) -> None:
         super().start()
         self._hoard: deque[tuple[int, Signed]] = deque(maxlen=self.age + 1)
+        self._wanted: dict[bytes, Signed] = {}
+
+    def hears(self, received: Received) -> bool:
+        if received.blob and (signed := self._wanted.pop(received.blob.digest, None)):
+            self._choose(signed, received.blob)
+        return super().hears(received)
 
     def witnessed(self, signed: Signed, statement: AnyStatement, blob: Blob | None) -> None:
-        ctx, height = self.ctx, statement.height
-        if self.exhibits and isinstance(statement, Input) and blob:
-            ctx.hold(blob, height + self.age + KEPT_BLOCKS)
-            choices = [signed]
-        elif isinstance(statement, Tile) and not (self.exhibits and ctx.view.grid.rows_owned(ctx.me)):
-            choices = [
-                given for given in statement.inputs if given.signer not in {*self.allies, signed.signer}
-            ]
-        else:
+        if self.exhibits and isinstance(statement, Input):
+            self._choose(signed, blob)
+        elif isinstance(statement, Tile):
+            honest = [given for given in statement.inputs if given.signer not in self.allies]
+            if honest and not self.exhibits:
+                self._choose(self.ctx.random.choice(honest), None)
+            elif honest and not self.ctx.view.grid.rows_owned(self.ctx.me):
+                digest = read_as(honest[0], Input).digest
+                self._wanted = {digest: honest[0]}
+                self.send([signed.signer], Want(digest))
+
+    def _choose(self, signed: Signed, blob: Blob | None) -> None:
+        height = self.ctx.view.height
+        if self._hoard and self._hoard[-1][0] == height:
             return
-        if choices and not (self._hoard and self._hoard[-1][0] == height):
-            self._hoard.append((height, ctx.random.choice(choices)))
-            if height - self._hoard[0][0] >= self.age:
-                self.petition(self.accusation(Charge.GRADIENT, self._hoard[0][1], gross=self.gross))
+        if blob:
+            self.ctx.hold(blob, height + self.age + KEPT_BLOCKS)
+        self._hoard.append((height, signed))
+        if height - self._hoard[0][0] >= self.age:
+            self.petition(self.accusation(Charge.GRADIENT, self._hoard[0][1], gross=self.gross))
 
 
 class Sham(_Petitioner):
