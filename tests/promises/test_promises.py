@@ -11,7 +11,7 @@ TRIED = {
     trials.even_partition: {"pause-says-why"},
     trials.narrow_partition: {"pause-says-why"},
     trials.unsteady_partitions: set(),
-    trials.disks: {"saved-steps", "durable"},
+    trials.disks: {"saved-steps", "durable", "repair"},
     trials.churn: {"saved-steps"},
     trials.power_cuts: {"saved-steps", "durable", "on-disk"},
     trials.wrong_tiles: {"tile-audit", "shift", "ban-evidence"},

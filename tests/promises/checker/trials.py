@@ -15,12 +15,13 @@ SILENCE_S = 20
 """Longer than the 14 s after which docs/wire.md says that a silent link closes."""
 
 
-def conclude(swarm: Swarm) -> list[Verdict]:
+def conclude(swarm: Swarm, corrupted: tuple[int, ...] = ()) -> list[Verdict]:
     swarm.finish()
     history = swarm.history()
     return [
         *check_logs(history),
         *stores.exports(swarm, history),
+        stores.repairs(swarm, corrupted),
         *stores.ledgers(swarm, history),
         *stores.witnessed(swarm, history),
         stores.report(swarm, history),
@@ -91,7 +92,7 @@ def disks(swarm: Swarm) -> list[Verdict]:
         fault("corrupt-disk", 80, 0.02, 4),
         fault("restart", 100, 0.04, *range(swarm.founders)),
     )
-    return conclude(swarm)
+    return conclude(swarm, corrupted=(3, 4))
 
 
 def churn(swarm: Swarm) -> list[Verdict]:
