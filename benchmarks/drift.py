@@ -37,6 +37,8 @@ FLAT_BOWL = {"floats": 16_384, "noise": 1e4}
 FIRST_LIE = 6
 """Late enough that peers have learned how long a step takes."""
 NEVER = 1 << 30
+IDLE_SECONDS, BUSY_SECONDS = 0.02, 0.5
+"""The time for one gradient. The rest of a simulated step takes about 0.1 seconds."""
 
 
 class Sleeper(Drift):
@@ -48,10 +50,13 @@ class Sleeper(Drift):
         return super().gradient(honest, scene) if scene.step >= self.begin else honest
 
 
-def swarm(peers: int, begins: list[int], bias: float, **machine: float) -> list[Profile]:
-    allies, profiles = frozenset(range(len(begins))), [Profile(**machine) for _ in range(peers)]
+def swarm(peers: int, begins: list[int], bias: float, slices: int = 0, busy: bool = False) -> list[Profile]:
+    allies, profiles = (
+        frozenset(range(len(begins))),
+        [Profile(BUSY_SECONDS if busy else IDLE_SECONDS) for _ in range(peers)],
+    )
     for profile, begin in zip(profiles, begins, strict=False):
-        workshop = Workshop(lambda begin=begin: Sleeper(share=bias, begin=begin), 1, allies)
+        workshop = Workshop(lambda begin=begin: Sleeper(share=bias, slices=slices, begin=begin), 1, allies)
         profile.parts = Parts(peer=workshop.peer, engine=workshop.engine)
     return profiles
 
@@ -106,7 +111,8 @@ class Trial:
     peers: int
     start: str
     seed: int
-    delay: float
+    slices: int
+    busy: bool
     gap: int
 
 
@@ -124,12 +130,12 @@ def begins_for(trial: Trial) -> list[int]:
 
 def count_lies(trial: Trial) -> dict[str, Any]:
     begins, work, suspected = begins_for(trial), Counter[type](), dict[int, int]()
-    profiles = swarm(trial.peers, begins, 0.1, delay_seconds=trial.delay)
+    profiles = swarm(trial.peers, begins, 0.1, trial.slices, trial.busy)
     if trial.start.startswith("sacrifice"):
         profiles[len(begins) - 1].parts = parts_for(
             "cry-wolf", first_step=2, settings={}, allies=range(len(begins))
         )
-    simulation = Simulation(profiles, trial.seed, steps=NEVER)
+    simulation = Simulation(profiles, trial.seed, steps=NEVER, options={"floats": 2048})
     witness, liars = simulation.hosts[-1], {peer for peer, begin in enumerate(begins) if begin != NEVER}
 
     def observe(host: Host, effect: Effect) -> None:
@@ -191,14 +197,16 @@ def main() -> None:
     )
     parser.add_argument("--trials", type=int, default=20)
     parser.add_argument("--gap", type=int, default=40, help="lies: steps between liars that start in turn")
-    parser.add_argument(
-        "--delay", type=float, default=0.005, help="lies: one-way seconds. A gradient takes 0.05"
-    )
+    parser.add_argument("--slices", type=int, default=0, help="lies: lie in only this many slices")
+    parser.add_argument("--busy", action="store_true", help="lies: gradients take most of each step")
     args = parser.parse_args()
     with ProcessPoolExecutor(args.jobs) as pool:
         if args.what == "lies":
             for start in args.starts:
-                trials = [Trial(args.peers, start, seed, args.delay, args.gap) for seed in range(args.trials)]
+                trials = [
+                    Trial(args.peers, start, seed, args.slices, args.busy, args.gap)
+                    for seed in range(args.trials)
+                ]
                 print(summarize(list(pool.map(count_lies, trials))), flush=True)
             return
         cases = [(bias, audited, args.peers, args.steps) for bias in BIASES for audited in (True, False)]

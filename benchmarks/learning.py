@@ -80,10 +80,11 @@ def loss_in_one_process(home: Home) -> float:
 
 def compare_losses(args: argparse.Namespace, folder: Path) -> bool:
     runs = []
+    passed_on = [f"--{name}={value}" for name in ("steps", "scenario") if (value := getattr(args, name))]
     with ProcessPoolExecutor(args.seeds) as pool:
         for seed in range(args.seeds):
             options = "--data", args.text, "--peers", args.peers, "--seed", seed
-            report = run_swarm(folder / str(seed), *options, *(("--steps", args.steps) if args.steps else ()))
+            report = run_swarm(folder / str(seed), *options, *passed_on)
             print(
                 f"seed {seed}: swarm {report['last_loss']:.4f}, {report['honest_share']:.1%} used", flush=True
             )
@@ -118,6 +119,7 @@ def main() -> None:
         "--steps", type=int, help="by default, the swarm's own for `loss` and 2000 for `machines`"
     )
     parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--scenario", type=Path, help="loss: for instance, to try another precision")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         met = (compare_losses if args.what == "loss" else mix_machines)(args, Path(name))
