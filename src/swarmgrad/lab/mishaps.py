@@ -10,9 +10,11 @@ from swarmgrad.lab.fakes import MemoryStore
 from swarmgrad.lab.promises import Checker, stored_promises
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.blocks import Phase
 from swarmgrad.protocol.grid import quorum
 from swarmgrad.protocol.jobs import Apply
 from swarmgrad.protocol.recovery import fewest_witnesses
+from swarmgrad.protocol.statements import Certified
 
 Remedy = Callable[[], None]
 
@@ -117,6 +119,26 @@ class Mishaps:
 
         flap(cut=True)
         return heal
+
+    def ambush(self) -> Remedy:
+        """Let the next certificate reach only a few, and cut those off. This is when locks matter."""
+        sim, chance = self._sim, self._random
+        phase = chance.choice([Phase.AUDITED, Phase.COMMIT])
+        sprung: list[Host] = []
+
+        def spring(host: Host, effect: fx.Effect) -> None:
+            sent = effect.message if isinstance(effect, fx.Send) else None
+            if not sprung and isinstance(sent, Certified) and sent.phase is phase:
+                sprung.extend([host, *chance.sample(sim.hosts, chance.randint(0, len(sim.hosts) // 4))])
+                self._note(f"ambush after {phase.name}", sprung)
+                rest = [other.number for other in sim.hosts if other not in sprung]
+                sim.partition([other.number for other in sprung], rest)
+
+        sim.observers.append(spring)
+        end = self._checker.view.height + 2
+        sim.run_until(lambda: bool(sprung) or self._checker.view.height >= end, 3)
+        sim.observers.remove(spring)
+        return sim.heal
 
     def _room_for_losses(self) -> int:
         """Enough witnesses must be left. Where everybody answers in the end, one of each quorum will do."""

@@ -17,6 +17,7 @@ ENDLESS = 10_000
 FAULTS = {
     Mishaps.crash: 8,
     Mishaps.partition: 5,
+    Mishaps.ambush: 4,
     Mishaps.pause: 3,
     Mishaps.wipe_disk: 4,
     Mishaps.restore_disk: 3,

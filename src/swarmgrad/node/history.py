@@ -107,8 +107,8 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memor
     if store.created:
         _mark_lost(store)
     try:
-        for start in range(1, store.height() + 1, PAGE):
-            store.records(start, PAGE)
+        for commit in commits(store):
+            decode_block(commit.block)
         view = latest_view(store, ledger.genesis(run, run_id, verifier))
         promises = parse(_PROMISES, data) if (data := store.get(PROMISES)) else None
     except Invalid:

@@ -1,6 +1,7 @@
 """Where the other voters stand. Neighbours say so on their links, and the rest are polled through relays."""
 
 from collections.abc import Callable, Iterable
+from statistics import median
 
 from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.context import Context
@@ -38,6 +39,13 @@ class Census:
         ctx.view.check_signed(poll)
         signed = ctx.sign(Standing(status.height, poll.nonce, status))
         ctx.send([sender], signed if sender == poll.signer else Routed(poll.signer, signed, detour=True))
+
+    def adopt_pace(self) -> None:
+        """Until I have timed a step, the median of the voters' figures is a better guess than the default."""
+        ctx = self._ctx
+        told = [said.step_seconds for peer, said in self.latest.items() if peer in ctx.view.grid.voters]
+        if len(told) > 1 and (seconds := median(told)) > 0:
+            ctx.pace.record("step", seconds)
 
     def sitting_out(self, round: int) -> set[PeerId]:
         """The voters that have said that they will not vote in this round of my height."""

@@ -9,7 +9,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol import cases, ledger
 from swarmgrad.protocol.agreement import Agreement, Candidate
 from swarmgrad.protocol.auditor import Auditor
-from swarmgrad.protocol.blocks import Certificate, Commit, Signed
+from swarmgrad.protocol.blocks import Certificate, Commit, Phase, Signed
 from swarmgrad.protocol.census import Census
 from swarmgrad.protocol.column import Column
 from swarmgrad.protocol.contributor import Contributor
@@ -86,6 +86,7 @@ class Height:
         self._hurried = self._timed = False
         self._asked: set[str] = set()
         self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, Plan | Proposal | Vote]] = {}
+        self._resigned = -1
         self._seconded = False
         """Another peer has proposed a block with my state hash."""
         self.dirty = True
@@ -150,7 +151,21 @@ class Height:
                 planner.on_claim(signed, statement)
                 self.dirty = True
             case Vote():
+                if statement.phase is Phase.WISH and (statement.round, signed.signer) == (
+                    stage.round,
+                    stage.leader,
+                ):
+                    self._on_resignation(signed)
                 self._leader.on_vote(signed, statement)
+
+    def _on_resignation(self, signed: Signed) -> None:
+        """A leader may end its own round, which spares everybody the rest of the timeout."""
+        stage = self.stage
+        if self._resigned < stage.round:
+            stage.view.check_signed(signed)
+            self._resigned = stage.round
+            stage.router.spread(signed.signer, signed)
+            self.dirty = True
 
     def _keep_for_its_round(self, sender: PeerId, signed: Signed, statement: Plan | Proposal | Vote) -> None:
         """It has overtaken the certificate that opens its round, or I have missed that."""
@@ -252,7 +267,10 @@ class Height:
         return "plan" if self._column.reported else None
 
     def _nudge(self) -> None:
-        self._services.ask(self.stage.ctx.some_links(2))
+        ctx = self.stage.ctx
+        self._services.ask(ctx.some_links(2))
+        if self._leader.starved:
+            self.agreement.wish(lambda wish: ctx.send([ctx.me], ctx.sign(wish)))
         self._leader.give_up()
 
     def _enter_round(self) -> None:
@@ -298,9 +316,8 @@ class Height:
         self._pacemaker.expect(self._awaited(), worked)
         if stage.doomed:
             self._leader.give_up()
-        self._pacemaker.check_round(
-            services.census.sitting_out(stage.round) | (set() if may_vote else {stage.ctx.me})
-        )
+        sitting_out = services.census.sitting_out(stage.round) | (set() if may_vote else {stage.ctx.me})
+        self._pacemaker.check_round(sitting_out, resigned=self._resigned == stage.round)
         self._leader.review()
         self.agreement.review(may_vote=may_vote)
         if candidate and stage.scope.open and self._doubts_model(candidate):

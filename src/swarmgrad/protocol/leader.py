@@ -193,6 +193,12 @@ class Leader:
         if entries or stage.round or not stage.settled:
             self._propose(None, entries)
 
+    @property
+    def starved(self) -> bool:
+        """Only audits are lacking, and none has come. If nobody was drawn, the next round draws more."""
+        leading = self._proposed < self._planned == self._stage.round
+        return leading and not self._notes and self.planner.slices(self._keys) is not None
+
     def give_up(self) -> None:
         """Two leaders have failed and I am failing too, so the layout is at fault."""
         stage = self._stage

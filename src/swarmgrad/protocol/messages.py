@@ -12,6 +12,7 @@ from swarmgrad.protocol.blocks import (
     Count,
     Digest,
     Entry,
+    Length,
     Record,
     Signed,
     parse,
@@ -105,6 +106,8 @@ class Status(Record, tag="status", frozen=True):
     """I will never vote in an earlier round, and `proofs` covers every lock that I have acted on."""
     muted_through: int = -1
     """I will not vote up to this round."""
+    step_seconds: Length = 0.0
+    """How long steps have lately taken, for a peer that has timed none yet."""
 
 
 class Poll(Statement, frozen=True):

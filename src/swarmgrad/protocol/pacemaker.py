@@ -91,13 +91,13 @@ class Pacemaker:
             return peer in ctx.down
         return stage.grid.relays(ctx.me, peer) - ctx.down <= self._bounces[peer]
 
-    def check_round(self, sitting_out: set[PeerId]) -> None:
+    def check_round(self, sitting_out: set[PeerId], *, resigned: bool) -> None:
         """A round that cannot succeed gets no timeout: its leader, a column or a quorum is missing."""
         stage, ctx = self._stage, self._stage.ctx
         if self._collector is not None:
             if self._lost(self._collector) and not self._lost(self._collectors()[0]):
                 self._wish()
-        elif self._lost(stage.leader) or (stage.round < REDRAW_ROUND and stage.doomed):
+        elif resigned or self._lost(stage.leader) or (stage.round < REDRAW_ROUND and stage.doomed):
             self._wish()
         elif sitting_out:
             known = stage.grid.voters & {ctx.me, *ctx.links, *ctx.down}

@@ -373,6 +373,8 @@ class Peer:
         if not recovery.done:
             if not recovery.try_finish(self._neighbourhood.seated):
                 return None
+            if ctx.view.state.step:
+                self._census.adopt_pace()
             ctx.note("resumed", step=model.step, height=ctx.view.state.height)
             self._sync.say("tell", sorted(ctx.links))
         self._begun = ctx.view.height

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import ledger
+from swarmgrad.protocol import ledger, membership
 from swarmgrad.protocol.blocks import Entry, Verdict
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.messages import Submit
@@ -53,10 +53,10 @@ class Petitions:
         return []
 
     def check_departure(self) -> None:
-        """I am free to go once the others no longer count on my vote, or nobody else is left."""
+        """I am free to go once the others no longer count on my vote, or nobody can take my seat."""
         ctx, state = self._ctx, self._ctx.view.state
         if self.leaving and not self._departed:
-            last = ctx.view.grid.voters <= state.away and len(ctx.view.grid.voters) == 1
+            last = state.next_layout is None and not membership.seating_is_outdated(state)
             if ctx.me == NOBODY or (ctx.me in state.away | state.banned and (last or not ctx.seated)):
                 self._departed = True
                 ctx.note("departed")

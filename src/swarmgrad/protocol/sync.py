@@ -31,7 +31,7 @@ class Sync:
         self._followers: set[PeerId] = set()
 
     def say(self, mode: Literal["hello", "tell", "ask", "follow"], peers: list[PeerId]) -> None:
-        self._ctx.send(peers, replace(self._status(), mode=mode))
+        self._ctx.send(peers, replace(self._status(), mode=mode, step_seconds=self._ctx.step_seconds))
 
     def committed(self, commit: Commit) -> None:
         ctx, self._recent = self._ctx, commit

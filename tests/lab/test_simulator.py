@@ -1,0 +1,105 @@
+"""A quick share of the fault schedules, and proof that their checker notices a broken build."""
+
+import pytest
+
+from swarmgrad.lab.promises import BrokenPromise
+from swarmgrad.lab.schedules import Schedule
+from swarmgrad.protocol import agreement, cases, recovery, view
+from swarmgrad.protocol.grid import majority
+from swarmgrad.protocol.vault import Vault
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_schedule_keeps_the_promises_and_heals(seed):
+    Schedule(seed).run()
+
+
+def test_a_seed_repeats_exactly():
+    first, second = Schedule(3), Schedule(3)
+    first.run()
+    second.run()
+    assert first.checker.blocks and first.simulation.notes == second.simulation.notes
+
+
+def smaller_quorum(patch):
+    patch.setattr(view, "quorum", majority)
+
+
+def vote_before_promise(patch):
+    save = agreement.Agreement._save
+    patch.setattr(agreement.Agreement, "_save", lambda self, then: (save(self, lambda: None), then()))
+    patch.setattr(agreement.Agreement, "wish", lambda self, send: None)
+
+
+def vote_before_aggregate(patch):
+    acceptable = agreement.Agreement.__init__
+
+    def init(self, stage, promises, doubt, _, *rest):
+        acceptable(self, stage, promises, doubt, lambda candidate: True, *rest)
+
+    patch.setattr(agreement.Agreement, "__init__", init)
+    patch.setattr(Vault, "secure", lambda *_: None)
+
+
+def no_locks(patch):
+    on_certified = agreement.Agreement.on_certified
+
+    def forgetful(self, certified):
+        on_certified(self, certified)
+        if self.lock and self.lock.round < self._stage.round:
+            self.lock = None
+
+    patch.setattr(agreement.Agreement, "on_certified", forgetful)
+
+
+def no_column_majority(patch):
+    patch.setattr(view.View, "suffices", lambda self, phase, signers: len(signers) >= self.quorum)
+
+
+def resume_unasked(patch):
+    patch.setattr(recovery.Recovery, "_enough", lambda *_: True)
+
+
+def no_abstention(patch):
+    patch.setattr(recovery.Recovery, "begin", lambda *_: None)
+
+
+def ban_on_accusation(patch):
+    accuse = cases.accuse
+
+    def hasty(view, state, signed, accusation):
+        news = accuse(view, state, signed, accusation)
+        state.banned.add(accusation.statement.signer)
+        return news
+
+    patch.setattr(cases, "accuse", hasty)
+
+
+def no_wishes(patch):
+    patch.setattr(agreement.Agreement, "wish", lambda self, send: None)
+
+
+@pytest.mark.parametrize(
+    ("damage", "complaint"),
+    [
+        (smaller_quorum, "too few signers"),
+        (vote_before_promise, "before its promise"),
+        (vote_before_aggregate, "before the aggregate"),
+        (no_locks, "two blocks"),
+        (no_column_majority, "unaudited slice"),
+        (resume_unasked, "before saved step"),
+        (no_abstention, "two versions of Vote"),
+        (ban_on_accusation, "was banned"),
+        (no_wishes, "have not recovered"),
+    ],
+)
+def test_a_broken_build_is_caught(monkeypatch, damage, complaint):
+    damage(monkeypatch)
+    for seed in range(1000):
+        try:
+            Schedule(seed).run()
+        except BrokenPromise as error:
+            print(damage.__name__, seed, error)
+            if complaint in str(error):
+                return
+    pytest.fail("no schedule noticed")

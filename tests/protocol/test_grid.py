@@ -1,0 +1,78 @@
+"""Seating, and the counts that safety rests on."""
+
+from itertools import combinations
+
+import pytest
+
+from swarmgrad.protocol.grid import (
+    CAPTURE_ODDS,
+    Grid,
+    capture_odds,
+    column_count,
+    draw_layout,
+    majority,
+    quorum,
+)
+from swarmgrad.protocol.recovery import fewest_witnesses
+
+
+def grid(peers, *, hidden=(), banned=(), probationers=(), squeeze=0):
+    layout = draw_layout(range(peers), set(range(peers)) - set(hidden), probationers, b"seed", squeeze)
+    return Grid(layout, frozenset(banned), frozenset(hidden))
+
+
+def test_two_quorums_share_more_than_a_third():
+    for voters in range(1, 2000):
+        assert voters >= quorum(voters) and 3 * (2 * quorum(voters) - voters) > voters
+        assert 3 * (quorum(voters) - 1) <= 2 * voters
+
+
+def test_the_fewest_witnesses_meet_every_quorum_and_every_saved_step():
+    for voters in range(1, 2000):
+        hostile, witnesses = voters * 15 // 100, fewest_witnesses(voters)
+        assert witnesses + quorum(voters) - voters > hostile
+        assert witnesses - hostile + majority(voters - hostile) > voters - hostile
+        assert witnesses <= quorum(voters)
+
+
+@pytest.mark.parametrize("peers", [6, 8, 20, 32, 64, 100, 1000])
+def test_a_hostile_column_is_unlikely(peers):
+    assert capture_odds(peers, column_count(peers, peers)) <= CAPTURE_ODDS
+
+
+def test_capture_odds_bound_an_exact_count():
+    columns = [set(range(column, 20, 5)) for column in range(5)]
+    trios = list(combinations(range(20), 3))
+    captured = sum(any(len(column.intersection(trio)) >= 3 for column in columns) for trio in trios)
+    assert float(capture_odds(20, 5)) == pytest.approx(captured / len(trios))
+
+
+@pytest.mark.parametrize("peers", range(1, 60))
+def test_everybody_has_one_seat_and_a_route_to_everybody(peers):
+    seated = grid(peers, hidden=range(0, peers - 1, 3), probationers=[peers])
+    assert sorted(peer for row in seated.row_members for peer in row) == list(range(peers + 1))
+    assert sorted(peer for column in seated.column_voters for peer in column) == list(range(peers))
+    for one, other in combinations(seated.place, 2):
+        for relay in seated.relays(one, other):
+            assert {one, other} - {relay} <= seated.neighbours(relay)
+        assert (one in seated.neighbours(other)) == (other in seated.neighbours(one))
+
+
+def test_a_broadcast_reaches_everybody_in_two_hops():
+    seated = grid(70, hidden=range(0, 70, 4))
+    for origin in seated.place:
+        hubs = seated.hubs(origin)
+        assert {origin}.union(hubs, *(seated.audience(hub, origin) for hub in hubs)) == set(seated.place)
+
+
+def test_the_banned_and_the_hidden_own_no_tile():
+    seated = grid(40, hidden=range(10), banned=[20, 21])
+    owners = {seated.owner(row, column) for row in range(seated.rows) for column in range(seated.columns)}
+    assert not owners & {*range(10), 20, 21}
+    assert seated.voters == set(range(40)) - {20, 21}
+
+
+def test_columns_are_limited_by_dialable_peers_and_by_squeezing():
+    assert grid(40, hidden=range(38)).columns == 2
+    assert grid(40, squeeze=1).columns == grid(40).columns // 2
+    assert grid(40, squeeze=9).columns == 1

@@ -1,0 +1,260 @@
+"""The ledger's and the membership's rules: a sound case of each, and one that breaks each condition."""
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.crypto.hashing import derive, digest
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.fakes import FakeIdentity, FakeVerifier
+from swarmgrad.lab.simulator import Profile, Rules, Simulation
+from swarmgrad.node.history import commits
+from swarmgrad.protocol import bitmap, ledger, membership
+from swarmgrad.protocol.blocks import Block, Certificate, Commit, Phase, decode_block, encode
+from swarmgrad.protocol.statements import AuditNote, Certified, Presence, read
+
+
+class Chain:
+    """A ledger whose blocks the test writes, in everybody's name."""
+
+    def __init__(self, peers=8, *, steps=0, **rules):
+        simulation = Simulation([Profile() for _ in range(peers)], 1, rules=Rules(absence_blocks=16, **rules))
+        assert simulation.run_until(lambda: simulation.hosts[0].store.height() >= steps, 60)
+        self.real = list(commits(simulation.hosts[0].store))[:steps]
+        self.identities = [host.identity for host in simulation.hosts]
+        self.view, self.parent = ledger.genesis(simulation.run, simulation.run_id, FakeVerifier()), None
+
+    @property
+    def state(self):
+        return self.view.state
+
+    def certify(self, phase, subject, signers=None):
+        signers = self.view.grid.voters if signers is None else signers
+        message = self.view.domain.vote(self.view.height, 0, phase, subject)
+        signatures = [self.identities[peer].bls_sign(message) for peer in signers]
+        return Certificate(0, bitmap.pack(signers), FakeVerifier().bls_combine(signatures))
+
+    def commit(self, *entries, absent=(), round=0, redraw=False):
+        view, state = self.view, self.state
+        beacon = self.identities[view.leader(round)].bls_sign(view.domain.beacon(view.height, state.beacon))
+        data = encode(
+            Block(
+                view.height, round, state.tip, self.parent, beacon, 0, bytes(32), None, None, redraw, entries
+            )
+        )
+        certificate = self.certify(Phase.COMMIT, digest(data), view.grid.voters - set(absent))
+        self.view, self.parent = ledger.accept(view, Commit(data, None, certificate))[1], certificate
+        return [(news.event, news.peer) for news in self.view.news]
+
+    def wait(self, blocks, absent=()):
+        return [news for _ in range(blocks) for news in self.commit(absent=absent)]
+
+    def sign(self, peer, statement, by=None):
+        return self.view.domain.sign(self.identities[peer if by is None else by], peer, bytes(8), statement)
+
+    def presence(self, peer, *, age=0, by=None, address=None, leaving=False):
+        address = self.state.members[peer].address if address is None else address
+        return self.sign(peer, Presence(self.view.height - age, address, leaving), by)
+
+    def application(self, *, invited=True, ticket=None, inviter=0):
+        newcomer = FakeIdentity(derive("newcomer", len(self.identities)))
+        ticket = FakeIdentity(derive("ticket", ticket or len(self.identities)))
+        self.identities.append(newcomer)
+        grant = self.identities[inviter].sign(self.view.domain.grant(ticket.key))
+        return self.view.domain.apply(newcomer, "somewhere:1", (ticket, grant) if invited else None)
+
+
+@pytest.fixture
+def second():
+    """A chain after one real step, with the real second block."""
+    chain = Chain(steps=2)
+    chain.view = ledger.accept(chain.view, chain.real[0])[1]
+    return chain, chain.real[1], decode_block(chain.real[1].block)
+
+
+def work(block, **changes):
+    return replace(block, work=replace(block.work, **changes))
+
+
+def first_slice(block, **changes):
+    return work(block, slices=(replace(block.work.slices[0], **changes), *block.work.slices[1:]))
+
+
+def audit(chain, block, by=None, **changes):
+    signed = block.work.audits[0]
+    return work(block, audits=(chain.sign(signed.signer, replace(read(signed), **changes), by),))
+
+
+def undrawn(chain, block):
+    tickets = [identity.bls_sign(chain.view.ticket_message) for identity in chain.identities]
+    peer = next(peer for peer, ticket in enumerate(tickets) if not chain.view.is_drawn(ticket, block.round))
+    return work(block, audits=(chain.sign(peer, AuditNote(block.height, tickets[peer], (peer + 1) % 8)),))
+
+
+def parent(block, **changes):
+    return replace(block, parent_certificate=replace(block.parent_certificate, **changes))
+
+
+BROKEN_BLOCKS = [
+    ("out of order", lambda c, b: replace(b, height=3)),
+    ("out of order", lambda c, b: replace(b, step=3)),
+    ("misplaced checkpoint", lambda c, b: replace(b, checkpoint=bytes(32))),
+    ("premature redraw", lambda c, b: replace(b, redraw=True, work=None, step=1)),
+    ("premature redraw", lambda c, b: replace(b, redraw=True, round=2)),
+    ("wrong parent", lambda c, b: replace(b, parent=bytes(32))),
+    ("wrong parent", lambda c, b: replace(b, parent_certificate=None)),
+    ("thin parent", lambda c, b: parent(b, signers=bitmap.pack(range(5)))),
+    ("thin parent", lambda c, b: parent(b, signers=bitmap.pack(range(9)))),
+    ("bad BLS", lambda c, b: parent(b, signature=bytes(48))),
+    ("bad BLS", lambda c, b: replace(b, beacon=bytes(48))),
+    ("another grid", lambda c, b: work(b, radius=2 * b.work.radius)),
+    ("another grid", lambda c, b: work(b, slices=b.work.slices[:1])),
+    ("too few contributors", lambda c, b: first_slice(b, contributors=bitmap.pack([0, 1]))),
+    ("no row", lambda c, b: first_slice(b, rows=bitmap.pack([4]))),
+    ("too few audits", lambda c, b: work(b, audits=())),
+    ("too few audits", lambda c, b: work(b, audits=b.work.audits[:1] * 2)),
+    ("from elsewhere", lambda c, b: audit(c, b, height=1)),
+    ("self-audit", lambda c, b: audit(c, b, target=b.work.audits[0].signer)),
+    ("bad signature", lambda c, b: audit(c, b, by=(b.work.audits[0].signer + 1) % 8)),
+    ("not drawn", undrawn),
+    ("not an entry", lambda c, b: replace(b, entries=b.work.audits)),
+]
+
+
+def test_a_real_block_is_accepted(second):
+    chain, commit, _ = second
+    assert ledger.accept(chain.view, commit)[1].state.step == 2
+
+
+@pytest.mark.parametrize(("reason", "damage"), BROKEN_BLOCKS)
+def test_a_broken_block_is_refused(second, reason, damage):
+    chain, _, block = second
+    with pytest.raises(Invalid, match=reason):
+        ledger.extend(chain.view, encode(damage(chain, block)))
+
+
+def test_a_commit_needs_both_of_its_proofs(second):
+    chain, commit, _ = second
+    subject, (left, right) = digest(commit.block), chain.view.grid.column_voters
+    broken = {
+        "too few signers for a COMMIT": {"certificate": chain.certify(Phase.COMMIT, subject, range(5))},
+        "bad BLS": {"certificate": commit.audit},
+        "non-voter": {"certificate": replace(commit.certificate, signers=bitmap.pack(range(9)))},
+        "missing AUDITED": {"audit": None},
+        "too few signers for a AUDITED": {"audit": chain.certify(Phase.AUDITED, subject, left + right[:2])},
+    }
+    for reason, changes in broken.items():
+        with pytest.raises(Invalid, match=reason):
+            ledger.accept(chain.view, replace(commit, **changes))
+
+
+def test_a_relay_cannot_attach_an_audit_to_a_lock():
+    chain = Chain()
+    lock = Certified(1, Phase.EMPTY, bytes(32), chain.certify(Phase.EMPTY, bytes(32)), None, 0)
+    chain.view.check_certified(lock)
+    with pytest.raises(Invalid, match="needless proof"):
+        chain.view.check_certified(replace(lock, audit=lock.certificate))
+
+
+def test_a_redraw_reseats_at_once_and_a_second_one_halves_the_columns():
+    chain = Chain(20)
+    before = chain.state.layout
+    chain.commit(round=2, redraw=True)
+    assert chain.state.layout.seats != before.seats and chain.state.layout.columns == before.columns
+    chain.commit(round=2, redraw=True)
+    assert chain.state.layout.columns == before.columns // 2
+
+
+def test_a_newcomer_votes_only_after_notice():
+    chain = Chain()
+    assert chain.commit(chain.application()) == [("joined", 8)]
+    for _ in range(membership.NOTICE_BLOCKS):
+        assert 8 not in chain.view.grid.voters
+        chain.commit()
+    assert 8 in chain.view.grid.voters
+
+
+def test_a_bad_application_is_refused():
+    chain = Chain()
+    chain.commit(first := chain.application(ticket=1))
+    good = chain.application()
+    copied_key = replace(good.member, bls_key=chain.identities[0].bls_key)
+    broken = [
+        ("member already", first),
+        ("member already", replace(good, member=copied_key)),
+        ("has been used", chain.application(ticket=1)),
+        ("not valid", chain.application(inviter=1)),
+        ("not valid", replace(chain.application(), invitation=good.invitation)),
+        ("invitation only", chain.application(invited=False)),
+        ("forged", replace(good, signature=bytes(64))),
+        ("no proof", replace(good, member=replace(good.member, bls_proof=b"1" * 48))),
+    ]
+    for reason, application in broken:
+        with pytest.raises(Invalid, match=reason):
+            ledger.check_entry(chain.view, application)
+    ledger.check_entry(chain.view, good)
+
+
+def test_probation_is_capped_and_gives_no_vote_until_audits_pass():
+    chain = Chain(admission="open")
+    chain.commit(chain.application(invited=False))
+    with pytest.raises(Invalid, match="on probation"):
+        chain.commit(chain.application(invited=False))
+    chain.wait(3)
+    assert 8 in chain.view.grid.place and 8 not in chain.view.grid.voters
+    draft = chain.state.draft()
+    news = [membership.count_audit(draft, 8) for _ in range(membership.PROBATION_AUDITS)]
+    assert [len(items) for items in news] == [0, 0, 1] and not draft.probation
+
+
+def test_a_bad_presence_is_refused():
+    chain = Chain()
+    chain.wait(20)
+    chain.commit(moved := chain.presence(1, address="new:1"))
+    assert chain.state.members[1].address == "new:1"
+    broken = [
+        ("stale", moved),
+        ("stale", chain.presence(2, age=17, leaving=True)),
+        ("stale", chain.presence(2, age=-1, leaving=True)),
+        ("needless", chain.presence(2)),
+        ("bad signature", chain.presence(2, by=3, leaving=True)),
+        ("non-member", chain.sign(8, Presence(chain.view.height, ""), by=0)),
+    ]
+    for reason, presence in broken:
+        with pytest.raises(Invalid, match=reason):
+            ledger.check_entry(chain.view, presence)
+
+
+def test_the_absent_are_evicted_and_readmitted():
+    chain = Chain()
+    assert chain.wait(16, absent=[7]) == []
+    assert chain.wait(3, absent=[7]) == [("evicted", 7)]
+    assert 7 not in chain.view.grid.voters
+    assert chain.commit(chain.presence(7)) == [("readmitted", 7)]
+    chain.wait(2)
+    assert 7 in chain.view.grid.voters
+
+
+def test_one_presence_outweighs_any_number_of_omissions():
+    chain = Chain()
+    chain.wait(15, absent=[7])
+    chain.commit(chain.presence(7), absent=[7])
+    assert chain.wait(15, absent=[7]) == []
+
+
+def test_a_presence_stays_valid_beside_a_certificate_that_its_signer_is_in():
+    chain = Chain()
+    chain.wait(8, absent=[7])
+    chain.commit()
+    chain.commit(chain.presence(7))
+    assert chain.state.announced[7] == 10
+
+
+def test_leavers_go_a_quarter_at_a_time_and_a_dialable_one_stays():
+    chain = Chain(12)
+    chain.commit(*(chain.presence(peer, address="" if peer else None, leaving=True) for peer in range(12)))
+    sizes = [12]
+    for _ in range(30):
+        chain.commit()
+        sizes.append(len(chain.view.grid.voters))
+    assert list(dict.fromkeys(sizes)) == [12, 9, 7, 6, 5, 4, 3, 2, 1]
+    assert chain.view.grid.voters == {0}
