@@ -8,11 +8,14 @@ Fraction = Annotated[float, Meta(ge=0, lt=1)]
 
 
 class Precision(Struct, frozen=True, forbid_unknown_fields=True):
-    """Bits for each float at the three stages of a step."""
+    """Bits for each float at the three stages of a step.
+
+    The defaults are the fewest that kept every model in journal/precision.md within 1% of fp32's loss.
+    """
 
     input_bits: int = 3
     tile_bits: int = 3
-    slice_bits: int = 3
+    slice_bits: int = 4
 
 
 class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
