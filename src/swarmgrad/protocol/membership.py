@@ -2,9 +2,9 @@
 
 from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.blocks import Application, Block, Signed, Work, require
-from swarmgrad.protocol.grid import Layout, draw_layout
+from swarmgrad.protocol.grid import capture_odds, column_count, draw_layout
 from swarmgrad.protocol.run import Member, PeerId
-from swarmgrad.protocol.state import News, State
+from swarmgrad.protocol.state import News, Roster, State
 from swarmgrad.protocol.statements import Presence
 from swarmgrad.protocol.view import View
 
@@ -12,6 +12,9 @@ PRESENCE_BLOCKS = 16
 """How long a signed presence stays fresh."""
 NOTICE_BLOCKS = 2
 """A layout is announced this far ahead, so that peers can dial their new neighbours."""
+ROSTER_BLOCKS = 14
+"""A leader knows its beacon early, and could try its allies' comings and goings until a column fell to them.
+So wherever they are enough to take one, the deal comes up to this many leaders after the roster."""
 PROBATION_AUDITS = 3
 MAX_MEMBERS = 100_000
 MISSES_BEFORE_REST = 2
@@ -94,7 +97,6 @@ def count_audit(state: State, target: PeerId) -> list[News]:
 
 
 def note_signers(state: State, signers: bytes) -> None:
-    state.signers = signers
     for peer in bitmap.unpack(signers):
         state.seen[peer] = state.height
 
@@ -128,10 +130,17 @@ def reseat(view: View, state: State, block: Block) -> list[News]:
     state.away.update(absent)
 
     if block.redraw:
-        state.next_layout, state.next_layout_at = _draw(state, squeeze=state.redraws), state.height
+        # This cannot wait for later beacons, so a roster that would have to wait gives way to the seated.
+        roster = _roster(state)
+        state.roster = None if roster.deal_at == state.height else state.roster
+        _deal(state, roster if roster.deal_at == state.height else _seated(view.state), state.redraws, 0)
         state.redraws += 1
-    elif state.next_layout is None and _layout_is_due(view, state):
-        state.next_layout, state.next_layout_at = _draw(state, squeeze=0), state.height + NOTICE_BLOCKS
+    elif state.next_layout is None:
+        if state.roster is None and _layout_is_due(view, state):
+            state.roster = _roster(state)
+        if state.roster and state.roster.deal_at <= state.height:
+            _deal(state, state.roster, 0, NOTICE_BLOCKS)
+            state.roster = None
     if state.next_layout and state.next_layout_at == state.height:
         state.layout, state.layout_since, state.next_layout = state.next_layout, state.height, None
     return [News("evicted", peer) for peer in absent]
@@ -164,7 +173,22 @@ def _seating(state: State) -> tuple[list[PeerId], list[PeerId]]:
     return sorted(voters + kept), [peer for peer in active if peer in state.probation]
 
 
-def _draw(state: State, squeeze: int) -> Layout:
+def _roster(state: State) -> Roster:
     voters, probationers = _seating(state)
-    dialable = {peer for peer in voters if state.members[peer].address}
-    return draw_layout(voters, dialable, probationers, state.beacon, squeeze)
+    dialable = tuple(peer for peer in voters if state.members[peer].address)
+    capturable = capture_odds(len(voters), column_count(len(voters), len(voters))) > 0
+    wait = min(ROSTER_BLOCKS, len(voters) // 16) if capturable else 0
+    return Roster(tuple(voters), dialable, tuple(probationers), state.height + wait)
+
+
+def _seated(state: State) -> Roster:
+    layout = state.layout
+    dialable = tuple(peer for peer in layout.seats if state.members[peer].address)
+    return Roster(tuple(sorted(layout.seats)), dialable, layout.probationers, state.height)
+
+
+def _deal(state: State, roster: Roster, squeeze: int, notice: int) -> None:
+    state.next_layout = draw_layout(
+        roster.voters, set(roster.dialable), roster.probationers, state.beacon, squeeze
+    )
+    state.next_layout_at = state.height + notice

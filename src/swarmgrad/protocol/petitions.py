@@ -4,12 +4,14 @@ from collections.abc import Callable
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import ledger, membership
-from swarmgrad.protocol.blocks import Entry, Verdict
+from swarmgrad.protocol.blocks import Entry, Verdict, encode
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.messages import Submit
 from swarmgrad.protocol.statements import Presence
 
 MAX_WAITING = 6
+MAX_CARRIED_BYTES = 32 << 10
+"""A leader refuses a large docket whole, so a large entry would sink my own accusations and ballots."""
 KNOCK_BLOCKS, KNOCK_SECONDS = 4, 0.4
 
 
@@ -32,7 +34,7 @@ class Petitions:
     def submit(self, entry: Entry) -> None:
         if isinstance(entry, Verdict) or entry in self._waiting or len(self._waiting) >= MAX_WAITING:
             return
-        if not self._objection(entry):
+        if len(encode(entry)) <= MAX_CARRIED_BYTES and not self._objection(entry):
             self._waiting.append(entry)
             self._on_change()
 
@@ -56,7 +58,7 @@ class Petitions:
         """I am free to go once the others no longer count on my vote, or nobody can take my seat."""
         ctx, state = self._ctx, self._ctx.view.state
         if self.leaving and not self._departed:
-            last = state.next_layout is None and not membership.seating_is_outdated(state)
+            last = not (state.next_layout or state.roster) and not membership.seating_is_outdated(state)
             if ctx.me == NOBODY or (ctx.me in state.away | state.banned and (last or not ctx.seated)):
                 self._departed = True
                 ctx.note("departed")

@@ -40,6 +40,15 @@ class Suspension(Struct, frozen=True):
     count: int
 
 
+class Roster(Struct, frozen=True):
+    """Who will sit in the next layout, fixed before the beacon that deals them is known."""
+
+    voters: tuple[PeerId, ...]
+    dialable: tuple[PeerId, ...]
+    probationers: tuple[PeerId, ...]
+    deal_at: int
+
+
 class News(Struct, frozen=True):
     """Something that a block did to a member."""
 
@@ -53,8 +62,6 @@ class State(Struct, kw_only=True):
     height: int = 0
     tip: bytes
     beacon: bytes
-    signers: bytes = b""
-    """Who signed the last certificate that a block has recorded."""
     quorum: int = 0
     """The size of a quorum at `height`."""
     step: int = 0
@@ -73,6 +80,7 @@ class State(Struct, kw_only=True):
 
     layout: Layout
     layout_since: int = 0
+    roster: Roster | None = None
     next_layout: Layout | None = None
     next_layout_at: int = 0
     redraws: int = 0

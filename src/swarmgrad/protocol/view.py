@@ -21,6 +21,8 @@ from swarmgrad.protocol.statements import AuditNote, Certified, Charge, read_as
 MIN_EXPECTED_AUDITS = 4
 MAX_REQUIRED_AUDITS = 4
 FAVOURED_ROUNDS = 4
+LIVELY_BLOCKS = 12
+"""Peers seen this lately lead first. To bar honest ones, the hostile must lead as many blocks in a row."""
 BRIEF_BENCH_BLOCKS = 3
 """Even a wary swarm does without the accused for as long as a sound case takes."""
 
@@ -107,16 +109,20 @@ class View:
         state, voters = self.state, sorted(self.grid.voters)
         dialable = [peer for peer in voters if state.members[peer].address] or voters
         able = [peer for peer in dialable if peer not in state.away] or dialable
-        signers = set(bitmap.unpack(state.signers))
-        alive = [peer for peer in able if peer in signers] or able
-        return draws.sample(alive, FAVOURED_ROUNDS, derive("leaders", state.beacon)), able
+        # The last leader knew the beacon as it chose its block. So each peer has a rank of its own, which
+        # no change to the list can move, and being left out of a few certificates costs it no turn.
+        seed = derive("leaders", state.beacon)
+        able.sort(key=lambda peer: digest(seed + peer.to_bytes(8)))
+        oldest = max(0, state.height - LIVELY_BLOCKS)
+        alive = [peer for peer in able if state.seen[peer] > oldest] or able
+        return alive[:FAVOURED_ROUNDS], able
 
     def leader(self, round: int) -> PeerId:
         """Recent voters lead first, so the dead rarely do. Later rounds go through everybody."""
         favoured, able = self._leaders
         if round < len(favoured):
             return favoured[round]
-        return able[(draws.below(len(able), derive("leader", self.state.beacon)) + round) % len(able)]
+        return able[round % len(able)]
 
     @property
     def alert(self) -> bool:
