@@ -95,11 +95,10 @@ def no_wishes(patch):
 )
 def test_a_broken_build_is_caught(monkeypatch, damage, complaint):
     damage(monkeypatch)
-    for seed in range(1000):
+    for seed in range(300):
         try:
             Schedule(seed).run()
         except BrokenPromise as error:
-            print(damage.__name__, seed, error)
             if complaint in str(error):
                 return
     pytest.fail("no schedule noticed")

@@ -10,13 +10,18 @@ from swarmgrad.lab.fakes import MemoryStore
 from swarmgrad.lab.promises import Checker, stored_promises
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.blocks import Phase
+from swarmgrad.protocol.blocks import Phase, Signed
 from swarmgrad.protocol.grid import quorum
 from swarmgrad.protocol.jobs import Apply
+from swarmgrad.protocol.messages import read_sent
 from swarmgrad.protocol.recovery import fewest_witnesses
-from swarmgrad.protocol.statements import Certified
+from swarmgrad.protocol.statements import Certified, Vote
 
 Remedy = Callable[[], None]
+
+
+def _empty(host: Host) -> None:
+    host.store = MemoryStore(created=True)
 
 
 class Mishaps:
@@ -109,7 +114,7 @@ class Mishaps:
         def flap(cut: bool) -> None:
             sim.partition(one, other, one_way=one_way) if cut else sim.heal()
             if period:
-                sim.at(period * chance.uniform(0.5, 1.5), lambda: period and flap(not cut))
+                sim.at(period * chance.uniform(0.5, 1.5), lambda: flap(not cut) if period else None)
 
         def heal() -> None:
             nonlocal period
@@ -120,25 +125,55 @@ class Mishaps:
         flap(cut=True)
         return heal
 
+    def _at_next(self, wanted: Callable[[Host, fx.Effect], bool], strike: Callable[[Host], object]) -> None:
+        """Run until a host does what is wanted, which it has not finished when `strike` is called."""
+        sim, end, struck = self._sim, self._checker.view.height + 2, list[Host]()
+
+        def watch(host: Host, effect: fx.Effect) -> None:
+            if not struck and wanted(host, effect):
+                struck.append(host)
+                strike(host)
+
+        sim.observers.append(watch)
+        sim.run_until(lambda: bool(struck) or self._checker.view.height >= end, 3)
+        sim.observers.remove(watch)
+
     def ambush(self) -> Remedy:
         """Let the next certificate reach only a few, and cut those off. This is when locks matter."""
-        sim, chance = self._sim, self._random
-        phase = chance.choice([Phase.AUDITED, Phase.COMMIT])
-        sprung: list[Host] = []
+        sim, phase = self._sim, self._random.choice([Phase.AUDITED, Phase.COMMIT])
 
-        def spring(host: Host, effect: fx.Effect) -> None:
+        def certifies(_: Host, effect: fx.Effect) -> bool:
             sent = effect.message if isinstance(effect, fx.Send) else None
-            if not sprung and isinstance(sent, Certified) and sent.phase is phase:
-                sprung.extend([host, *chance.sample(sim.hosts, chance.randint(0, len(sim.hosts) // 4))])
-                self._note(f"ambush after {phase.name}", sprung)
-                rest = [other.number for other in sim.hosts if other not in sprung]
-                sim.partition([other.number for other in sprung], rest)
+            return isinstance(sent, Certified) and sent.phase is phase
 
-        sim.observers.append(spring)
-        end = self._checker.view.height + 2
-        sim.run_until(lambda: bool(sprung) or self._checker.view.height >= end, 3)
-        sim.observers.remove(spring)
+        def isolate(host: Host) -> None:
+            few = [host, *self._random.sample(sim.hosts, self._random.randint(0, len(sim.hosts) // 4))]
+            self._note(f"ambush after {phase.name}", few)
+            sim.partition([one.number for one in few], [one.number for one in sim.hosts if one not in few])
+
+        self._at_next(certifies, isolate)
         return sim.heal
+
+    def relapse(self) -> None:
+        """A voter loses its disk as its vote leaves, and all restart, so that the same round is led again."""
+
+        def votes(host: Host, effect: fx.Effect) -> bool:
+            sent = effect.message if isinstance(effect, fx.Send) else None
+            return (
+                host.number not in self._hostile
+                and isinstance(sent, Signed)
+                and isinstance(read_sent(sent), Vote)
+            )
+
+        def strike(host: Host) -> None:
+            if host.peer and self._room_for_losses() > 0:
+                others = self._stop(
+                    "crash", [other for other in self._sim.hosts if other.peer and other is not host]
+                )
+                self._lose("empty disk", [host], _empty)()
+                others()
+
+        self._at_next(votes, lambda host: self._sim.at(0, partial(strike, host)))
 
     def _room_for_losses(self) -> int:
         """Enough witnesses must be left. Where everybody answers in the end, one of each quorum will do."""
@@ -162,7 +197,7 @@ class Mishaps:
 
     def wipe_disk(self) -> Remedy:
         hosts = self._pick(self._room_for_losses(), honest=True)
-        return self._lose("empty disk", hosts, lambda host: setattr(host, "store", MemoryStore(created=True)))
+        return self._lose("empty disk", hosts, _empty)
 
     def rot_disk(self) -> Remedy:
         hosts = self._pick(self._room_for_losses(), honest=True)
@@ -198,7 +233,7 @@ class Mishaps:
                 self._random.choice(engine.model.arrays)[0] += 1
             return perform(job)
 
-        engine.perform = corrupting  # type: ignore[method-assign]
+        engine.perform = corrupting  # type: ignore[assignment]
 
     def join(self) -> None:
         for _ in range(self._random.choice([1, 1, 3])):

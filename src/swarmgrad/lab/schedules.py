@@ -18,6 +18,7 @@ FAULTS = {
     Mishaps.crash: 8,
     Mishaps.partition: 5,
     Mishaps.ambush: 4,
+    Mishaps.relapse: 2,
     Mishaps.pause: 3,
     Mishaps.wipe_disk: 4,
     Mishaps.restore_disk: 3,

@@ -8,18 +8,18 @@ from functools import partial
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import ledger
 from swarmgrad.protocol import messages as wire
 from swarmgrad.protocol.auditor import Auditor
 from swarmgrad.protocol.blocks import MAX_ENTRIES, Block, Commit, Phase, Signed, decode_block
 from swarmgrad.protocol.census import Census
+from swarmgrad.protocol.chain import Chain
 from swarmgrad.protocol.context import NOBODY, Context, Options
 from swarmgrad.protocol.contributor import Contributor
 from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.early import Early
 from swarmgrad.protocol.fetch import Fetcher, Server
-from swarmgrad.protocol.height import Height, Services
-from swarmgrad.protocol.jobs import CHUNK_BYTES, Promises, SaveCommits
+from swarmgrad.protocol.height import Height, Services, StepMessage
+from swarmgrad.protocol.jobs import CHUNK_BYTES, Promises
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.pacemaker import OUTLIER
 from swarmgrad.protocol.petitions import Petitions
@@ -33,8 +33,6 @@ from swarmgrad.protocol.sync import Sync
 from swarmgrad.protocol.vault import Vault
 from swarmgrad.protocol.view import Forged, View
 
-MAX_UNSAVED_BLOCKS = 256
-"""With a full disk I stop following the ledger here, so that memory stays bounded."""
 HEARTBEAT_SECONDS = 0.5
 
 
@@ -54,8 +52,6 @@ class Peer:
     def __init__(self, options: Options, memory: Memory) -> None:
         self.ctx = ctx = Context(options, memory.view)
         self._promises = memory.promises
-        self._parent = memory.tail[-1].certificate if memory.tail else None
-        self._saved_height = ctx.view.state.height
         self._committed_at: float | None = None
         self._height: Height | None = None
         self._begun = 0
@@ -80,7 +76,8 @@ class Peer:
             self.fetcher, self._server, self._vault, self._court, self._contributor, self._census,
             self._recovery, self._decide, partial(self._sync.say, "ask"), self._rebuild,
         )  # fmt: skip
-        self._find_myself(0)
+        last = memory.tail[-1] if memory.tail else None
+        self._chain = Chain(ctx, last, self._end_height, self.replica.saved)
 
     @property
     def deadline(self) -> float | None:
@@ -173,15 +170,7 @@ class Peer:
         match message:
             case Signed():
                 self._on_signed(sender, message, blob)
-            case (
-                Certified()
-                | wire.Abstain()
-                | wire.Inspect()
-                | wire.Locked()
-                | wire.Offer()
-                | wire.Push()
-                | wire.WantTile()
-            ):
+            case _ if isinstance(message, StepMessage):
                 if height and message.height == height.stage.height:
                     height.on_message(sender, message, blob)
                 else:
@@ -290,24 +279,9 @@ class Peer:
             self._sync.say("ask", self.ctx.some_links(2))
 
     def _commit(self, commits: Sequence[Commit]) -> bool:
-        ctx, accepted = self.ctx, []
-        room = self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height
-        for commit in commits[:room]:
-            try:
-                block, after = ledger.accept(ctx.view, commit)
-            except Invalid:
-                break
-            accepted.append(commit)
-            self._advance(commit, block, after)
-        if not accepted:
+        if not self._chain.extend(commits):
             return False
-        view = ctx.view
-
-        def saved(_: None) -> None:
-            self._saved_height = view.state.height
-            self.replica.saved(view.state)
-
-        ctx.forever.run(SaveCommits(accepted, view), saved)
+        ctx, view = self.ctx, self.ctx.view
         ctx.effects.append(fx.Expire(expiry(view.height, planned=False)))
         ctx.sweep()
         self.fetcher.sweep()
@@ -318,52 +292,30 @@ class Peer:
         self._petitions.check_departure()
         return True
 
-    def _advance(self, commit: Commit, block: Block, after: View) -> None:
-        ctx, known, marks = self.ctx, len(self.ctx.view.state.members), {}
+    def _end_height(self, commit: Commit, block: Block) -> dict[str, float]:
+        ctx, height, marks = self.ctx, self._height, {}
         if self._auditor:
             self._auditor.retire()
-        self._auditor = self._height.auditor if self._height else None
-        if self._height:
-            marks = self._height.stage.marks | {"commit": self._height.stage.elapsed}
+        if height:
+            marks = height.stage.marks | {"commit": height.stage.elapsed}
             if block.work and marks["commit"] and (self._committed_at is not None or block.step == 1):
-                seconds = ctx.now - (self._committed_at or self._height.stage.started)
+                seconds = ctx.now - (self._committed_at or height.stage.started)
                 ctx.pace.record("step", min(seconds, OUTLIER * ctx.step_seconds))
-            self._height.stage.close()
-        self._committed_at = ctx.now if self._height else None
-        self._height, self._parent, ctx.view = None, commit.certificate, after
-        self._find_myself(known)
+            height.stage.close()
+        self._auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
+        self._height = None
         self._recovery.end()
-        self._court.record(after.news)
+        self._court.record(ctx.view.news)
         self._sync.committed(commit)
         self.replica.learn(block)
         if block.work:
             self._contributor.learn(block.work)
-        ctx.note(
-            "committed", height=block.height, step=block.step, round=commit.certificate.round, marks=marks
-        )
-        for news in after.news:
-            jury = len(news.case.panels[-1]) if news.case and news.case.panels else 0
-            ctx.note(
-                news.event,
-                peer=news.peer,
-                reason=news.reason,
-                height=block.height,
-                step=block.step,
-                jury=jury,
-            )
-
-    def _find_myself(self, start: int) -> None:
-        ctx, members = self.ctx, self.ctx.view.state.members
-        if ctx.me == NOBODY:
-            key = ctx.options.identity.key
-            ctx.me = next(
-                (PeerId(peer) for peer in range(start, len(members)) if members[peer].key == key), NOBODY
-            )
+        return marks
 
     def _begin(self) -> None:
         """Take part in the current height, once my ledger, my model and my standing allow it."""
         ctx, model, recovery = self.ctx, self.replica.current, self._recovery
-        if self._begun >= ctx.view.height or not model or self._saved_height < ctx.view.state.height:
+        if self._begun >= ctx.view.height or not model or not self._chain.durable:
             return None
         if model.step >= ctx.options.stop_at and ctx.view.settled and not self._finished:
             self._finished = True
@@ -379,7 +331,8 @@ class Peer:
             self._sync.say("tell", sorted(ctx.links))
         self._begun = ctx.view.height
         stage = Stage(ctx, self._router, model, self._petitions.submit)
-        self._height = Height(stage, self._services, self._promises, self._parent)
+        parent = self._chain.last.certificate if self._chain.last else None
+        self._height = Height(stage, self._services, self._promises, parent)
         for proof in recovery.proofs():
             self._receive(NOBODY, proof, None)
         recovery.begin(stage.round)
@@ -400,10 +353,8 @@ class Peer:
     def _send_docket(self) -> None:
         self._docket_due = False
         if self._height:
-            entries, ballots = (
-                self._court.accusations()[:2] + self._petitions.entries(),
-                self._court.ballots(),
-            )
+            entries = self._court.accusations()[:2] + self._petitions.entries()
+            ballots = self._court.ballots()
             if entries or ballots:
                 self._height.stage.tell_leader(
                     Docket(self.ctx.view.height, tuple(entries), tuple(ballots[:MAX_ENTRIES]))
