@@ -64,7 +64,7 @@ class Petitions:
                 ctx.note("departed")
 
     def knock(self, *, ready: bool) -> None:
-        """Without a seat I have no route to the leader, so I ask members to carry my entry.
+        """Without a seat I have no route to the leader, so I ask voters to carry my entry.
 
         A seat taken before I am `ready` to use it would count against the quorum.
         """
@@ -79,4 +79,5 @@ class Petitions:
             self._refusal = refusal
             if ready and not refusal:
                 self._knocked = ctx.view.height, ctx.now
-                ctx.send(ctx.some_links(3), Submit(entry))
+                voters = sorted(ctx.links & ctx.view.grid.voters)
+                ctx.send(ctx.random.sample(voters, min(3, len(voters))), Submit(entry))
