@@ -37,6 +37,7 @@ SINGLE: dict[str, type[Attack]] = {
     "censor": leaders.Censor,
     "two-blocks": leaders.TwoBlocks,
     "twin-blocks": leaders.TwinBlocks,
+    "usurp": leaders.Usurp,
     "cry-wolf": accusers.CryWolf,
     "sham": accusers.Sham,
     "challenger": accusers.Challenger,

@@ -1,25 +1,34 @@
 """Abuse of the leader's turn."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import replace
 from math import ceil
 from typing import Annotated, ClassVar
 
 from msgspec import Meta, structs
 
+from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.protocol.blocks import Phase, Signed, decode_block, encode
+from swarmgrad.protocol import bitmap, ledger
+from swarmgrad.protocol.blocks import Block, Certificate, Phase, Signed, decode_block, encode
 from swarmgrad.protocol.effects import Received, Send
+from swarmgrad.protocol.messages import Routed
 from swarmgrad.protocol.planner import MIN_ROW_SHARE
+from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.statements import (
     Certified,
     Docket,
     Plan,
     Presence,
     Proposal,
+    Statement,
     TileList,
+    Vote,
 )
+
+TRIES = 64
 
 
 def _leader_phase(send: Send, me: int) -> int | None:
@@ -102,3 +111,59 @@ class TwinBlocks(TwoBlocks):
 
     def second_signature(self, proposal: Proposal) -> Signed:
         return self.sign_as_twin(proposal)
+
+
+class Usurp(Attack):
+    """As leader, tries versions of its block until one makes an ally the next leader.
+
+    It knows its own beacon, and can add any of its allies' withheld votes to the parent's certificate.
+    """
+
+    punishable: ClassVar[bool] = False
+
+    def start(self) -> None:
+        self._votes: dict[PeerId, Vote] = {}
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        vote = statement_in(send.message)
+        if isinstance(vote, Vote) and vote.phase is Phase.COMMIT and self._is_mine(send):
+            self.send(self.allies, self.ctx.sign(vote))
+            if self.ctx.view.leader(vote.round) in self.allies:
+                return []
+        return [send]
+
+    def _is_mine(self, send: Send) -> bool:
+        signed = send.message.signed if isinstance(send.message, Routed) else send.message
+        return isinstance(signed, Signed) and signed.signer == self.ctx.me
+
+    def hears(self, received: Received) -> bool:
+        signed, vote = received.message, statement_in(received.message)
+        allied = isinstance(signed, Signed) and signed.signer == received.sender in self.allies
+        if allied and isinstance(vote, Vote) and vote.phase is Phase.COMMIT:
+            self._votes[received.sender] = vote
+            return self.ctx.view.leader(vote.round) != self.ctx.me
+        return True
+
+    def statement(self, statement: Statement) -> Statement:
+        if not isinstance(statement, Proposal) or statement.justification:
+            return statement
+        for block in self._versions(decode_block(statement.block)):
+            with suppress(Invalid):
+                if ledger.extend(self.ctx.view, encode(block)).leader(0) in self.allies:
+                    return structs.replace(statement, block=encode(block))
+        return statement
+
+    def _versions(self, block: Block) -> Iterator[Block]:
+        if (parent := block.parent_certificate) is None:
+            return
+        signers = bitmap.unpack(parent.signers)
+        spare = {
+            ally: vote.signature
+            for ally, vote in self._votes.items()
+            if (vote.height, vote.round) == (block.height - 1, parent.round) and ally not in signers
+        }
+        for _ in range(TRIES):
+            added = [ally for ally in spare if self.ctx.random.random() < 0.5]
+            signature = self.ctx.view.verifier.bls_combine([parent.signature, *map(spare.__getitem__, added)])
+            padded = Certificate(parent.round, bitmap.pack([*signers, *added]), signature or parent.signature)
+            yield structs.replace(block, parent_certificate=padded)
