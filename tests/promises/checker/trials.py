@@ -127,7 +127,8 @@ def power_cuts(swarm: Swarm) -> list[Verdict]:
 
 def _archived(swarm: Swarm, attack: str) -> list[Verdict]:
     swarm.founders = 8  # They fill the grid, so the attacker is sure to own a tile.
-    swarm.start(40, attack, fault("restart", 3, 0.03, 1), archive=True)
+    # A kill could take a tile's only archived copy with it.
+    swarm.start(40, attack, fault("pause", 3, 0.03, 1), fault("resume", 3, 1, 1), archive=True)
     return [*conclude(swarm), *stores.archives(swarm, swarm.history())]
 
 

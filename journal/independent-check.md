@@ -1,0 +1,61 @@
+# An independent check of the promises
+
+The simulator's invariants and the report's `violations` share their code and their assumptions with the peers.
+So the checker in `tests/promises` was written from the promises and the manual, without reading `protocol`,
+`node` or `numeric`. Those were opened only afterwards, to place the edits for the broken builds.
+
+## A log is only what a peer says
+
+An auditor that signs without computing leaves perfect logs and a perfect ledger. With that build, `verify`
+passed every folder, and so did every check of the logs.
+
+The answer was a task of the checker's own, which notes the process, the seed and the hash of the parameters
+for each gradient that it is asked for. An audit is one seed asked for by two peers. The broken build then
+failed on 39 of 40 steps. Step 1 passed because every peer repeats one calibration batch as its self-test, which
+looks like an audit. Without those seeds it fails on 40 of 40.
+
+`verify` also passes a build whose auditors attest tiles unseen, as docs/verifying.md warns. Recomputing the
+tiles from the archives found 40 wrong ones among 318.
+
+## Two-thirds, without knowing the faults
+
+The obvious check is that nothing commits while a partition leaves no quorum. It needs the fault schedule, an
+allowance for a block in flight, and shared clocks, and logs from a cluster have none of these. The checker
+counts instead, for each block, the members who *could* have voted: those who logged a precommit, those who were
+at that height in time and logged no marks, those whose log may be lost, and all attackers. A gap in the logs
+can hide a breach but cannot invent one. With a majority for a quorum, 30 of 51 blocks failed.
+
+## Power cuts on one machine
+
+SIGKILL loses nothing in the page cache, so it cannot show a missing sync. Two ways were considered:
+
+- Trace the calls, and check that a sync comes before each `applied`. That needs to know which file matters,
+  and never runs the recovery. It was not built.
+- Preload a library that copies a file or a folder's listing aside when it is synced, and rebuild each home from
+  those copies. It is 65 lines of C, knows nothing of the product, and is as harsh as POSIX allows.
+
+The second drops all unsynced writes. It does not try keeping some of them, as a real disk may.
+
+## What it found
+
+- With `synchronous = NORMAL` the test passed for the wrong reason: `export` hung for 10 s and reported "locking
+  protocol". The cause was a WAL that held only its header, beside an empty `-shm`. A sound build leaves the same
+  files if power fails just after a WAL is created. The peer recovered, but `verify`, `export` and `status` could
+  not read the folder. The broken build now uses `OFF`.
+- After `corrupt-disk` a peer finishes, but `verify` still fails its folder. That turned out to be the documented
+  behaviour, so the trial now follows the manual: the damage must be the only fault, and none may remain after
+  `join --repair`.
+- A peer that is killed can lose a tile's inputs, fail a later challenge, and be suspended from owning tiles.
+  That is no ban, so `check.py` only remarks on it.
+
+None of the five promises was broken. Besides the ten trials, 18 random schedules were run once, with 7 to 10
+peers and one of 11 kinds of attacker. Each had 14 overlapping kills, freezes and partitions and one harmed
+disk, and 12 to 52 restarts. All kept every promise.
+
+## Wrong guesses
+
+- Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a
+  tile, and one run passed without a single lie. Each trial now lists the verdicts that it must really try, and
+  the archived ones have eight peers.
+- One run failed `verify` on all six peers. The source had been edited between the run and the check. To check
+  a tree that is changing, put a copy of the package on `PYTHONPATH`.
