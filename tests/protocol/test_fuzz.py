@@ -4,11 +4,12 @@ from contextlib import suppress
 from functools import cache
 
 import msgspec
+import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from swarmgrad.errors import Invalid
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.fakes import FakeVerifier
 from swarmgrad.lab.promises import Checker
@@ -103,22 +104,36 @@ def test_the_ledger_survives_changed_blocks(chance):
 
 
 @settings(deadline=None)
-@given(
-    st.randoms(use_true_random=True), st.sampled_from([PROMISES, SNAPSHOT, "ledger"]), st.binary(max_size=9)
-)
+@given(st.randoms(use_true_random=True), st.sampled_from([PROMISES, SNAPSHOT]), st.binary(max_size=9))
 def test_a_peer_starts_from_any_unreadable_record(chance, name, noise):
     simulated = recording()[0]
     store = simulated.hosts[0].store.copy()
-    if name == "ledger":
-        store.append(
-            height := chance.randint(1, store.height()),
-            store.records(height, 1)[0][:-1] + b"\xc1" + noise + b"!",
-        )
-    else:
-        store.put(name, store.get(name)[: chance.randrange(1, 9)] + b"\xc1" + noise)
+    store.put(name, store.get(name)[: chance.randrange(1, 9)] + b"\xc1" + noise)
     memory = remember(store, simulated.run, simulated.run_id, FakeVerifier())
-    assert memory.view.state.height == store.height()
-    assert memory.blank or store.height() == simulated.hosts[0].store.height()
+    assert memory.view.state.height == store.height() == simulated.hosts[0].store.height()
+    assert memory.blank == (name == PROMISES)
+
+
+@settings(deadline=None)
+@given(st.randoms(use_true_random=True))
+def test_a_damaged_ledger_is_cut_back_and_the_loss_is_remembered(chance):
+    simulated = recording()[0]
+    store = simulated.hosts[0].store.copy()
+    store.rot(chance)
+    for _ in range(2):
+        memory = remember(store, simulated.run, simulated.run_id, FakeVerifier())
+        assert memory.blank and memory.view.state.height == store.height() < simulated.hosts[0].store.height()
+
+
+@settings(deadline=None)
+@given(st.binary(min_size=1, max_size=9))
+def test_a_whole_ledger_that_the_rules_reject_is_kept(noise):
+    simulated = recording()[0]
+    store = simulated.hosts[0].store.copy()
+    store.append(height := store.height(), store.records(height, 1)[0] + noise)
+    with pytest.raises(UserError, match="install the run's version"):
+        remember(store, simulated.run, simulated.run_id, FakeVerifier())
+    assert store.height() == height
 
 
 @settings(max_examples=EXAMPLES // 16, deadline=None, suppress_health_check=list(HealthCheck))

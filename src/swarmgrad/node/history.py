@@ -2,11 +2,12 @@
 
 from bisect import bisect_left
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 
 import msgspec
 
 from swarmgrad.crypto.keys import Verifier
-from swarmgrad.errors import Invalid
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node import checkpoints
 from swarmgrad.node.store import Store
 from swarmgrad.numeric.codec import Codec
@@ -95,8 +96,9 @@ def commits(store: Store, start: int = 1, page: int = PAGE) -> Iterator[Commit]:
 def latest_view(store: Store, first: View) -> View:
     """The view after the last stored block. Blocks since the last snapshot are checked again."""
     view = first
-    if (snapshot := store.get(SNAPSHOT)) and (state := parse(_STATE, snapshot)).height <= store.height():
-        view = View(first.run, first.domain, first.verifier, state)
+    with suppress(Invalid):
+        if (snapshot := store.get(SNAPSHOT)) and (state := parse(_STATE, snapshot)).height <= store.height():
+            view = View(first.run, first.domain, first.verifier, state)
     for commit in commits(store, view.height):
         view = ledger.accept(view, commit)[1]
     return view
@@ -106,19 +108,25 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memor
     """What a starting peer knows. A damaged ledger is cut back to its sound part, to be fetched again."""
     if store.created:
         _mark_lost(store)
+    if (damaged := _first_damaged(store)) is not None:
+        _mark_lost(store)
+        store.truncate(damaged)
     try:
-        for commit in commits(store):
-            decode_block(commit.block)
         view = latest_view(store, ledger.genesis(run, run_id, verifier))
+        start = History(store, run, lambda: None).height_of(view.state.checkpoint[0])
+        tail = list(commits(store, start))
+    except Invalid as error:
+        # Its checksums hold, so the rules have changed. Cutting it back would erase every copy at an upgrade.
+        raise UserError(
+            f"the stored ledger is whole, but this swarmgrad rejects it ({error}): install the run's version"
+        ) from error
+    try:
         promises = parse(_PROMISES, data) if (data := store.get(PROMISES)) else None
     except Invalid:
         promises = _mark_lost(store)
-        view = _salvage(store, ledger.genesis(run, run_id, verifier))
     if promises and promises.height > view.height:
         promises = _mark_lost(store)
-    start = History(store, run, lambda: None).height_of(view.state.checkpoint[0])
-    blank = promises is not None and promises.doubt >= view.height
-    return Memory(view, list(commits(store, start)), promises, blank)
+    return Memory(view, tail, promises, blank=promises is not None and promises.doubt >= view.height)
 
 
 def _mark_lost(store: Store) -> Promises:
@@ -128,11 +136,13 @@ def _mark_lost(store: Store) -> Promises:
     return promises
 
 
-def _salvage(store: Store, view: View) -> View:
-    store.put(SNAPSHOT, b"")
-    try:
-        for commit in commits(store, page=1):
-            view = ledger.accept(view, commit)[1]
-    except Invalid:
-        store.truncate(view.height)
-    return view
+def _first_damaged(store: Store) -> int | None:
+    def sound(start: int, count: int) -> bool:
+        with suppress(Invalid):
+            return bool(store.records(start, count))
+        return False
+
+    pages = (start for start in range(1, store.height() + 1, PAGE) if not sound(start, PAGE))
+    return next(
+        (height for start in pages for height in range(start, start + PAGE) if not sound(height, 1)), None
+    )
