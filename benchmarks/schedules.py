@@ -24,14 +24,14 @@ def attempt(schedule: Schedule) -> str:
     return ""
 
 
-def run(seed: int) -> tuple[str, Counter[str]]:
-    """What went wrong, if anything, and what the schedule exercised."""
+def run(seed: int) -> tuple[str, Counter[str], tuple[float, int]]:
+    """What went wrong, if anything, what the schedule exercised, and how long it took to heal."""
     schedule = Schedule(seed)
     failure, setting = attempt(schedule), schedule.setting
     counts = Counter({note.event for _, _, note in schedule.simulation.notes})
     counts.update(blocks=len(schedule.checker.blocks), attacked=bool(setting.hostile), failed=bool(failure))
     label = f"seed {seed}, {setting.peers} peers, mesh {setting.rules.mesh_peers} {setting.attack}"
-    return failure and f"{label}: {failure}", counts
+    return failure and f"{label}: {failure}", counts, (round(schedule.healing_seconds, 1), seed)
 
 
 def show(seed: int) -> None:
@@ -51,14 +51,21 @@ def main() -> None:
     options = parser.parse_args()
     if options.show is not None:
         return show(options.show)
-    start, totals = time.monotonic(), Counter[str]()
+    start, totals, healings = time.monotonic(), Counter[str](), []
     with multiprocessing.Pool(options.processes) as pool:
-        for failure, counts in pool.imap_unordered(run, range(options.first, options.first + options.count)):
+        for failure, counts, healing in pool.imap_unordered(
+            run, range(options.first, options.first + options.count)
+        ):
             totals.update(counts, schedules=1)
+            healings.append(healing)
             if failure:
                 print(failure, flush=True)
     print(f"{totals['failed']} of {totals['schedules']} failed, in {time.monotonic() - start:.0f} s")
     print("Schedules with each event, and blocks in all:", dict(sorted(totals.items())))
+    healings.sort()
+    print(
+        f"Simulated seconds to heal: median {healings[len(healings) // 2][0]}, longest with seeds {healings[-3:]}"
+    )
     sys.exit(totals["failed"] > 0)
 
 

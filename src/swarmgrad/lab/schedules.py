@@ -76,6 +76,7 @@ class Schedule:
         self.simulation = Simulation(
             profiles, seed, steps=setting.steps, rules=setting.rules, options={"floats": 64}
         )
+        self.healing_seconds = 0.0
         self.checker = Checker(self.simulation, setting.hostile)
         self.mishaps = Mishaps(self.simulation, self.checker, setting.hostile, setting.usual)
 
@@ -137,7 +138,9 @@ class Schedule:
                 waiting.pop()
             return not waiting or checker.view.height > start + HEALING_BLOCKS
 
+        healed_at = simulation.now
         simulation.run_until(done, HEALING_SECONDS)
+        self.healing_seconds = simulation.now - healed_at
         if waiting := [host.number for host in waiting if not self._is_well(host, start)]:  # type: ignore[misc]
             raise BrokenPromise(f"hosts {waiting} have not recovered by height {checker.view.height}")
 
