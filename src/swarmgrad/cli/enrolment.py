@@ -84,9 +84,7 @@ def _run_file(home: Home, invite: Invite | None) -> bytes:
     if invite is None:
         raise UserError(f"{home.path} holds no run: give an invitation, or the --home of a peer to resume")
     if invite.network != "internet":
-        say(
-            f"This run is on {_PLACES[invite.network]}, so its members may have this peer dial addresses there."
-        )
+        say(f"The invitation is for a run on {_PLACES[invite.network]}: this peer will dial addresses there.")
     say(f"Asking {', '.join(address for _, address in invite.contacts)} for the run file.")
     with addresses.runner(invite.network) as runner:
         return runner.run(fetch_run(invite.run_id, invite.callees))

@@ -159,7 +159,8 @@ class _Verification:
             require(names[0] == published, f"replaying step {step} does not give its published checkpoint")
             held = all(map(self._store.has, names))
         elif step in self._manifests:
-            model = self._reader.history.checkpoint(step)
+            loaded = checkpoints.load(self._store, self._run, self._manifests[step])
+            model = loaded if isinstance(loaded, Model) else None
             held = model is not None
             if model:
                 require(model.state_hash() == self._hashes[step], f"checkpoint {step} has another state hash")
