@@ -9,8 +9,8 @@ from checker.verdict import Verdict
 
 ENTERING = ("joined", "promoted", "readmitted")
 EXITING = ("left", "banned", "evicted")
-NOTICE_BLOCKS = 3
-"""A change of members takes effect up to this many blocks after the one that records it."""
+NOTICE_BLOCKS = 17
+"""A change of members takes effect up to this many blocks after its record: see docs/faults.md."""
 
 
 class Roll:

@@ -20,15 +20,15 @@ ROUNDING = 1 + 1e-4
 def exports(swarm: Swarm, history: History) -> list[Verdict]:
     """Each disk yields, with no help, the last step that its peer applied and the hash that all logged."""
     on_disk, hashed = Verdict("on-disk"), Verdict("export")
-    hashes, file = history.hashes, swarm.folder / "export.safetensors"
-    for peer, lives in history.lives.items():
-        applied = lives[-1].highest("step", *HOLDING)
-        file.unlink(missing_ok=True)
-        result = swarm.command("export", swarm.home(peer), file)
+    hashes = history.hashes
+    files = {peer: swarm.folder / f"export-{peer}.safetensors" for peer in history.lives}
+    results = swarm.commands({peer: ("export", swarm.home(peer), file) for peer, file in files.items()})
+    for peer, result in results.items():
+        applied = history.lives[peer][-1].highest("step", *HOLDING)
         if result.returncode:
             on_disk.expect(not applied, f"peer {peer} applied step {applied}, but: {result.stderr.strip()}")
             continue
-        with safe_open(file, "np") as tensors:
+        with safe_open(files[peer], "np") as tensors:
             step = int(tensors.metadata()["step"])
             digest = blake3(tensors.get_tensor("parameters").tobytes()).hexdigest()
         on_disk.expect(step >= applied, f"peer {peer} applied step {applied}, but its disk holds step {step}")
@@ -53,8 +53,9 @@ def ledgers(swarm: Swarm, history: History) -> list[Verdict]:
     """`verify` accepts every honest disk, and repeats the evidence of each ban on at least one."""
     accepted, evidence = Verdict("verify"), Verdict("ban-evidence")
     confirmed = set()
-    for peer in history.lives:
-        result = swarm.command("verify", swarm.home(peer))
+    for peer, result in swarm.commands(
+        {peer: ("verify", swarm.home(peer)) for peer in history.lives}
+    ).items():
         accepted.expect(not result.returncode, f"peer {peer}: {result.stderr.strip()[-300:]}")
         if not result.returncode:
             found = re.findall(r"^Peer (\d+) was banned .*?\): (?:recomputed|checked)", result.stdout, re.M)

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -90,6 +91,13 @@ class Swarm:
             text=True,
             timeout=PATIENCE_S,
         )
+
+    def commands(self, arguments: dict[int, tuple]) -> dict[int, subprocess.CompletedProcess[str]]:
+        """One for each peer, a few at a time."""
+        with ThreadPoolExecutor(4) as pool:
+            return dict(
+                zip(arguments, pool.map(lambda each: self.command(*each), arguments.values()), strict=True)
+            )
 
     def home(self, peer: int) -> Path:
         return self.directory / "peers" / str(peer)
