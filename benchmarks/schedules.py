@@ -63,9 +63,7 @@ def main() -> None:
     print(f"{totals['failed']} of {totals['schedules']} failed, in {time.monotonic() - start:.0f} s")
     print("Schedules with each event, and blocks in all:", dict(sorted(totals.items())))
     healings.sort()
-    print(
-        f"Simulated seconds to heal: median {healings[len(healings) // 2][0]}, longest with seeds {healings[-3:]}"
-    )
+    print(f"Seconds to heal: median {healings[len(healings) // 2][0]}, longest with seeds {healings[-3:]}")
     sys.exit(totals["failed"] > 0)
 
 

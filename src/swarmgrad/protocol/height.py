@@ -91,6 +91,7 @@ class Height:
         """Another peer has proposed a block with my state hash."""
         self.dirty = True
         if stage.training:
+            self._excuse_unauditable()
             services.contributor.begin(stage, self.auditor.replaces_gradient, self._contributed)
 
     def touch(self) -> None:
@@ -209,7 +210,16 @@ class Height:
     def on_link_down(self, peer: PeerId) -> None:
         for gather in (self._column.gather, *(owner.gather for owner in self._owned.values())):
             gather.excuse(peer)
+        self._excuse_unauditable()
         self.dirty = True
+
+    def _excuse_unauditable(self) -> None:
+        """A tile whose possible auditors are all gone will never be ready, so nobody waits for its owner."""
+        stage, grid = self.stage, self.stage.grid
+        if gone := stage.ctx.down.intersection(grid.column_voters[stage.column]):
+            for row in range(grid.rows):
+                if gone.issuperset(grid.tile_auditors(row, stage.column, stage.view.state.beacon)):
+                    self._column.gather.excuse(grid.owner(row, stage.column))
 
     def on_bounce(self, relay: PeerId, peer: PeerId) -> None:
         self._pacemaker.on_bounce(relay, peer)

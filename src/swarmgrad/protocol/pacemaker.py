@@ -101,7 +101,8 @@ class Pacemaker:
             self._wish()
         elif sitting_out:
             known = stage.grid.voters & {ctx.me, *ctx.links, *ctx.down}
-            if len(known - ctx.down - sitting_out) < quorum(len(known)):
+            absent = ctx.down | sitting_out
+            if len(known - absent) < quorum(len(known)) or stage.lacks_a_column(absent):
                 self._wish()
 
     def _collectors(self) -> list[PeerId]:

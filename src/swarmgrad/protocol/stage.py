@@ -56,11 +56,15 @@ class Stage:
     @property
     def doomed(self) -> bool:
         """So much of a column is known to be gone that only a new layout can help."""
-        down = self.ctx.down
-        return (
-            self.training
-            and 2 * len(down) >= self.grid.rows - len(self.view.state.banned)
-            and any(2 * len(down.intersection(column)) >= len(column) for column in self.grid.column_voters)
+        return bool(self.ctx.down) and self.lacks_a_column(self.ctx.down)
+
+    def lacks_a_column(self, absent: set[PeerId]) -> bool:
+        """Whether some column has no majority left without these peers, so that no step can be audited."""
+        columns = self.grid.column_voters
+        return self.training and any(
+            2 * len(absent.intersection(column)) >= len(column)
+            for column in columns
+            if 2 * len(absent) >= len(column)
         )
 
     def model_matches(self, block: Block) -> bool:
