@@ -46,6 +46,7 @@ def simulate(options: argparse.Namespace, attack: str, seed: int) -> Result:
     skirmish = Skirmish(
         None if name == CALM else name, options.peers, options.steps, seed, settings,
         Rules(mesh_peers=options.mesh_peers), options.gradient_seconds,
+        task_options={"floats": options.floats},
     )  # fmt: skip
     try:
         skirmish.run()
@@ -66,10 +67,9 @@ def processes(options: argparse.Namespace, attack: str, seed: int) -> Result:
     with tempfile.TemporaryDirectory() as folder:
         scenario, run = Path(folder, "scenario.toml"), Path(folder, "run")
         scenario.write_text("\n".join(lines))
-        local = (
-            f"local --task synthetic --floats 2000 --peers {options.peers} --steps {options.steps}".split()
-        )
-        command = [*SWARMGRAD, *local, "--seed", str(seed), "--scenario", scenario, "--dir", run]
+        given = {"floats": options.floats, "peers": options.peers, "steps": options.steps, "seed": seed}
+        command = [*SWARMGRAD, "local", "--task", "synthetic", "--scenario", scenario, "--dir", run]
+        command += [f"--{key}={value}" for key, value in given.items()]
         ran = subprocess.run(["timeout", str(options.timeout), *command], capture_output=True, text=True)
         if ran.returncode:
             return Result(0, 0, 0, [f"exit {ran.returncode}: {(ran.stdout + ran.stderr)[-300:]!r}"])
@@ -95,6 +95,7 @@ def main() -> int:
     parser.add_argument("attacks", nargs="*")
     parser.add_argument("--peers", type=int, default=20)
     parser.add_argument("--steps", type=int, default=40)
+    parser.add_argument("--floats", type=int, default=300)
     parser.add_argument("--seeds", type=int, default=1)
     parser.add_argument("--mesh-peers", type=int, default=Rules().mesh_peers)
     parser.add_argument("--gradient-seconds", type=float, default=0.05)

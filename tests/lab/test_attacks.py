@@ -83,6 +83,14 @@ def test_a_lie_in_the_last_step_is_still_tried():
     assert skirmish.banned.keys() == skirmish.attackers
 
 
+def test_an_attestation_for_another_row_does_not_displace_the_true_one():
+    # Only a large tile travels apart from its attestation.
+    calm, attacked = (
+        Skirmish(attack, PEERS, steps=8, task_options={"floats": 240_000}).run() for attack in (None, "squat")
+    )
+    assert attacked.goodput > 0.9 * calm.goodput
+
+
 def test_false_bounces_depose_no_leader():
     skirmish = Skirmish("bounce", PEERS, steps=6).run()
     assert not [note for _, _, note in skirmish.simulation.notes if note.event == "round"]

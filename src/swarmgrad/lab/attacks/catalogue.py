@@ -32,6 +32,7 @@ SINGLE: dict[str, type[Attack]] = {
     "accomplice": roles.Accomplice,
     "idle": roles.Idle,
     "false-reports": roles.FalseReports,
+    "squat": roles.Squat,
     "stall": leaders.Stall,
     "dawdle": leaders.Dawdle,
     "censor": leaders.Censor,

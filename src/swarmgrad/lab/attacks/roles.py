@@ -14,7 +14,7 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.numeric.codec import Clipped
 from swarmgrad.protocol import evidence
 from swarmgrad.protocol.blocks import Signed
-from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, Job
 from swarmgrad.protocol.messages import Give
 from swarmgrad.protocol.statements import (
@@ -148,3 +148,20 @@ class FalseReports(Attack):
         if isinstance(statement, Vote):
             return structs.replace(statement, signature=self.ctx.options.identity.bls_sign(b"spoiled"))
         return statement
+
+
+class Squat(Attack):
+    """Attests each tile under another row at once, so that its column may ignore the true attestation."""
+
+    punishable: ClassVar[bool] = False
+
+    def hears(self, received: Received) -> bool:
+        ctx, signed, tile = self.ctx, received.message, statement_in(received.message)
+        if isinstance(signed, Signed) and isinstance(tile, Tile) and ctx.seated:
+            grid, beacon = ctx.view.grid, ctx.view.state.beacon
+            column = grid.place[ctx.me][1]
+            for row in set(range(grid.rows)) - {tile.row}:
+                if ctx.me in grid.tile_auditors(row, column, beacon):
+                    false = ctx.sign(Attestation(tile.height, row, signed.digest))
+                    self.send(grid.column_members[column], false)
+        return True
