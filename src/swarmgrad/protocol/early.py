@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.blocks import Signed
-from swarmgrad.protocol.messages import MAX_MESSAGE_BYTES, Inspect, Message
+from swarmgrad.protocol.blocks import encode
+from swarmgrad.protocol.messages import MAX_MESSAGE_BYTES, Message
 from swarmgrad.protocol.run import PeerId
 
 MAX_MESSAGES, MAX_BLOBS, MAX_BYTES = 256, 8, MAX_MESSAGE_BYTES
@@ -25,8 +25,7 @@ class Early:
         self._queues: defaultdict[PeerId, list[_Kept]] = defaultdict(list)
 
     def keep(self, sender: PeerId, height: int, message: Message, blob: Blob | None) -> None:
-        signed = message.tile if isinstance(message, Inspect) else message
-        queue, size = self._queues[sender], len(signed.body) if isinstance(signed, Signed) else 0
+        queue, size = self._queues[sender], len(encode(message))
         if (
             len(queue) < MAX_MESSAGES
             and size + sum(kept.size for kept in queue) <= MAX_BYTES

@@ -131,7 +131,7 @@ class Height:
             case Attestation() if stage.training:
                 if statement.row in self._owned:
                     self._owned[statement.row].on_attestation(signed, statement)
-                self._column.on_attestation(signed, statement)
+                self._column.on_attestation(sender, signed, statement)
             case Plan():
                 self._on_plan(signed, statement)
             case Proposal():
@@ -350,12 +350,18 @@ class Height:
     def repair(self, peer: PeerId, status: Status) -> None:
         """Send a peer at my height whatever I have and it lacks."""
         stage, agreement, ctx = self.stage, self.agreement, self.stage.ctx
+
+        def send(message: Signed | Locked, name: bytes) -> None:
+            """A stranger, or a peer that asks again and again, must not get ahead of the step."""
+            urgent = peer >= 0 and self._services.server.allow(peer, name)
+            ctx.send([peer], message, urgency="control" if urgent else "background")
+
         for proof in agreement.proofs:
             if proof not in status.proofs:
                 ctx.send([peer], proof)
         if self._plan and self._plan[1].round > status.plan_round:
-            ctx.send([peer], self._plan[0])
+            send(self._plan[0], self._plan[0].signature)
         if agreement.candidate and (status.round < stage.round or not status.has_proposal):
-            ctx.send([peer], agreement.candidate.signed)
+            send(agreement.candidate.signed, agreement.candidate.signed.signature)
         if status.lacks_block and agreement.lock and (block := agreement.blocks.get(agreement.lock.subject)):
-            ctx.send([peer], Locked(stage.height, block))
+            send(Locked(stage.height, block), agreement.lock.subject)

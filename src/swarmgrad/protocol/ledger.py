@@ -84,12 +84,23 @@ def check_entry(view: View, entry: Entry) -> None:
     _enter(view, _draft(view), entry)
 
 
+def _priority(view: View, entry: Entry) -> tuple[int, int]:
+    """Presences cost nothing and could fill every block. So they wait, and frequent ones wait longest."""
+    if isinstance(entry, Verdict | Equivocation):
+        return 0, 0
+    if isinstance(entry, Application):
+        return 2, 0
+    if isinstance(read(entry), Presence):
+        return 2, view.state.announced.get(entry.signer, 0)
+    return 1, len(entry.body)
+
+
 def select_entries(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry, ...], list[News]]:
     """As many candidates as fit in the next block together, and what they would do."""
     state, room = _draft(view), MAX_BLOCK_BYTES // 2
     chosen: list[Entry] = []
     news: list[News] = []
-    for entry in candidates:
+    for entry in sorted(candidates, key=lambda entry: _priority(view, entry)):
         if len(chosen) < MAX_ENTRIES and (size := len(encode(entry))) <= room:
             try:
                 news += _enter(view, state, entry)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from swarmgrad.protocol.blocks import Commit
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.jobs import ReadCommits
 from swarmgrad.protocol.messages import Commits, Status
 from swarmgrad.protocol.run import PeerId
@@ -29,13 +30,22 @@ class Sync:
         self._replies: dict[PeerId, int] = {}
         self._heights: dict[PeerId, int] = {}
         self._followers: set[PeerId] = set()
+        self._served: dict[PeerId, int] = {}
+        """The height up to which I have sent each member blocks."""
 
-    def say(self, mode: Literal["hello", "tell", "ask", "follow"], peers: list[PeerId]) -> None:
-        self._ctx.send(peers, replace(self._status(), mode=mode, step_seconds=self._ctx.step_seconds))
+    def say(
+        self,
+        mode: Literal["hello", "tell", "ask", "follow"],
+        peers: list[PeerId],
+        urgency: Urgency = "control",
+    ) -> None:
+        status = replace(self._status(), mode=mode, step_seconds=self._ctx.step_seconds)
+        self._ctx.send(peers, status, urgency=urgency)
 
     def committed(self, commit: Commit) -> None:
         ctx, self._recent = self._ctx, commit
-        ctx.send(sorted(self._followers), Commits(ctx.view.state.height, (commit,)))
+        for peer in sorted(self._followers):
+            self._send(peer, ctx.view.state.height, [commit])
         self._followers.clear()
 
     def add_follower(self, peer: PeerId) -> None:
@@ -45,6 +55,7 @@ class Sync:
     def forget(self, peer: PeerId) -> None:
         self._followers.discard(peer)
         self._heights.pop(peer, None)
+        self._served.pop(peer, None)
         self._ahead.pop(peer, None)
         if peer == self._waiting:
             self._pursue()
@@ -111,16 +122,26 @@ class Sync:
             self._ctx.strikes.pop(("sync", peer), None)
             self._pursue()
 
+    def _send(self, peer: PeerId, start: int, commits: list[Commit]) -> Urgency:
+        """A short request draws a long answer, so only a member's first for the last blocks is urgent."""
+        ctx = self._ctx
+        urgent = peer >= 0 and start >= max(ctx.view.height - NEAR_BLOCKS, self._served.get(peer, 0))
+        urgency: Urgency = "control" if urgent else "background"
+        if urgent:
+            self._served[peer] = start + len(commits)
+        if commits:
+            ctx.send([peer], Commits(start, tuple(commits)), urgency=urgency)
+        return urgency
+
     def send_commits(self, peer: PeerId, start: int) -> None:
         ctx = self._ctx
         behind = ctx.view.height - start
 
         def send(commits: list[Commit]) -> None:
             self._reading.discard(peer)
-            if commits:
-                ctx.send([peer], Commits(start, tuple(commits)))
+            urgency = self._send(peer, start, commits)
             if start + len(commits) < ctx.view.height:
-                self.say("tell", [peer])
+                self.say("tell", [peer], urgency)
 
         if behind == 1 and self._recent:
             send([self._recent])
