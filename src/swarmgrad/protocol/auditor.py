@@ -16,13 +16,13 @@ from swarmgrad.protocol.fetch import Fetcher
 from swarmgrad.protocol.jobs import Recompute
 from swarmgrad.protocol.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.stage import Stage
-from swarmgrad.protocol.statements import FINGERPRINT_BYTES, Accusation, AuditNote, Charge, Recipe
+from swarmgrad.protocol.statements import Accusation, AuditNote, Charge, Recipe
 
 SECOND_AUDIT_SHARE = 0.5
 """How often an auditor also recomputes the whole tile, in case its first auditor was friendly."""
-MAX_REPLACING_SHARE = 0.25
-MIN_THRIFTY_VOTERS = 8
-"""A smaller swarm cannot spare gradients, so there an audit always follows the auditor's own."""
+MAX_REPLACING_SHARE = 0.125
+MIN_THRIFTY_VOTERS = 32
+"""A smaller swarm draws too large a share to spare, so there an audit follows the auditor's own gradient."""
 RESERVE_SECONDS = 0.15
 VOLUNTEER_SHARE = 0.35
 """Once a cheat has been found, this share of idle peers audit without being drawn. Nobody waits for them."""
@@ -196,7 +196,7 @@ class _Audit:
 
     def _second_audit(self, held: HeldTile) -> None:
         auditor = self._auditor
-        attestation = auditor.column.attestations.get(held.signed.digest[:FINGERPRINT_BYTES])
+        attestation = auditor.column.attestation_of(held)
         reaudit = partial(auditor.court.reaudit, held.signed, attestation)
         self._demand(held, held.tile.bundle, len(held.tile.inputs), reaudit)
 

@@ -45,7 +45,8 @@ class Column:
         self._stage, self._court, self._on_change = stage, court, on_change
         grid = stage.grid
         self.tiles: dict[bytes, HeldTile] = {}
-        self.attestations: dict[bytes, Signed] = {}
+        self._attestations: dict[tuple[int, bytes], Signed] = {}
+        """By row and whole digest, so that no auditor can take the place of another's word."""
         self.ready: dict[int, bytes] = {}
         """For each row, the fingerprint of the first attested tile."""
         self.reported = False
@@ -109,25 +110,23 @@ class Column:
             self.tiles[fingerprint] = HeldTile(signed, tile)
             self._complete(fingerprint)
 
-    def on_attestation(self, signed: Signed, attestation: Attestation) -> None:
+    def on_attestation(self, sender: PeerId, signed: Signed, attestation: Attestation) -> None:
         stage, row, fingerprint = self._stage, attestation.row, attestation.tile[:FINGERPRINT_BYTES]
-        if (
-            fingerprint in self.attestations
-            or row >= stage.grid.rows
-            or signed.signer not in self._auditors(row)
-        ):
+        key = row, attestation.tile
+        if key in self._attestations or row >= stage.grid.rows or signed.signer not in self._auditors(row):
             return
         stage.verify(signed, attestation)
-        if self._has_room(f"attestation by {signed.signer}", row, fingerprint):
-            self.attestations[fingerprint] = signed
+        # Counted by who brings it, or an auditor could use up the room for the one that the owner passes on.
+        if self._has_room(f"attestation from {sender}", row, fingerprint):
+            self._attestations[key] = signed
             self._complete(fingerprint)
 
+    def attestation_of(self, held: HeldTile) -> Signed | None:
+        return self._attestations.get((held.tile.row, held.signed.digest))
+
     def _complete(self, fingerprint: bytes) -> None:
-        stage, held, signed = self._stage, self.tiles.get(fingerprint), self.attestations.get(fingerprint)
-        if held is None or signed is None:
-            return
-        attestation = read_as(signed, Attestation)
-        if (attestation.row, attestation.tile) != (held.tile.row, held.signed.digest):
+        stage, held = self._stage, self.tiles.get(fingerprint)
+        if held is None or fingerprint in self._attested or not self.attestation_of(held):
             return
         self._attested[fingerprint] = held
         self.ready.setdefault(held.tile.row, fingerprint)
@@ -155,7 +154,7 @@ class Column:
     def on_plan(self, plan: TileList) -> None:
         stage, ctx = self._stage, self._stage.ctx
         rows = [row for row, _ in plan]
-        if plan == self._plan or not rows or rows != sorted(set(rows)):
+        if plan == self._plan or not rows or rows != sorted(set(rows)) or rows[-1] >= stage.grid.rows:
             return
         self._plan, self.reported = plan, True
         if not set(rows).intersection(stage.grid.rows_owned(ctx.me)):
@@ -170,15 +169,16 @@ class Column:
         if plan != self._plan or not lacking:
             return
         peers = [peer for peer in stage.grid.column_members[stage.column] if ctx.is_lively(peer)]
+        coming = {digest[:FINGERPRINT_BYTES] for _, digest in self._attestations}
         for fingerprint in lacking:
-            if peers and (attempt or fingerprint not in self.attestations):
+            if peers and (attempt or fingerprint not in coming):
                 ctx.send([ctx.random.choice(peers)], WantTile(stage.height, fingerprint))
         stage.scope.after(JITTER_SECONDS + stage.elapsed / 4, lambda: self._pull(plan, attempt + 1))
 
     def serve(self, peer: PeerId, fingerprint: bytes) -> None:
         ctx = self._stage.ctx
-        if held := self._attested.get(fingerprint):
-            ctx.send([peer], self.attestations[fingerprint])
+        if (held := self._attested.get(fingerprint)) and (attestation := self.attestation_of(held)):
+            ctx.send([peer], attestation)
             ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), expires=self._stage.expiry)
 
     def _compute(self, plan: TileList) -> None:

@@ -75,7 +75,8 @@ class Gather:
             self._limit(self._slack if tier == 1 else self._slack / 2)
 
     def _limit(self, slack: float) -> None:
-        delay = JITTER_SECONDS + slack * (self._ctx.now - self._start)
+        # A peer that heard of the last commit late has seen little time pass, however slow the links are.
+        delay = JITTER_SECONDS + slack * max(self._ctx.now - self._start, self._ctx.step_seconds / 8)
         if self._deadline is None or self._ctx.now + delay < self._deadline:
             self._deadline = self._ctx.now + delay
             self._scope.after(delay, self.close)
