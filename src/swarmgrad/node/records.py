@@ -27,6 +27,7 @@ PRAGMA wal_autocheckpoint = 256;
 PRAGMA journal_size_limit = 2097152;
 """
 _CACHE_KIB = 256
+_LOG_HEADER_BYTES = 32
 _MAX_INTEGER = 2**63 - 1
 _ERRNO_OF = {
     sqlite3.SQLITE_FULL: errno.ENOSPC,
@@ -168,7 +169,9 @@ def _beside(path: Path, suffix: str) -> Path:
 
 def _untouching_options(path: Path) -> str:
     """Even with `mode=ro`, SQLite creates and writes a log's index file unless told otherwise."""
-    if not _beside(path, "-wal").exists():
+    log = _beside(path, "-wal")
+    # A power cut can leave a log with only its header, on which a reader that may not write spins in vain.
+    if not log.exists() or log.stat().st_size == _LOG_HEADER_BYTES:
         return "mode=ro&immutable=1"
     if _beside(path, "-shm").exists():
         return "mode=ro&readonly_shm=1"
