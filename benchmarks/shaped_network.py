@@ -20,7 +20,7 @@ import msgspec
 from swarmgrad.errors import UserError
 
 INTERFACE = "uplink"
-_SUBNET = ipaddress.ip_network("10.77.0.0/16")
+_SUBNET = ipaddress.ip_network("10.203.0.0/16")
 # A home router's buffer. A short one would cost TCP throughput whenever many peers send to one.
 _QUEUE_MS = 200
 
