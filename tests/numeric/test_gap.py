@@ -66,3 +66,12 @@ def test_one_changed_level_has_a_gap():
     forged = bytearray(CODEC.encode(normal(0), SEED)[1])
     forged[1000] ^= 1
     assert CODEC.gap(1, normal(0), forged, SEED) > 0
+
+
+def test_a_floor_excuses_rounding_error_near_an_optimum_but_not_a_lie():
+    codec, rng = Codec(4096, 1, Precision()), np.random.default_rng(0)
+    mine, theirs, lie = (rng.normal(0, scale, 4096).astype(np.float32) for scale in (1e-7, 1e-7, 1.0))
+    honest, false = (codec.encode(vector, b"seed")[0] for vector in (theirs, lie))
+    assert codec.gap(0, mine, honest, b"seed") > 0.1
+    assert codec.gap(0, mine, honest, b"seed", floor=1.0) < 1e-4
+    assert codec.gap(0, mine, false, b"seed", floor=1.0) > 1

@@ -25,6 +25,7 @@ from swarmgrad.node.store import Store
 from swarmgrad.node.transport import Lane, Shaper, Transport
 from swarmgrad.node.workers import Workers
 from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.selftest import check_arithmetic
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.blocks import encode
 from swarmgrad.protocol.context import Options
@@ -70,6 +71,7 @@ class Shell:
         self.settings = settings = home.settings()
         identity, self._run_blob, run = home.identity(), home.run_blob(), home.run()
         run_id = self._run_blob.digest
+        check_arithmetic()
         store = Store(home.path)
         home.pid_file.write_text(f"{os.getpid()}\n")
         applied = [

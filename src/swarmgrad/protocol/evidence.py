@@ -1,7 +1,7 @@
 """Pure checkers for accusations. Auditors, jurors and `swarmgrad verify` all call the same ones."""
 
 from collections.abc import Sequence
-from math import inf
+from math import inf, sqrt
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +25,8 @@ from swarmgrad.protocol.statements import (
 )
 from swarmgrad.protocol.view import View
 
+GAP_FLOOR = 0.003
+"""A gradient shorter than this share of the first radius is judged as if it were that long."""
 ACCUSER_MARGIN = 3
 """An honest peer accuses only on a gap this many times wider than a jury needs."""
 MAX_INPUT_BYTES = 160
@@ -148,8 +150,9 @@ def measure(
         return 0.0 if outcome_of(cook(view, subject, blobs)) == claimed else inf
     if gradient is None:
         raise ValueError("a gradient can only be checked against a recomputation")
+    floor = GAP_FLOOR * view.run.calibration.radius / sqrt(subject.columns)
     seed = view.run.batch_seed(subject.step, accusation.statement.signer)
-    return view.codec(subject.columns).gap(subject.column, gradient, blobs[0].data, seed)
+    return view.codec(subject.columns).gap(subject.column, gradient, blobs[0].data, seed, floor)
 
 
 def finding_for(gap: float, calibration: Calibration) -> Finding:
