@@ -18,7 +18,7 @@ on time again. `protocol/gather.py` serves both inputs and tiles. The leader add
 | Guess | What happened | Now |
 |---|---|---|
 | Time runs from when I begin the height | A peer that was slow to apply the last step finds half of the inputs waiting, measures no time, and closes at once. At 300 ms round trips, 10 peers used 9.6 gradients | It runs from the last commit, and counts as at least an eighth of a step: 10.0 of 10 |
-| Up to half of a group may count as tardy | Being left out makes a peer no faster, so it stays out | At most a third |
+| 8 peers on home links use only half of their gradients because half of a group may count as tardy | Allowing only a third changed nothing. The cause was stand-in owners: see tile-duty.md | A third, since a quorum needs the rest anyway |
 | Any neighbour is as good a source as another | With 15% frozen, most fetches met a frozen source sooner or later. In the simulator at 200 peers, without resting owners, the wait from prevote to certificate was 1.6 s, against 0.1 s when calm | Peers that were heard from in this height, and have not timed out, get three sweeps before any other is asked |
 | Keepalives are free | At 1,000 processes on one machine a step takes 9 s, and keepalives every 3 s were 155 of a peer's 330 packets | Every 5 s |
 | An evaluation can follow the optimizer step | It won the race against the next gradient, and the evaluating peer had 88 to 90% of its gradients used | It follows the gradient |
