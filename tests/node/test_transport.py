@@ -438,3 +438,18 @@ async def test_under_churn_a_gap_in_a_stream_always_shows_as_a_broken_link(shape
     await until(lambda: all(len(peer.up) == 4 for peer in peers))
     assert sum(len(peer.inbox) for peer in PEERS) > 200
     assert sum(peer.changes.count("down") for peer in PEERS) > 20
+
+
+@on_uvloop
+async def test_visitors_that_never_read_share_one_budget_of_memory():
+    host, member, answer = Peer(1), Peer(2), Blob.of(bytes(4 * MB))
+    visitors = [Peer(name) for name in range(3, 23)]
+    host.members.add(member.key)
+    for caller in member, *visitors:
+        await linked(caller, host)
+    # Nothing is written while this loop runs, as if nobody read.
+    for caller in [member, *visitors] * 16:
+        host.send(caller, b"", answer, Lane.BACKGROUND)
+    queued = {key: sum(kept.outbox.queued_bytes) for key, kept in host.transport._links.items()}
+    assert queued.pop(member.key) == 64 * MB
+    assert 0 < sum(queued.values()) <= 512 * MB

@@ -27,6 +27,8 @@ MAX_HANDSHAKES = 256
 MAX_QUEUED_MESSAGES = 16384
 MAX_QUEUED_BYTES = 64 * 2**20
 """For each lane of each link, on top of room for four of the largest blobs."""
+MAX_VISITOR_BYTES = 256 * 2**20
+"""Queued for all visitors together, on top of room for sixteen of the blob at hand. Their keys are free."""
 
 _UNWANTED_TICKS = 5
 _DEFERENCE_S = 0.25
@@ -148,8 +150,12 @@ class Transport:
         excess = link.outbox.queued_bytes[lane] - MAX_QUEUED_BYTES
         if excess > 0 and excess > 3 * max(blob.size if blob else 0, self._handler.limits(key)[1]):
             return False
+        megabytes = link.outbox.queued_bytes[lane] >> 20
         link.outbox.put(lane, header, blob, expires)
         self._uplink.request_turn(link)
+        # Adding up every queue for each small answer would itself be a way to flood.
+        if link.outbox.queued_bytes[lane] >> 20 > megabytes and self._is_visitor(key):
+            self._shed_visitor(MAX_VISITOR_BYTES + 16 * (blob.size if blob else 0))
         return True
 
     def expire(self, below: int) -> None:
@@ -243,6 +249,13 @@ class Transport:
             visitors = [link for key, link in self._links.items() if self._is_visitor(key)]
             for link in visitors[: max(0, len(visitors) + 1 - MAX_VISITORS)]:
                 link.dismiss(Farewell.CROWDED)
+
+    def _shed_visitor(self, budget: int) -> None:
+        queued = {
+            key: sum(link.outbox.queued_bytes) for key, link in self._links.items() if self._is_visitor(key)
+        }
+        if sum(queued.values()) > budget:
+            self.drop(max(queued, key=queued.__getitem__))
 
     def _received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
         if not self._closing:

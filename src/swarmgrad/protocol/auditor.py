@@ -131,8 +131,9 @@ class Auditor:
 
     def _inspect(self, audit: "_Audit", tiles: Iterable[HeldTile]) -> None:
         view = self.stage.view
-        # When everybody audits, each checks fewer tiles, so that the swarm moves no more bundles than usual.
-        share = SECOND_AUDIT_SHARE * (view.run.rules.audit_rate if view.alert else self.drawn)
+        watching = view.state.height < view.state.watch_until
+        # When many audit, each checks fewer tiles, since a tile's bundle is a large download.
+        share = SECOND_AUDIT_SHARE * (0.5 if view.alert or not self.drawn else 2 if watching else 1)
         for held in tiles:
             if audit.target in _senders([held]):
                 return audit.inspect(held, thorough=draws.fraction(derive("second", self._secret)) < share)

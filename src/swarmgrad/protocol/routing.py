@@ -9,6 +9,8 @@ from swarmgrad.protocol.run import PeerId
 
 RELAY_QUOTA = 24
 """Statements that I pass on for one neighbour in each height or second."""
+QUOTA_BYTES = 16 << 10
+"""A statement counts once more for each so many bytes, since it goes out ahead of my own votes."""
 
 
 class Router:
@@ -38,7 +40,7 @@ class Router:
     def relay(self, sender: PeerId, routed: Routed) -> None:
         ctx, own = self._ctx, routed.signed.signer == sender
         # Separate quotas keep a flood that a neighbour merely passes on from using up its own.
-        self._used[sender, own] += 1
+        self._used[sender, own] += 1 + len(routed.signed.body) // QUOTA_BYTES
         if sender not in ctx.view.grid.place or self._used[sender, own] > RELAY_QUOTA:
             return
         if routed.signed.signer == ctx.me:
