@@ -18,6 +18,9 @@ def test_a_seed_repeats_exactly():
     first, second = Schedule(3), Schedule(3)
     first.run()
     second.run()
+    for _, _, note in first.simulation.notes + second.simulation.notes:
+        if note.event == "computed":
+            del note.fields["seconds"]  # The engine reads this one from the real clock.
     assert first.checker.blocks and first.simulation.notes == second.simulation.notes
 
 

@@ -199,8 +199,10 @@ class Height:
                     self._ask_once("plan", sender)
             case Push() if blob:
                 self._slices.on_push(sender, message, blob)
-            case WantTile() if self._services.server.allow(sender, message.fingerprint):
-                self._column.serve(sender, message.fingerprint)
+            case WantTile() if message.fingerprint in self._column.tiles:
+                in_column = sender in stage.grid.column_members[stage.column]
+                if in_column and self._services.server.allow(sender, message.fingerprint):
+                    self._column.serve(sender, message.fingerprint)
 
     def _ask_once(self, about: str, peer: PeerId) -> None:
         if about not in self._asked and peer in self.stage.ctx.links:
