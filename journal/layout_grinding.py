@@ -1,4 +1,4 @@
-"""Can a leader that knows the beacon take a column by choosing which of its allies leave? See hostile-peers.md."""
+"""Can a leader that knows the beacon take a column by choosing which of its allies leave?"""
 
 import random
 
