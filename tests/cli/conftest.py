@@ -76,8 +76,8 @@ class Collective:
         self.environment = {**os.environ, "PYTHONPATH": modules, "HOME": str(folder)}
         self._processes = []
 
-    def command(self, *words):
-        line = [sys.executable, "-m", "swarmgrad", *map(str, words)]
+    def command(self, *words, module="swarmgrad"):
+        line = [sys.executable, "-m", module, *map(str, words)]
         return subprocess.run(
             line, capture_output=True, text=True, env=self.environment, timeout=PATIENCE_SECONDS
         )

@@ -56,7 +56,12 @@ def test_a_file_saved_on_windows_founds_a_run(init, tmp_path):
         (RUN + "[optimizer]\nlearningrate = 1", "did you mean 'learning_rate'"),
         (RUN + "min_peers = 3", "belongs under [rules]"),
         (RUN + "[optimizer]\nlearning_rate = inf", "optimizer.learning_rate"),
-        (RUN + "[rules]\nadmission = 'anyone'", "rules.admission"),
+        (RUN + "[rules]\nadmission = 'anyone'", "rules.admission is 'anyone': choose 'invitation' or"),
+        (RUN.split("[task]")[0] + "[task]\nname = 'hf'", "needs a model"),
+        (
+            RUN.split("[task]")[0] + "[task]\nname = 'hf'\nmodel = './absent'",
+            "folder './absent' does not exist",
+        ),
         (RUN + "[precision]\ninput_bits = 77", "[precision]"),
         (RUN + "[precision]\ninput_bits = 9999999999999", "[precision]"),
         (RUN.replace("10\n", "0\n", 1), "steps"),
@@ -152,3 +157,17 @@ def test_a_contact_of_another_version_is_named_at_once(monkeypatch):
 
     with pytest.raises(UserError, match=r"wrong version.*upgrade"):
         asyncio.run(call())
+
+
+@pytest.mark.parametrize("task", ["name = 'synthetic'\nfloats = 10_000_000", "name = 'text'\nwidth = 512"])
+def test_a_model_too_large_for_the_founder_is_refused_before_it_is_built(init, monkeypatch, task):
+    monkeypatch.setattr("swarmgrad.node.capacity.free_memory", lambda: 100_000_000)
+    monkeypatch.setattr("swarmgrad.node.founding.load_task", None)
+    assert "100 MB is free: make it smaller" in init(RUN.split("[task]")[0] + "[task]\n" + task, fails=True)
+
+
+def test_the_commands_that_read_default_to_the_usual_folder(cli, home, tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    home.path.rename(tmp_path / ".swarmgrad")
+    assert "bowl" in cli("status") and "No fault found" in cli("verify")
+    assert "Wrote step 0" in cli("export", tmp_path / "model.safetensors")

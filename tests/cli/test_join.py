@@ -309,3 +309,28 @@ def test_a_fine_tune_is_exported_for_transformers(collective):
     shard = next((volunteer.home / "shards").iterdir())
     shard.write_bytes(shard.read_bytes()[:-1])
     assert shard.name in collective.command("verify", volunteer.home).stderr
+
+
+def test_a_missing_device_is_refused_before_anything_is_downloaded(collective):
+    collective.found(task={"name": "text", "width": 16, "layers": 1}, min_peers=2)
+    collective.join("organizer")
+    assert "cannot use the device" in refusal(
+        collective.join("a", *collective.invite(), "--device", "abacus")
+    )
+    assert not (collective.folder / "a").exists()
+
+
+def test_only_the_organizer_can_drill_a_run_and_the_attacker_is_banned(collective):
+    def drill(organizer):
+        homes = "--organizer", collective.folder / organizer, "--home", collective.folder / "liar"
+        return collective.command("sign-flip", *homes, module="swarmgrad.lab.drill")
+
+    collective.found(min_peers=4)
+    organizer = collective.join("organizer")
+    others = [collective.join(name, invite) for name, invite in zip("abc", collective.invite(3), strict=True)]
+    others[0].takes_part().advances()
+    assert "only a run's organizer" in drill("a").stderr
+    assert drill("organizer").returncode == 0
+    organizer.until(lambda: organizer.events("banned"))
+    assert [(ban["peer"], ban["reason"]) for ban in organizer.events("banned")] == [(4, "wrong gradient")]
+    organizer.advances()

@@ -198,6 +198,27 @@ def test_a_verdict_that_the_evidence_contradicts_is_a_fault(original):
                 retry(unjust, reader, reader.view(), reader.history.model_at(ban.needs_step or 0))
 
 
+@pytest.mark.parametrize(
+    ("attack", "reason", "grounds"),
+    [
+        ("bad-tile", "wrong tile", "recomputed the disputed work, which is wrong"),
+        ("bad-slice", "wrong slice", "recomputed the disputed work, which is wrong"),
+        ("two-versions", "two versions of one message", "checked both signatures"),
+    ],
+)
+def test_each_other_kind_of_ban_is_proved_again(collective, cli, attack, reason, grounds):
+    folder = collective.folder / "swarm"
+    options = ["--task", "synthetic", "--floats", 600, "--peers", 8, "--steps", 30, "--dir", folder]
+    collective.succeed("local", *options, "--archive", "--attack", f"{attack}:1")
+    home = Home(folder / "peers" / "0")
+    (ban,) = verify(home).bans
+    assert f"Peer 7 was banned in block {ban.height} ({reason}): {grounds}." in cli("verify", home.path)
+    if ban.news.case:
+        unjust = Ban(replace(ban.news, reason="false accusation"), ban.height)
+        with closing(Reader(home)) as reader, pytest.raises(Invalid, match="does not support the ban"):
+            retry(unjust, reader, reader.view(), None)
+
+
 def exported(path):
     with safe_open(path, "numpy") as file:
         return file.get_tensor("parameters"), file.metadata()

@@ -19,6 +19,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from swarmgrad.cli import metrics
+from swarmgrad.cli.options import add_folder
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.overview.report import Overview
@@ -175,7 +176,7 @@ def _serve_parent(home: str, descriptor: str) -> None:
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("home", type=Path, metavar="HOME", help="the peer's folder")
+    add_folder(parser)
     parser.add_argument(
         "--listen",
         default=DEFAULT_ADDRESS,

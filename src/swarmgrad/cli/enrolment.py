@@ -47,7 +47,7 @@ def _prepare(home: Home, arguments: Namespace) -> None:
     if invite:
         check_admission(invite, run)
     _check_address(settings, run, typed=bool(arguments.address or arguments.listen))
-    _check_installation(run)
+    _check_installation(run, settings.device)
     capacity.check_room(run, home.path)
     if new or arguments.disk_gb is not None:
         settings = replace(settings, disk_bytes=_disk_budget(run, arguments.disk_gb))
@@ -99,10 +99,14 @@ def _check_address(settings: Settings, run: Run, *, typed: bool) -> None:
         )
 
 
-def _check_installation(run: Run) -> None:
+def _check_installation(run: Run, device: str) -> None:
     """A peer that finds out later would have used up its invitation, and would hold a seat idle."""
     if run.task.name in BUILT_IN:
         require(*_LIBRARIES.get(run.task.name, ()))
+        if run.task.name in _LIBRARIES and device != "cpu":
+            from swarmgrad.tasks.torch_task import open_device
+
+            open_device(device)
     else:
         import_factory(run.task.name, run.task.code_digest)
 

@@ -12,6 +12,7 @@ import numpy as np
 from safetensors import SafetensorError
 from safetensors.numpy import save_file
 
+from swarmgrad.cli.options import add_folder
 from swarmgrad.cli.terminal import say
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
@@ -21,7 +22,7 @@ from swarmgrad.tasks.base import Task
 
 
 def configure(parser: ArgumentParser) -> None:
-    parser.add_argument("home", type=Path, metavar="HOME", help="a peer's folder; the peer may be running")
+    add_folder(parser)
     parser.add_argument(
         "file",
         type=Path,

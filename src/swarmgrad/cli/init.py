@@ -50,7 +50,8 @@ def run(arguments: Namespace) -> None:
     say(f"It trains {measured.trainable:,} parameters for {founded.steps:,} steps.")
     say(f"Audits suspend above a gap of {measured.suspend_gap:.1g}, and ban above {measured.ban_gap:.1g}.")
     memory, disk = capacity.memory_needed(founded), capacity.history_needed(founded)
-    say(f"A peer needs at least {capacity.amount(memory)} of memory and {capacity.amount(disk)} of disk.")
+    say(f"A peer needs {capacity.amount(memory)} of memory beside libraries, frozen weights and activations.")
+    say(f"It needs {capacity.amount(disk)} of disk beside the data.")
     if network != "internet":
         where = "on this machine" if network == "machine" else "in your network"
         say(f"At {address}, only peers {where} can join.")

@@ -26,8 +26,17 @@ class _Parser(argparse.ArgumentParser):
         raise UserError(f"{message} (see `{self.prog} --help`)")
 
 
+class _Version(argparse.Action):
+    def __call__(self, parser: argparse.ArgumentParser, *_: object) -> NoReturn:
+        from importlib.metadata import version  # Too slow to import for every command.
+
+        print(f"swarmgrad {version('swarmgrad')}")
+        parser.exit()
+
+
 def _run(words: Sequence[str]) -> int:
     parser = _Parser(prog="swarmgrad", description="Train one model with strangers, some of whom lie.")
+    parser.add_argument("--version", action=_Version, nargs=0, help="show the version and exit")
     commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, description=summary)
@@ -51,5 +60,8 @@ def main(words: Sequence[str] | None = None) -> int:
         message = "".join(char if char.isprintable() else " " for char in str(error))
         print(f"swarmgrad: {message}", file=sys.stderr)
         return 1 if isinstance(error, Invalid) else 2
+    except MemoryError:
+        print("swarmgrad: out of memory: close other programs, or use a smaller model", file=sys.stderr)
+        return 2
     except KeyboardInterrupt:
         return 130

@@ -12,6 +12,7 @@ from swarmgrad.protocol.context import Context
 
 TERMINAL_SECONDS, LOG_SECONDS = 0.2, 10.0
 REPEAT_SECONDS = 60.0
+FIRST_DIAL_SECONDS = 5.0
 MAX_LINE = 400
 _CLEAR_LINE = "\r\x1b[K"
 
@@ -48,6 +49,7 @@ class Narrator:
         self._loss: float | None = None
         self._shown_at = -LOG_SECONDS
         self._last = "", 0.0
+        self._started_at = 0.0
         self._taking_part = False
         self._line_is_open = False
 
@@ -70,7 +72,10 @@ class Narrator:
 
     def _sentence(self, event: Event, ctx: Context) -> str:
         name, run, mine = event["event"], ctx.view.run, event.get("peer") == ctx.me
+        if name == "unreachable" and event["time"] < self._started_at + FIRST_DIAL_SECONDS:
+            return ""  # A contact that has gone refuses sooner than the others answer.
         if name == "started":
+            self._started_at = event["time"]
             address = f"at {ctx.options.address}" if ctx.options.address else "behind NAT"
             return f"Running a peer of {run.name[:100]!r} {address}."
         if name == "resumed" and not event["step"] and len(ctx.view.grid.voters) < run.rules.min_peers:

@@ -1,4 +1,4 @@
-"""Options that `init`, `invite` and `join` share."""
+"""Options that several commands share."""
 
 from argparse import ArgumentParser, ArgumentTypeError
 from collections.abc import Callable
@@ -17,6 +17,18 @@ def add_home(parser: ArgumentParser) -> None:
         default=Home.default(),
         metavar="DIR",
         help="the peer's folder, with its key and its copy of the run (default: ~/.swarmgrad)",
+    )
+
+
+def add_folder(parser: ArgumentParser) -> None:
+    """For the commands that only read."""
+    parser.add_argument(
+        "home",
+        type=Path,
+        nargs="?",
+        default=Home.default().path,
+        metavar="HOME",
+        help="a peer's folder; the peer may be running (default: ~/.swarmgrad)",
     )
 
 

@@ -6,10 +6,10 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import closing
 from datetime import timedelta
-from pathlib import Path
 
 import msgspec
 
+from swarmgrad.cli.options import add_folder
 from swarmgrad.cli.terminal import inert
 from swarmgrad.node.home import Home
 from swarmgrad.node.overview.report import Ban, Overview, PeerRow
@@ -19,7 +19,7 @@ LISTED_PEERS = 32
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("home", type=Path, metavar="HOME", help="the peer's folder")
+    add_folder(parser)
     parser.add_argument("--json", action="store_true", help="print everything, as one JSON object")
 
 

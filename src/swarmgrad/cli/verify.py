@@ -4,8 +4,8 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Iterable
 from itertools import groupby
 from math import isfinite
-from pathlib import Path
 
+from swarmgrad.cli.options import add_folder
 from swarmgrad.cli.terminal import say
 from swarmgrad.node.home import Home
 from swarmgrad.node.retrial import Ban
@@ -13,7 +13,7 @@ from swarmgrad.node.verification import verify
 
 
 def configure(parser: ArgumentParser) -> None:
-    parser.add_argument("home", type=Path, metavar="HOME", help="a peer's folder; the peer may be running")
+    add_folder(parser)
 
 
 def run(arguments: Namespace) -> None:

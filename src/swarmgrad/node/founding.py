@@ -5,7 +5,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.node import checkpoints
+from swarmgrad.errors import UserError
+from swarmgrad.node import capacity, checkpoints
 from swarmgrad.node.home import Home
 from swarmgrad.node.shelf import Shelf
 from swarmgrad.node.store import Store
@@ -13,7 +14,7 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.run import FORMAT, Member, Rules, Run, TaskSpec
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.calibrate import calibrate
-from swarmgrad.tasks.registry import load_task
+from swarmgrad.tasks.registry import least_floats, load_task
 from swarmgrad.tasks.twin import Twin
 
 
@@ -32,8 +33,10 @@ class Charter:
 
 def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[Run, list[Blob]]:
     """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored."""
+    _check_memory(least_floats(charter.task))
     task = load_task(charter.task, Machine(Shelf(shards).path))
     initial = task.initial()
+    _check_memory(len(initial))
     twin = None if charter.task.name == "synthetic" else Twin(charter.task, shards)
     calibration = calibrate(task, charter.precision, charter.seed, initial=initial, twin=twin)
     blobs = checkpoints.cut(0, [initial])
@@ -42,6 +45,16 @@ def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[R
         charter.precision, charter.rules, blobs[0].digest, founders[0].key, tuple(founders),
     )  # fmt: skip
     return run, [] if task.bit_reproducible else blobs
+
+
+def _check_memory(floats: int) -> None:
+    """Linux would grant the memory, and kill this process or another once it is used."""
+    needed, free = floats * (4 + capacity.WORKING_BYTES_PER_FLOAT), capacity.free_memory()
+    if needed > free:
+        raise UserError(
+            f"this model needs at least {capacity.amount(needed)} of memory and {capacity.amount(free)} is "
+            "free: make it smaller, freeze part of it, or use a larger machine"
+        )
 
 
 def settle(home: Home, run: bytes, initial: Sequence[Blob] = ()) -> None:

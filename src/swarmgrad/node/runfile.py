@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from difflib import get_close_matches
 from math import isfinite
 from pathlib import Path
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, Literal, TypeVar, get_args, get_origin
 
 import msgspec
 from msgspec import Meta, Struct, structs
@@ -88,6 +88,8 @@ class RunFile:
             raise UserError(
                 f"there is no {self.path}: `swarmgrad init --example {self.path}` writes one"
             ) from None
+        except IsADirectoryError:
+            raise UserError(f"{self.path} is a folder: name the run file, such as run.toml") from None
         except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
             raise UserError(f"{self.path} is not TOML in UTF-8 ({error}): fix it") from error
 
@@ -115,6 +117,11 @@ class RunFile:
         for key, value in table.items():
             if isinstance(value, int | float) and not (abs(value) < 1 << 63 and isfinite(value)):
                 raise UserError(f"{self.path}: {prefix}{key} is {value}: give a smaller number")
+        for field in structs.fields(kind):
+            value = table.get(field.name, field.default)
+            if get_origin(field.type) is Literal and value not in get_args(field.type):
+                choices = " or ".join(map(repr, get_args(field.type)))
+                raise UserError(f"{self.path}: {prefix}{field.name} is {value!r}: choose {choices}")
         try:
             return msgspec.convert(table, kind)
         except msgspec.ValidationError as error:

@@ -56,6 +56,8 @@ class BuiltIn:
     load: Callable[[Setup], Task]
     optimizer: Callable[[dict[str, Any], int], OptimizerSpec]
     """From the run's options and its number of steps."""
+    least_floats: Callable[[dict[str, Any]], int] = lambda options: 0
+    """A lower bound on the vector's length, known before the model is built."""
 
 
 def task_factory(build: Callable[[Setup], Task]) -> TaskFactory:

@@ -31,7 +31,12 @@ class HfOptions(Struct, frozen=True):
 
 
 def _prepare(given: dict[str, Any], files: Sequence[Path]) -> tuple[Struct, Iterable[bytes]]:
+    if "model" not in given:
+        raise UserError('the hf task needs a model: add one under [task], as model = "distilbert/distilgpt2"')
     options = read_options(given, HfOptions)
+    folder = Path(options.model).expanduser()
+    if options.model.startswith((".", "/", "~")) and not folder.is_dir():
+        raise UserError(f"the model folder {options.model!r} does not exist: check the path")
     if not files:
         raise UserError("the hf task needs text to train on: give it data files")
     require("transformers", "torch")
@@ -42,7 +47,6 @@ def _prepare(given: dict[str, Any], files: Sequence[Path]) -> tuple[Struct, Iter
 
     source = Pretrained(options)
     corpus = cut_corpus(source.tokenize(read_passages(files, options.field)), source.token_type, window)
-    folder = Path(options.model).expanduser()
     label = folder.resolve().name if folder.is_dir() else options.model
     return structs.replace(options, model=label), chain(source.shards(), corpus)
 

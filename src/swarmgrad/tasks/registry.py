@@ -61,6 +61,10 @@ def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
     return OptimizerSpec(warmup_steps=steps // 20, decay_steps=steps)
 
 
+def least_floats(spec: TaskSpec) -> int:
+    return BUILT_IN[spec.name].least_floats(_own_options(spec)) if spec.name in BUILT_IN else 0
+
+
 def _own_options(spec: TaskSpec) -> dict[str, Any]:
     return {key: value for key, value in spec.options.items() if key != SEED}
 

@@ -117,4 +117,4 @@ def _optimizer(options: dict[str, Any], steps: int) -> OptimizerSpec:
     return OptimizerSpec(learning_rate=0.05, weight_decay=0.0, decay_steps=steps)
 
 
-SYNTHETIC = BuiltIn(_prepare, _load, _optimizer)
+SYNTHETIC = BuiltIn(_prepare, _load, _optimizer, lambda given: read_options(given, SyntheticOptions).floats)

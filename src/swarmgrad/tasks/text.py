@@ -59,4 +59,9 @@ def _optimizer(options: dict[str, Any], steps: int) -> OptimizerSpec:
     return OptimizerSpec(learning_rate=rate, warmup_steps=min(steps // 10, 200), decay_steps=steps)
 
 
-TEXT = BuiltIn(_prepare, _load, _optimizer)
+def _least_floats(given: dict[str, Any]) -> int:
+    options = read_options(given, TextOptions)
+    return 12 * options.width**2 * options.layers
+
+
+TEXT = BuiltIn(_prepare, _load, _optimizer, _least_floats)

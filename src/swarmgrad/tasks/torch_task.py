@@ -54,7 +54,7 @@ class TorchTask(Task, Generic[Model]):
         held_out_loss: Callable[[Model], Tensor],
     ) -> None:
         torch.set_num_threads(setup.machine.threads)
-        self.device = _open_device(setup.machine.device)
+        self.device = open_device(setup.machine.device)
         self._build = build
         self._build_seed = derive("build", setup.seed)
         self._batch_loss = batch_loss
@@ -160,7 +160,7 @@ def _share_memory(vector: Vector) -> Tensor:
         return torch.from_numpy(np.ascontiguousarray(vector))
 
 
-def _open_device(name: str) -> torch.device:
+def open_device(name: str) -> torch.device:
     try:
         device = torch.device(name)
         torch.zeros(1, device=device).cpu()

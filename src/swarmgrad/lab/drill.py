@@ -1,0 +1,78 @@
+"""Runs one attacker in a run that you have founded: `python -m swarmgrad.lab.drill`. See docs/organizing.md.
+
+It signs its own invitation with the organizer's key, so it cannot be pointed at someone else's run.
+"""
+
+import os
+import sys
+from argparse import ArgumentParser
+from contextlib import closing
+from pathlib import Path
+
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.node import addresses
+from swarmgrad.node.events import Event
+from swarmgrad.node.founding import settle
+from swarmgrad.node.home import Contact, Home, Pass, Settings
+from swarmgrad.node.invitations import choose_contacts, new_secret
+from swarmgrad.node.offline import Reader
+from swarmgrad.node.shell import Parts, Shell
+
+
+def enlist(organizer: Home, home: Home) -> None:
+    """Make `home` the folder of a newly invited peer that only dials out."""
+    identity, settings = organizer.identity(), organizer.settings()
+    with closing(Reader(organizer)) as reader:
+        state = reader.view().state
+    if identity.key != reader.run.inviter:
+        raise UserError(f"only a run's organizer can drill it: {organizer.path} is a volunteer's folder")
+    if home.path.exists() and any(home.path.iterdir()):
+        raise UserError(f"{home.path} is in use: give the attacker a new --home")
+    contacts = tuple(Contact(*contact) for contact in choose_contacts(state, identity.key, settings.address))
+    invitation = Pass(*new_secret(identity, reader.run_id))
+    network = addresses.run_network(settings, reader.run)
+    home.create_identity()
+    home.save_settings(Settings(network=network, contacts=contacts, invitation=invitation, evaluate=False))
+    settle(home, bytes(organizer.run_blob().data))
+
+
+async def attack(home: Home, parts: Parts) -> None:
+    """Until a ban or the run's end. The others cut a banned peer off, so it may never hear of its ban."""
+
+    def observe(event: Event) -> None:
+        name, mine = event["event"], event.get("peer") == shell.peer.ctx.me
+        if name == "resumed":
+            print(f"Attacking as peer {shell.peer.ctx.me} from step {event['step']}.", flush=True)
+        elif name == "unreachable":
+            print(f"No peer can be reached ({event['reason']}). Still trying.", flush=True)
+        elif name == "finished" or (name == "banned" and mine):
+            print(f"{name.capitalize()} at step {event['step']}.", flush=True)
+            shell.stop()
+
+    parts.observers.append(observe)
+    shell = Shell(home, parts)
+    await shell.run()
+
+
+def main() -> int:
+    parser = ArgumentParser("python -m swarmgrad.lab.drill", description="Attack a run of your own.")
+    parser.add_argument("attack", metavar="ATTACK", help="a built-in name or module:Class")
+    parser.add_argument("--organizer", type=Path, default=Home.default().path, metavar="DIR")
+    parser.add_argument("--home", type=Path, required=True, metavar="DIR", help="a new folder")
+    arguments = parser.parse_args()
+    home = Home(arguments.home)
+    try:
+        parts = parts_for(arguments.attack, first_step=0, settings={}, allies=())
+        enlist(Home(arguments.organizer), home)
+        addresses.runner(addresses.run_network(home.settings(), home.run())).run(attack(home, parts))
+    except (UserError, Invalid, OSError) as error:
+        print(f"swarmgrad: {error}", file=sys.stderr)
+        return 2
+    except KeyboardInterrupt:
+        return 130
+    return 0
+
+
+if __name__ == "__main__":
+    os._exit(main())  # Python's shutdown aborts if a worker is inside PyTorch.
