@@ -42,9 +42,14 @@ The second drops all unsynced writes. It does not try keeping some of them, as a
   protocol". The cause was a WAL that held only its header, beside an empty `-shm`. A sound build leaves the same
   files if power fails just after a WAL is created. The peer recovered, but `verify`, `export` and `status` could
   not read the folder. The broken build now uses `OFF`.
-- After `corrupt-disk` a peer finishes, but `verify` still fails its folder. That turned out to be the documented
-  behaviour, so the trial now follows the manual: the damage must be the only fault, and none may remain after
-  `join --repair`.
+- After `corrupt-disk` a peer finishes, but `verify` still fails its folder. The trial was first relaxed to allow
+  damage until `join --repair`, which only hid a disk that never heals. It is strict again, and a peer hashes its
+  packs at each start.
+- An archiving owner sent its tile before saving it, so a kill could lose the only copy of a committed tile's
+  inputs. The archived trials had swapped their restart for a freeze to avoid that. They now have both, and the
+  owner saves first.
+- Allowing every swarm 17 blocks for a change of seats let `two-thirds` choose among stale lists of members.
+  The allowance now grows with the swarm, as the delay does, and is 3 blocks in the trials.
 - A peer that is killed can lose a tile's inputs, fail a later challenge, and be suspended from owning tiles.
   That is no ban, so `check.py` only remarks on it.
 

@@ -11,11 +11,12 @@ TRIED = {
     trials.even_partition: {"pause-says-why"},
     trials.narrow_partition: {"pause-says-why"},
     trials.unsteady_partitions: set(),
-    trials.disks: {"saved-steps", "durable", "repair"},
+    trials.disks: {"saved-steps", "durable"},
     trials.churn: {"saved-steps"},
     trials.power_cuts: {"saved-steps", "durable", "on-disk"},
     trials.wrong_tiles: {"tile-audit", "shift", "ban-evidence"},
     trials.wrong_gradients: {"tile-audit", "shift", "ban-evidence"},
+    trials.shared_seats: {"tile-audit", "shift", "ban-evidence"},
     trials.false_accusations: {"no-honest-ban", "ban-evidence"},
 }
 """What each trial must really put to the test, so that none passes for want of observations."""

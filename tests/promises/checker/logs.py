@@ -9,8 +9,10 @@ from checker.verdict import Verdict
 
 ENTERING = ("joined", "promoted", "readmitted")
 EXITING = ("left", "banned", "evicted")
-NOTICE_BLOCKS = 17
-"""A change of members takes effect up to this many blocks after its record: see docs/faults.md."""
+NOTICE_BLOCKS = 3
+"""A change of members takes effect up to this many blocks after the one that records it."""
+ROSTER_BLOCKS, PEERS_PER_ROSTER_BLOCK = 14, 16
+"""A large swarm fixes its list of members earlier still: see docs/faults.md."""
 
 
 class Roll:
@@ -35,7 +37,9 @@ class Roll:
         return members
 
     def around(self, height: int) -> list[set[int]]:
-        return [self.after(height - back) for back in range(1, NOTICE_BLOCKS + 2)]
+        most = self.founders + len({peer for _, peer, _ in self.changes if peer >= self.founders})
+        notice = NOTICE_BLOCKS + min(ROSTER_BLOCKS, most // PEERS_PER_ROSTER_BLOCK)
+        return [self.after(height - back) for back in range(1, notice + 2)]
 
 
 def same_state(history: History) -> Verdict:

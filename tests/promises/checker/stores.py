@@ -37,18 +37,6 @@ def exports(swarm: Swarm, history: History) -> list[Verdict]:
     return [on_disk, hashed]
 
 
-def repairs(swarm: Swarm, corrupted: tuple[int, ...]) -> Verdict:
-    """A damaged file may stay until `join --repair` drops it, but `verify` must find no other fault."""
-    verdict = Verdict("repair")
-    for peer in corrupted:
-        fault = swarm.command("verify", swarm.home(peer)).stderr.strip()
-        verdict.expect(not fault or fault.endswith("is damaged"), f"peer {peer}: {fault}")
-        if fault:
-            result = swarm.command("join", "--repair", "--home", swarm.home(peer))
-            verdict.expect(not result.returncode, f"peer {peer}: {result.stderr.strip()[-300:]}")
-    return verdict
-
-
 def ledgers(swarm: Swarm, history: History) -> list[Verdict]:
     """`verify` accepts every honest disk, and repeats the evidence of each ban on at least one."""
     accepted, evidence = Verdict("verify"), Verdict("ban-evidence")

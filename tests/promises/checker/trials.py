@@ -15,13 +15,12 @@ SILENCE_S = 20
 """Longer than the 14 s after which docs/wire.md says that a silent link closes."""
 
 
-def conclude(swarm: Swarm, corrupted: tuple[int, ...] = ()) -> list[Verdict]:
+def conclude(swarm: Swarm) -> list[Verdict]:
     swarm.finish()
     history = swarm.history()
     return [
         *check_logs(history),
         *stores.exports(swarm, history),
-        stores.repairs(swarm, corrupted),
         *stores.ledgers(swarm, history),
         *stores.witnessed(swarm, history),
         stores.report(swarm, history),
@@ -92,7 +91,7 @@ def disks(swarm: Swarm) -> list[Verdict]:
         fault("corrupt-disk", 80, 0.02, 4),
         fault("restart", 100, 0.04, *range(swarm.founders)),
     )
-    return conclude(swarm, corrupted=(3, 4))
+    return conclude(swarm)
 
 
 def churn(swarm: Swarm) -> list[Verdict]:
@@ -125,10 +124,11 @@ def power_cuts(swarm: Swarm) -> list[Verdict]:
     return conclude(swarm)
 
 
-def _archived(swarm: Swarm, attack: str) -> list[Verdict]:
-    swarm.founders = 8  # They fill the grid, so the attacker is sure to own a tile.
-    # A kill could take a tile's only archived copy with it.
-    swarm.start(40, attack, fault("pause", 3, 0.03, 1), fault("resume", 3, 1, 1), archive=True)
+def _archived(swarm: Swarm, attack: str, founders: int = 8) -> list[Verdict]:
+    """Eight peers fill the grid, so the attacker is sure to own a tile."""
+    swarm.founders = founders
+    faults = fault("restart", 3, 0.03, 1), fault("pause", 6, 0.03, 2), fault("resume", 6, 1, 2)
+    swarm.start(40, attack, *faults, archive=True)
     return [*conclude(swarm), *stores.archives(swarm, swarm.history())]
 
 
@@ -142,3 +142,8 @@ def wrong_gradients(swarm: Swarm) -> list[Verdict]:
 
 def false_accusations(swarm: Swarm) -> list[Verdict]:
     return _archived(swarm, "cry-wolf")
+
+
+def shared_seats(swarm: Swarm) -> list[Verdict]:
+    """Seven peers leave the grid uneven, and the attacker has its largest share."""
+    return _archived(swarm, "sign-flip", founders=7)
