@@ -191,7 +191,7 @@ class Height:
             case Abstain():
                 for owner in self._owned.values():
                     owner.gather.excuse(sender)
-            case Inspect() if blob and stage.training:
+            case Inspect() if blob and stage.training and sender == message.tile.signer:
                 self._column.on_inspect(message.tile, blob)
             case Offer():
                 self._slices.on_offer(sender, message)
