@@ -57,6 +57,7 @@ No fork, and no lost step. Every failure was of progress:
 | 21 s to resume after a pause | The needed voter had just restarted, and guessed 3 s for a step of 0.15 s | Take the neighbours' median |
 | Leavers never left | The last dialable peer kept its seat, and was also first in line to go | The dialable go last |
 | A newcomer was never admitted | It kept asking lively peers, all of which had left | Ask voters |
+| Rounds failed for ever (2 in 10,000) | Attackers that a column needed claimed its slice and spoiled their votes. Each leader proposed, so none redrew | Redraw after two proposed steps have failed |
 | Killing 10 of 100 cost 2.95 steps | Five of the dead sat in one column, and it waited for tiles whose auditors were both dead | Excuse those owners |
 
 ## Testing the tester
@@ -69,8 +70,8 @@ restarts the rest. That build then failed at the second seed.
 ## Not done
 
 - Peers that lose power leave their links open for 10 s, and gathers need two strikes each to drop them. A
-  tenth of 100 peers lost that way cost 3.4 to 5.8 steps, against about 1 for a kill.
-- Before the first step nothing has been timed. A pause then can leave timeouts of 20 to 40 s, and the slowest
-  schedules take about 100 s to heal, against a median of 2 s.
+  tenth of 100 peers lost that way cost 3.4 to 5.8 steps, against under 1 for a kill.
+- Timeouts can stay long after a fault: 20 to 40 s after a pause before the first step was timed. The slowest
+  schedules take 100 to 400 s to heal, against a median of 2 s.
 - A checkpoint that takes longer to download than the others keep history is never finished. A lease would
   cure that, and would let a stranger overrun everybody's disk budget.

@@ -402,3 +402,10 @@ def test_one_neighbour_cannot_depose_a_leader():
         swarm.feed(host, fx.Received((leader + 1) % 8, Bounce(leader)))
     swarm.advance(1, swarm.hosts)
     assert not swarm.noted("round")
+
+
+def test_a_column_that_claims_its_slice_and_does_not_vote_is_redrawn():
+    column = Swarm(16).checker.view.grid.column_voters[0]
+    swarm = Swarm(16, hostile=column[: (len(column) + 1) // 2], attack="false-reports")
+    swarm.advance(3)
+    assert swarm.checker.blocks[0].redraw

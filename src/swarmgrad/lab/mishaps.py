@@ -6,6 +6,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Any
 
+from swarmgrad.lab.attacks import statement_in
 from swarmgrad.lab.fakes import MemoryStore
 from swarmgrad.lab.promises import Checker, stored_promises
 from swarmgrad.lab.simulator import Host, Profile, Simulation
@@ -13,7 +14,6 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.blocks import Phase, Signed
 from swarmgrad.protocol.grid import quorum
 from swarmgrad.protocol.jobs import Apply
-from swarmgrad.protocol.messages import read_sent
 from swarmgrad.protocol.recovery import fewest_witnesses
 from swarmgrad.protocol.statements import Certified, Vote
 
@@ -162,7 +162,7 @@ class Mishaps:
             return (
                 host.number not in self._hostile
                 and isinstance(sent, Signed)
-                and isinstance(read_sent(sent), Vote)
+                and isinstance(statement_in(sent), Vote)
             )
 
         def strike(host: Host) -> None:

@@ -87,6 +87,7 @@ class Height:
         self._asked: set[str] = set()
         self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, Plan | Proposal | Vote]] = {}
         self._resigned = -1
+        self._proposed_in: set[int] = set()
         self._seconded = False
         """Another peer has proposed a block with my state hash."""
         self.dirty = True
@@ -326,7 +327,10 @@ class Height:
         # Time spent waiting out the fallback says nothing of how fast the swarm is.
         worked = stage.elapsed if self._timed else stage.marks.get("gradient", 0)
         self._pacemaker.expect(self._awaited(), worked)
-        if stage.doomed:
+        if candidate and candidate.block.work:
+            self._proposed_in.add(stage.round)
+        # A column whose majority claims a slice and then withholds its votes defeats every leader alike.
+        if stage.doomed or len(self._proposed_in - {stage.round}) >= ledger.REDRAW_ROUND:
             self._leader.give_up()
         sitting_out = services.census.sitting_out(stage.round) | (set() if may_vote else {stage.ctx.me})
         self._pacemaker.check_round(sitting_out, resigned=self._resigned == stage.round)
