@@ -79,6 +79,8 @@ class Shell:
         ]
         self._logged_step = max(applied, default=0)
         self._log = EventLog(home.events_file)
+        if damaged := store.scrub():
+            self._log.write("repaired", {"files": damaged})
         self._shelf = Shelf(home.shards, self._request_shard)
         self._shard_digests = frozenset(run.task.shards)
         machine = Machine(self._shelf.path, settings.threads, settings.device)

@@ -91,6 +91,11 @@ class Store:
         self._require_writable()
         self._packs.delete(kind, below)
 
+    def scrub(self) -> int:
+        """Hash every pack, drop the damaged blobs, and count the packs that had any. Not thread-safe."""
+        self._require_writable()
+        return self._packs.scrub()
+
     def size(self) -> int:
         """Bytes on disk."""
         total = self._packs.size()

@@ -55,16 +55,22 @@ class TileOwner:
                 stage.height, stage.step, self._row, stage.column, stage.grid.columns, stage.view.radius,
                 stage.model.state_hash, statements, bundle.digest, result.outcome,
             )  # fmt: skip
-            self._tile = ctx.sign(tile)
-            self._ask_auditor(self._tile, bundle)
-            if result.blob.size > SMALL_TILE_BYTES:
-                stage.post(stage.grid.column_members[stage.column], self._tile, result.blob)
-            else:
-                self._unsent = result.blob
+            signed = ctx.sign(tile)
             if ctx.options.archive:
-                ctx.forever.run(Archive(stage.step, self._tile, bundle))
+                # Mine is the only archived copy, so it is on disk before a step can use the tile.
+                stage.scope.run(Archive(stage.step, signed, bundle), lambda _: self._send(signed, result))
+            else:
+                self._send(signed, result)
 
         stage.scope.run(ClipTile(stage.view, self._row, stage.column, [blob for _, blob in inputs]), publish)
+
+    def _send(self, tile: Signed, result: Clipping) -> None:
+        stage, self._tile = self._stage, tile
+        self._ask_auditor(tile, result.parts[0])
+        if result.blob.size > SMALL_TILE_BYTES:
+            stage.post(stage.grid.column_members[stage.column], tile, result.blob)
+        else:
+            self._unsent = result.blob
 
     def _ask_auditor(self, tile: Signed, bundle: Blob) -> None:
         stage, ctx = self._stage, self._stage.ctx
