@@ -2,30 +2,37 @@
 
     python benchmarks/drift.py curves --plot docs/drift.png
     python benchmarks/drift.py lies --peers 100 --starts together alone sacrifice --trials 40
+    python benchmarks/drift.py inexact --text TEXT --steps 2000
 
-Both run the real protocol and arithmetic in the simulator. drift_policies.py compares other audit policies.
+The first two run the real protocol and arithmetic in the simulator, on a bit-exact task. `inexact` runs real
+processes on a transformer, where audits must tolerate rounding. drift_policies.py compares other policies.
 """
 
 import argparse
 import json
 import math
 import statistics
+import tempfile
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
 import numpy as np
+from learning import SMALL_MODEL, run_swarm
 
 from swarmgrad.lab.attacks import Scene, drift_direction, parts_for
 from swarmgrad.lab.attacks.gradients import Drift
 from swarmgrad.lab.attacks.harness import Workshop
 from swarmgrad.lab.simulator import Host, Profile, Simulation
-from swarmgrad.node.history import History
+from swarmgrad.node.history import commits
 from swarmgrad.node.shell import Parts
+from swarmgrad.node.store import Store
 from swarmgrad.protocol import bitmap, evidence, jobs, view
+from swarmgrad.protocol.blocks import decode_block
 from swarmgrad.protocol.effects import Effect, Perform
 from swarmgrad.protocol.grid import HOSTILE_PERCENT
 from swarmgrad.protocol.statements import Input, read_as
@@ -61,10 +68,10 @@ def swarm(peers: int, begins: list[int], bias: float, slices: int = 0, busy: boo
     return profiles
 
 
-def lies_of(simulation: Simulation, begins: list[int]) -> list[int]:
+def lies_of(store: Store, begins: list[int]) -> list[int]:
     """For each liar, the committed steps that used a false gradient of its own in any slice."""
     lies = Counter[int]()
-    for block in History(simulation.hosts[-1].store, simulation.run, lambda: None).blocks(1):
+    for block in (decode_block(commit.block) for commit in commits(store)):
         used = {p for s in (block.work.slices if block.work else ()) for p in bitmap.unpack(s.contributors)}
         lies.update(peer for peer, begin in enumerate(begins) if peer in used and block.step >= begin)
     return [lies[peer] for peer, begin in enumerate(begins) if begin != NEVER]
@@ -85,7 +92,7 @@ def curve(bias: float, audited: bool, peers: int, steps: int) -> dict[str, Any]:
             along = -float(moved @ direction)
             points.append((step, along, float(np.std(moved + along * direction))))
             simulation.notes.clear()
-    return {"bias": bias, "audited": audited, "lies": lies_of(simulation, begins), "points": points}
+    return {"bias": bias, "audited": audited, "lies": lies_of(witness.store, begins), "points": points}
 
 
 def plot(curves: list[dict[str, Any]], path: Path) -> None:
@@ -158,9 +165,9 @@ def count_lies(trial: Trial) -> dict[str, Any]:
     state = witness.peer.ctx.view.state
     return {
         **asdict(trial),
-        "lies": lies_of(simulation, begins),
+        "lies": lies_of(witness.store, begins),
         "lies_once_suspected": sum(
-            lies_of(simulation, [suspected.get(p, NEVER) for p in range(len(begins))])
+            lies_of(witness.store, [suspected.get(p, NEVER) for p in range(len(begins))])
         ),
         "blocks_without_a_step": state.height - state.step,
         "honest_banned": sum(peer >= len(begins) for peer in state.banned),
@@ -184,12 +191,26 @@ def summarize(found: list[dict[str, Any]]) -> str:
     )
 
 
+def inexact(text: Path, activation: str, steps: int) -> None:
+    """Four of 27 peers lie from the start, each with another bias."""
+    peers, attacks = 27, "".join(f'[[attack]]\nname = "drift"\nsettings.share = {bias}\n' for bias in BIASES)
+    with tempfile.TemporaryDirectory() as name:
+        folder, scenario = Path(name, "run"), Path(name, "attacks.toml")
+        scenario.write_text(f'{attacks}{SMALL_MODEL}activation = "{activation}"\n')
+        report = run_swarm(folder, "--data", text, "--peers", peers, "--steps", steps, "--scenario", scenario)
+        with closing(Store(folder / "peers" / "0", readonly=True)) as store:
+            lies = lies_of(store, [NEVER] * (peers - len(BIASES)) + [1] * len(BIASES))
+    for peer, bias, count in zip(report["attackers"], BIASES, lies, strict=True):
+        fate = next((fate for fate in ("banned", "suspended") if peer in report[fate]), "not caught")
+        print(f"{activation}, bias {bias:.1%}: {count} lies in {steps} steps, {fate}", flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("what", choices=["curves", "lies"])
+    parser.add_argument("what", choices=["curves", "lies", "inexact"])
     parser.add_argument("--peers", type=int, default=20)
     parser.add_argument("--jobs", type=int, default=4)
-    parser.add_argument("--steps", type=int, default=5000, help="curves: the length of each run")
+    parser.add_argument("--steps", type=int, default=5000, help="curves, inexact: the length of each run")
     parser.add_argument("--plot", type=Path, help="curves: the picture to write")
     starts = ["together", "alone", "in-turn", "sacrifice", "sacrifice-alone"]
     parser.add_argument(
@@ -199,7 +220,12 @@ def main() -> None:
     parser.add_argument("--gap", type=int, default=40, help="lies: steps between liars that start in turn")
     parser.add_argument("--slices", type=int, default=0, help="lies: lie in only this many slices")
     parser.add_argument("--busy", action="store_true", help="lies: gradients take most of each step")
+    parser.add_argument("--text", type=Path, help="inexact: the file to train on")
+    parser.add_argument("--activation", default="gelu", choices=["gelu", "relu"], help="inexact: the model's")
     args = parser.parse_args()
+    if args.what == "inexact":
+        inexact(args.text or parser.error("inexact needs --text"), args.activation, args.steps)
+        return
     with ProcessPoolExecutor(args.jobs) as pool:
         if args.what == "lies":
             for start in args.starts:

@@ -27,14 +27,14 @@ from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.registry import load_task
 
 TARGET = 0.01
-MIXED_MACHINES = """
+SMALL_MODEL = """
 [task]
-activation = "relu"
 width = 32
 layers = 2
 context = 32
 batch = 8
-
+"""
+MIXED_MACHINES = """
 [[peer]]
 numbers = [1, 5]
 threads = 2
@@ -98,7 +98,7 @@ def compare_losses(args: argparse.Namespace, folder: Path) -> bool:
 
 def mix_machines(args: argparse.Namespace, folder: Path) -> bool:
     scenario = folder / "machines.toml"
-    scenario.write_text(MIXED_MACHINES)
+    scenario.write_text(f'{MIXED_MACHINES}{SMALL_MODEL}activation = "relu"\n')
     options = "--data", args.text, "--peers", 6, "--steps", args.steps or 2000, "--scenario", scenario
     report = run_swarm(folder / "run", *options)
     lines = (

@@ -61,7 +61,8 @@ def on_processes(args: argparse.Namespace, peers: int, hostile: dict[int, str]) 
                 table = ", ".join(f"{key} = {json.dumps(value)}" for key, value in settings.items())
                 print(f'[[attack]]\nname = "{attack}"\ncount = {count}\nsettings = {{{table}}}', file=file)
         task = ("--data", args.text) if args.text else ("--task", "synthetic", "--floats", FLOATS)
-        run_swarm(folder, *task, "--peers", peers, "--steps", args.steps, "--scenario", scenario, "--archive")
+        size = "--peers", peers, "--steps", args.steps, "--seed", args.seed
+        run_swarm(folder, *task, *size, "--scenario", scenario, "--archive")
         with open_records(folder) as records:
             return measure(records, hostile)
 
@@ -71,7 +72,7 @@ def in_simulator(args: argparse.Namespace, peers: int, hostile: dict[int, str]) 
     for number, kind in hostile.items():
         attack, settings = ATTACKS[kind]
         profiles[number].parts = parts_for(attack, first_step=1, settings=settings, allies=list(hostile))
-    simulation = Simulation(profiles, steps=args.steps, options={"floats": FLOATS}, archive=True)
+    simulation = Simulation(profiles, args.seed, steps=args.steps, options={"floats": FLOATS}, archive=True)
     with patch.object(evidence, "measure", lambda *_: 0.0) if args.blind else nullcontext():
         if not simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) >= args.steps, 3600):
             raise RuntimeError("the swarm stalled")
@@ -84,6 +85,7 @@ def main() -> None:
     names = [*ATTACKS, ALL_AT_ONCE]
     parser.add_argument("--attacks", nargs="+", default=names, choices=names, metavar="NAME")
     parser.add_argument("--steps", type=int, default=10)
+    parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--text", type=Path, help="on real processes, train on this file and not the bowl")
     parser.add_argument("--simulate", action="store_true")
     parser.add_argument("--blind", action="store_true", help="in the simulator, let every audit pass")
