@@ -111,9 +111,7 @@ class Engine:
             _, state_hash, parameters = self._pinned
         if state_hash != job.state_hash:
             return None
-        gradient = self.gradient(parameters, job.step, job.peer, job.effort)
-        with self._in_task():
-            return np.array(gradient)
+        return np.array(self.gradient(parameters, job.step, job.peer, job.effort))
 
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
