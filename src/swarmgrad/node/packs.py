@@ -109,9 +109,6 @@ class Packs:
                 size = file.truncate()
                 if durable:
                     os.fsync(descriptor)
-                    # Packs are rarely read again, and pages that were just freed are the cheapest to reuse.
-                    if hasattr(os, "posix_fadvise"):
-                        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
             # The suffixes differ so that an unsynced pack never replaces a synced one.
             suffix = _SYNCED if durable else _UNSYNCED
             path = self._directory / f"{kind}.{number}.{checksum[:12].hex()}{suffix}"
