@@ -12,8 +12,10 @@ from swarmgrad.tasks.corpus import cut_corpus
 from swarmgrad.tasks.documents import Passage, read_passages
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.factory import BuiltIn, Setup, read_options
+from swarmgrad.tasks.local_steps import LocalSteps
 
 HEAD_WIDTH = 16
+INNER_RATE, INNER_EPSILON = 0.004, 1e-4
 
 
 class TextOptions(Struct, frozen=True):
@@ -24,6 +26,7 @@ class TextOptions(Struct, frozen=True):
     activation: Literal["gelu", "relu"] = "gelu"
     dropout: Annotated[float, Meta(ge=0, lt=1)] = 0.0
     field: str = "text"
+    local_steps: Annotated[int, Meta(ge=1, le=256)] = 4
 
 
 def _python_reference() -> Iterator[Passage]:
@@ -51,12 +54,12 @@ def _load(setup: Setup) -> Task:
     require("torch")
     from swarmgrad.tasks.text_model import TextTask
 
-    return TextTask(setup, options)
+    return LocalSteps(TextTask(setup, options), options.local_steps, INNER_RATE, INNER_EPSILON)
 
 
 def _optimizer(options: dict[str, Any], steps: int) -> OptimizerSpec:
-    rate = min(1e-2, 1 / read_options(options, TextOptions).width)
-    return OptimizerSpec(learning_rate=rate, warmup_steps=min(steps // 10, 200), decay_steps=steps)
+    warmup = min(steps // 10, 200)
+    return OptimizerSpec("sgd", 2.0, momentum=0.7, weight_decay=0.0, warmup_steps=warmup, decay_steps=steps)
 
 
 TEXT = BuiltIn(_prepare, _load, _optimizer)
