@@ -198,6 +198,6 @@ class Simulation:
             self._work(host, name)
 
         seconds = host.profile.disk_seconds if name is jobs.Queue.DISK else 0.001
-        if isinstance(request.job, jobs.Contribute | jobs.Recompute):
+        if isinstance(request.job, jobs.Prepare | jobs.Recompute):
             seconds = host.profile.gradient_seconds * request.job.effort / FULL_EFFORT
         self._clock.later(host, seconds * self.random.uniform(0.9, 1.2), finish)

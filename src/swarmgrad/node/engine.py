@@ -44,7 +44,9 @@ class Engine:
         self._state_hash = b""
         self._tested = False
         self._last: tuple[tuple[object, ...], list[Blob]] | None = None
-        self._pinned: tuple[int, bytes, Vector] | None = None
+        self._past: dict[int, Vector] = {}
+        """The parameters after each of the last few steps."""
+        self._prepared: tuple[tuple[int, int], Vector] | None = None
 
     @cached_property
     def task(self) -> Task:
@@ -78,42 +80,47 @@ class Engine:
         if self._last and self._last[0] == key:
             return jobs.Contribution(self._last[1], job.effort, 0)
         start = time.monotonic()
-        gradient = self.own_gradient(job, model.parameters)
+        if (point := self._point(step)) is None:
+            return None
+        gradient = self.own_gradient(job, point)
         seconds = time.monotonic() - start
         inputs = job.view.codec().encode(gradient, self.run.batch_seed(step, job.peer))
         self._last = key, [Blob.of(data) for data in inputs]
         return jobs.Contribution(self._last[1], job.effort, seconds)
 
     def own_gradient(self, job: jobs.Contribute, parameters: Vector) -> Vector:
-        return self.gradient(parameters, job.view.state.step + 1, job.peer, job.effort)
+        step = job.view.state.step + 1
+        if self._prepared and self._prepared[0] == (step, job.effort):
+            return self._prepared[1]
+        return self.gradient(parameters, step, job.peer, job.effort)
+
+    def _after(self, step: int) -> Vector | None:
+        if self.model is None or step > self.model.step:
+            return None
+        if step not in self._past and (past := self.history.model_at(step)):
+            self._past[step] = past.parameters
+        return self._past.get(step)
+
+    def _point(self, step: int) -> Vector | None:
+        """Where the gradients of `step` are taken: after step - 2, moved on by that step's update again."""
+        old, older = self._after(max(step - 2, 0)), self._after(max(step - 3, 0))
+        return None if old is None or older is None else old + (old - older)
+
+    @perform.register
+    def _prepare(self, job: jobs.Prepare) -> None:
+        if (point := self._point(job.step)) is not None:
+            gradient = self.gradient(point, job.step, job.peer, job.effort)
+            self._prepared = (job.step, job.effort), np.array(gradient)
 
     @perform.register
     def _pin(self, job: jobs.Pin) -> None:
-        if (
-            self.model
-            and self.model.step == job.step - 1
-            and (not self._pinned or self._pinned[0] != job.step)
-        ):
-            self._pinned = job.step, self._state_hash, self.model.parameters.copy()
+        """The recent parameters are kept anyway."""
 
     @perform.register
     def _recompute(self, job: jobs.Recompute) -> Vector | None:
-        if self.model is None or self.model.step < job.step - 1:
+        if (point := self._point(job.step)) is None:
             return None
-        if self.model.step == job.step - 1:
-            state_hash, parameters = self._state_hash, self.model.parameters
-        else:
-            if not self._pinned or self._pinned[0] != job.step:
-                past = self.history.model_at(job.step - 1)
-                if past is None:
-                    return None
-                self._pinned = job.step, past.state_hash(), past.parameters
-            _, state_hash, parameters = self._pinned
-        if state_hash != job.state_hash:
-            return None
-        gradient = self.gradient(parameters, job.step, job.peer, job.effort)
-        with self._in_task():
-            return np.array(gradient)
+        return np.array(self.gradient(point, job.step, job.peer, job.effort))
 
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
@@ -151,8 +158,8 @@ class Engine:
                 return None
             codec = Codec(len(model.parameters), len(slices), self.run.precision)
             self._state_hash, self._last = model.apply(codec, slices, job.work.radius), None
-        if self._pinned and self._pinned[0] < job.step - 4:
-            self._pinned = None
+        self._past = {step: kept for step, kept in self._past.items() if step > job.step - 6}
+        self._past[job.step] = model.parameters.copy()
         if not ledger.checkpoint_is_due(self.run, job.step):
             return jobs.ModelState(job.step, self._state_hash, None)
         self._prune(job.keep_from)
@@ -170,7 +177,8 @@ class Engine:
 
     @perform.register
     def _restore(self, job: jobs.Restore) -> jobs.ModelState | list[bytes]:
-        self.model = self._last = None
+        self.model = self._last = self._prepared = None
+        self._past.clear()
         if job.step == 0 or not self._tested:
             first = self.history.initial()
             if not isinstance(first, Model):

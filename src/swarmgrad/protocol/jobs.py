@@ -51,6 +51,17 @@ class Contribute(Job[Contribution | None]):
 
 
 @dataclass(frozen=True)
+class Prepare(Job[None]):
+    """Compute my gradient for `step`, which may be one ahead of the exchange."""
+
+    queue = Queue.MODEL
+    deferrable = True
+    step: int
+    peer: PeerId
+    effort: int
+
+
+@dataclass(frozen=True)
 class Recompute(Job[NDArray[np.float32] | None]):
     """Compute another peer's gradient. None if I do not hold the parameters that it started from."""
 
