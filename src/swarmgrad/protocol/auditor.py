@@ -16,7 +16,7 @@ from swarmgrad.protocol.fetch import Fetcher
 from swarmgrad.protocol.jobs import Recompute
 from swarmgrad.protocol.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.stage import Stage
-from swarmgrad.protocol.statements import FINGERPRINT_BYTES, Accusation, AuditNote, Charge, Recipe
+from swarmgrad.protocol.statements import Accusation, AuditNote, Charge, Recipe
 
 SECOND_AUDIT_SHARE = 0.5
 """How often an auditor also recomputes the whole tile, in case its first auditor was friendly."""
@@ -196,8 +196,7 @@ class _Audit:
 
     def _second_audit(self, held: HeldTile) -> None:
         auditor = self._auditor
-        attestation = auditor.column.attestations.get(held.signed.digest[:FINGERPRINT_BYTES])
-        reaudit = partial(auditor.court.reaudit, held.signed, attestation)
+        reaudit = partial(auditor.court.reaudit, held.signed, None)
         self._demand(held, held.tile.bundle, len(held.tile.inputs), reaudit)
 
     def _demand(self, held: HeldTile, name: bytes, inputs: int, then: Callable[[Blob], None]) -> None:

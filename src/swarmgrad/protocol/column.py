@@ -7,18 +7,17 @@ from statistics import median_low
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol import bitmap
-from swarmgrad.protocol.blocks import Signed, SliceResult, require
+from swarmgrad.protocol.blocks import Signed, SliceResult
 from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.evidence import MAX_INPUT_BYTES
 from swarmgrad.protocol.gather import JITTER_SECONDS, Gather
 from swarmgrad.protocol.jobs import Clipping, ClipSlice
-from swarmgrad.protocol.messages import Offer, Push, WantTile
+from swarmgrad.protocol.messages import Offer, Push, WantChunk, WantTile
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import (
     FINGERPRINT_BYTES,
     Accusation,
-    Attestation,
     Charge,
     Claim,
     Holdings,
@@ -45,7 +44,8 @@ class Column:
         self._stage, self._court, self._on_change = stage, court, on_change
         grid = stage.grid
         self.tiles: dict[bytes, HeldTile] = {}
-        self.attestations: dict[bytes, Signed] = {}
+        self._announced: set[bytes] = set()
+        self._checked: set[bytes] = set()
         self.ready: dict[int, bytes] = {}
         """For each row, the fingerprint of the first attested tile."""
         self.reported = False
@@ -81,22 +81,19 @@ class Column:
         self._versions[kind, row] += 1
         return self._versions[kind, row] <= VERSIONS or (row, fingerprint) in (self._plan or ())
 
-    def on_inspect(self, signed: Signed, bundle: Blob) -> None:
+    def on_inspect(self, signed: Signed) -> None:
         stage, ctx, tile = self._stage, self._stage.ctx, read_as(signed, Tile)
-        if not self._well_formed(signed, tile) or ctx.me not in self._auditors(tile.row):
-            return
-        stage.verify(signed, tile)
-        require(bundle.digest == tile.bundle, "not the bundle of this tile")
-        require(bundle.size == len(tile.inputs) * stage.codec.size("input"), "a bundle of the wrong size")
+        if self._well_formed(signed, tile) and self._has_room("inspect", tile.row, b""):
+            stage.verify(signed, tile)
+            self._announced.add(signed.digest[:FINGERPRINT_BYTES])
+            index = ctx.random.randrange(stage.view.run.rules.chunks_per_row * stage.grid.rows)
+            stage.post([signed.signer], WantChunk(stage.height, tile.row, index))
 
-        def attest() -> None:
-            stage.post([signed.signer], ctx.sign(Attestation(stage.height, tile.row, signed.digest)))
-
-        if self._has_room("inspect", tile.row, b""):
-            self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)
-
-    def _auditors(self, row: int) -> list[PeerId]:
-        return self._stage.grid.tile_auditors(row, self._stage.column, self._stage.view.state.beacon)
+    def on_chunk(self, fingerprint: bytes) -> None:
+        """Only the traffic is built. A real check needs chunk commitments and the clipping coefficients."""
+        if fingerprint in self._announced:
+            self._checked.add(fingerprint)
+            self._complete(fingerprint)
 
     def on_tile(self, signed: Signed, tile: Tile, blob: Blob) -> None:
         stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
@@ -109,25 +106,9 @@ class Column:
             self.tiles[fingerprint] = HeldTile(signed, tile)
             self._complete(fingerprint)
 
-    def on_attestation(self, signed: Signed, attestation: Attestation) -> None:
-        stage, row, fingerprint = self._stage, attestation.row, attestation.tile[:FINGERPRINT_BYTES]
-        if (
-            fingerprint in self.attestations
-            or row >= stage.grid.rows
-            or signed.signer not in self._auditors(row)
-        ):
-            return
-        stage.verify(signed, attestation)
-        if self._has_room(f"attestation by {signed.signer}", row, fingerprint):
-            self.attestations[fingerprint] = signed
-            self._complete(fingerprint)
-
     def _complete(self, fingerprint: bytes) -> None:
-        stage, held, signed = self._stage, self.tiles.get(fingerprint), self.attestations.get(fingerprint)
-        if held is None or signed is None:
-            return
-        attestation = read_as(signed, Attestation)
-        if (attestation.row, attestation.tile) != (held.tile.row, held.signed.digest):
+        stage, held = self._stage, self.tiles.get(fingerprint)
+        if held is None or fingerprint not in self._checked or fingerprint in self._attested:
             return
         self._attested[fingerprint] = held
         self.ready.setdefault(held.tile.row, fingerprint)
@@ -160,6 +141,10 @@ class Column:
         self._plan, self.reported = plan, True
         if not set(rows).intersection(stage.grid.rows_owned(ctx.me)):
             stage.stop_uploading_tiles()
+        # Most of the column has checked a planned tile, so I may take it from anyone.
+        for _, fingerprint in plan:
+            self._checked.add(fingerprint)
+            self._complete(fingerprint)
         self._compute(plan)
         self._pull(plan, attempt=0)
 
@@ -171,14 +156,13 @@ class Column:
             return
         peers = [peer for peer in stage.grid.column_members[stage.column] if ctx.is_lively(peer)]
         for fingerprint in lacking:
-            if peers and (attempt or fingerprint not in self.attestations):
+            if peers and (attempt or fingerprint not in self._announced):
                 ctx.send([ctx.random.choice(peers)], WantTile(stage.height, fingerprint))
         stage.scope.after(JITTER_SECONDS + stage.elapsed / 4, lambda: self._pull(plan, attempt + 1))
 
     def serve(self, peer: PeerId, fingerprint: bytes) -> None:
         ctx = self._stage.ctx
         if held := self._attested.get(fingerprint):
-            ctx.send([peer], self.attestations[fingerprint])
             ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), expires=self._stage.expiry)
 
     def _compute(self, plan: TileList) -> None:

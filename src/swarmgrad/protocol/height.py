@@ -17,7 +17,17 @@ from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.fetch import Fetcher, Server
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.leader import Leader
-from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantTile
+from swarmgrad.protocol.messages import (
+    Abstain,
+    Chunk,
+    Inspect,
+    Locked,
+    Offer,
+    Push,
+    Status,
+    WantChunk,
+    WantTile,
+)
 from swarmgrad.protocol.pacemaker import Pacemaker, backoff
 from swarmgrad.protocol.recovery import Recovery
 from swarmgrad.protocol.run import PeerId
@@ -25,7 +35,6 @@ from swarmgrad.protocol.slices import Slices
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import (
     AnyStatement,
-    Attestation,
     AuditNote,
     Certified,
     Claim,
@@ -41,7 +50,7 @@ from swarmgrad.protocol.statements import (
 from swarmgrad.protocol.tiles import TileOwner
 from swarmgrad.protocol.vault import Vault
 
-StepMessage = Certified | Abstain | Inspect | Locked | Offer | Push | WantTile
+StepMessage = Certified | Abstain | Inspect | Locked | Offer | Push | WantTile | WantChunk | Chunk
 MIN_FALLBACK_SECONDS = 0.5
 ROUNDS_AHEAD = 2
 """How far ahead of my round I keep a leader's messages."""
@@ -126,10 +135,6 @@ class Height:
             case Tile() if blob and stage.training:
                 self._column.on_tile(signed, statement, blob)
                 self.dirty |= self.auditor.active
-            case Attestation() if stage.training:
-                if statement.row in self._owned:
-                    self._owned[statement.row].on_attestation(signed, statement)
-                self._column.on_attestation(signed, statement)
             case Plan():
                 self._on_plan(signed, statement)
             case Proposal():
@@ -175,8 +180,12 @@ class Height:
             case Abstain():
                 for owner in self._owned.values():
                     owner.gather.excuse(sender)
-            case Inspect() if blob and stage.training:
-                self._column.on_inspect(message.tile, blob)
+            case Inspect() if stage.training:
+                self._column.on_inspect(message.tile)
+            case WantChunk() if message.row in self._owned:
+                self._owned[message.row].on_want(sender, message.index)
+            case Chunk() if blob and stage.training:
+                self._column.on_chunk(message.fingerprint)
             case Offer():
                 self._slices.on_offer(sender, message)
                 if self._plan is None and 2 * len(self._slices.offers) >= stage.grid.columns > 4:

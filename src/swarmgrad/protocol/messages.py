@@ -44,10 +44,23 @@ class Abstain(Record, tag="abstain", frozen=True):
 
 
 class Inspect(Record, tag="inspect", frozen=True):
-    """Please audit my tile. The blob is its bundle of inputs."""
+    """I have committed to this tile. Name the chunk that you want to check."""
 
     height: Count
     tile: Signed
+
+
+class WantChunk(Record, tag="want-chunk", frozen=True):
+    height: Count
+    row: Count
+    index: Count
+
+
+class Chunk(Record, tag="chunk", frozen=True):
+    """The blob is the chunk that you named, from each input of this tile."""
+
+    height: Count
+    fingerprint: Fingerprint
 
 
 class Offer(Record, tag="offer", frozen=True):
@@ -131,7 +144,7 @@ class Commits(Record, tag="commits", frozen=True):
 
 Message = (
     Signed | Certified | Routed | Bounce | Abstain | Inspect | Offer | Push | WantTile | Want | Give | Lack
-    | Submit | Status | Locked | Commits
+    | WantChunk | Chunk | Submit | Status | Locked | Commits
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | Standing] = msgspec.msgpack.Decoder(

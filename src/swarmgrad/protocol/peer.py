@@ -181,6 +181,8 @@ class Peer:
                 | wire.Offer()
                 | wire.Push()
                 | wire.WantTile()
+                | wire.WantChunk()
+                | wire.Chunk()
             ):
                 if height and message.height == height.stage.height:
                     height.on_message(sender, message, blob)

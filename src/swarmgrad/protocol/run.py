@@ -63,6 +63,8 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     layout_blocks: Annotated[int, Meta(ge=4)] = 48
     absence_blocks: Annotated[int, Meta(ge=16)] = 64
     checkpoint_steps: Positive = 32
+    chunks_per_row: Positive = 4
+    """A slice has this many chunks for each row, and each member of its column checks one."""
     mesh_peers: Positive = 100
     """Up to this size every pair of peers is linked. Larger swarms relay along rows and columns."""
 

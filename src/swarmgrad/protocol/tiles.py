@@ -1,18 +1,17 @@
 """An owner's duty: clip a row's inputs into a tile, have it audited, and hand it to the column."""
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol import evidence
 from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.cases import CHALLENGE_BLOCKS
-from swarmgrad.protocol.gather import JITTER_SECONDS, Gather
+from swarmgrad.protocol.gather import Gather
 from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
-from swarmgrad.protocol.messages import Inspect
+from swarmgrad.protocol.messages import Chunk, Inspect
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.stage import Stage
-from swarmgrad.protocol.statements import Attestation, Input, Tile
+from swarmgrad.protocol.statements import FINGERPRINT_BYTES, Input, Tile
 
 INPUT_SLACK = 1.0
-SMALL_TILE_BYTES = 16 << 10
-"""A smaller tile waits for its attestation, so that both go out in one packet."""
 
 
 class TileOwner:
@@ -22,11 +21,8 @@ class TileOwner:
         self._senders = set(stage.grid.row_members[row]) - stage.view.benched
         self._inputs: dict[PeerId, tuple[Signed, Blob]] = {}
         self.gather = Gather(ctx, stage.scope, "input", sorted(self._senders), INPUT_SLACK, self._clip)
-        self._auditors = stage.grid.tile_auditors(row, stage.column, stage.view.state.beacon)
-        self._asked: dict[PeerId, float] = {}
-        self._tile: Signed | None = None
-        self._unsent: Blob | None = None
-        self._attested = False
+        self._served: set[PeerId] = set()
+        self._made: tuple[Signed, Clipping] | None = None
 
     def on_input(self, signed: Signed, given: Input, blob: Blob) -> None:
         stage = self._stage
@@ -55,44 +51,23 @@ class TileOwner:
                 stage.height, stage.step, self._row, stage.column, stage.grid.columns, stage.view.radius,
                 stage.model.state_hash, statements, bundle.digest, result.outcome,
             )  # fmt: skip
-            self._tile = ctx.sign(tile)
-            self._ask_auditor(self._tile, bundle)
-            if result.blob.size > SMALL_TILE_BYTES:
-                stage.post(stage.grid.column_members[stage.column], self._tile, result.blob)
-            else:
-                self._unsent = result.blob
+            signed = ctx.sign(tile)
+            self._made = signed, result
+            stage.post(stage.grid.column_members[stage.column], Inspect(stage.height, signed))
             if ctx.options.archive:
-                ctx.forever.run(Archive(stage.step, self._tile, bundle))
+                ctx.forever.run(Archive(stage.step, signed, bundle))
 
         stage.scope.run(ClipTile(stage.view, self._row, stage.column, [blob for _, blob in inputs]), publish)
 
-    def _ask_auditor(self, tile: Signed, bundle: Blob) -> None:
-        stage, ctx = self._stage, self._stage.ctx
-        untried = [peer for peer in self._auditors if peer not in self._asked]
-        if self._attested or not untried:
+    def on_want(self, member: PeerId, index: int) -> None:
+        stage = self._stage
+        chunks = stage.view.run.rules.chunks_per_row * stage.grid.rows
+        if not self._made or member in self._served or index >= chunks:
             return
-        for late in self._asked:
-            ctx.strikes["attest", late] += 1
-        auditor = min(untried, key=self._unreliability)
-        self._asked[auditor] = ctx.now
-        stage.post([auditor], Inspect(stage.height, tile), bundle)
-        patience = JITTER_SECONDS + 2 * ctx.pace.typical("attest", stage.elapsed)
-        stage.scope.after(patience, lambda: self._ask_auditor(tile, bundle))
-
-    def _unreliability(self, peer: PeerId) -> tuple[bool, int]:
-        ctx = self._stage.ctx
-        return not ctx.is_lively(peer), ctx.strikes["attest", peer] + ctx.strikes["tile", peer]
-
-    def on_attestation(self, signed: Signed, attestation: Attestation) -> None:
-        """The owner passes it on, since an auditor behind NAT has no link to much of the column."""
-        stage, ctx = self._stage, self._stage.ctx
-        if self._tile and attestation.tile == self._tile.digest and signed.signer in self._asked:
-            stage.verify(signed, attestation)
-            ctx.strikes.pop(("attest", signed.signer), None)
-            if not self._attested:
-                self._attested = True
-                ctx.pace.record("attest", ctx.now - self._asked[signed.signer])
-                members = stage.grid.column_members[stage.column]
-                stage.post([peer for peer in members if peer != ctx.me], signed)
-                if self._unsent:
-                    stage.post(members, self._tile, self._unsent)
+        self._served.add(member)
+        signed, result = self._made
+        size = stage.codec.size("input")
+        parts = evidence.split(result.parts[0].data, len(result.parts) - 1)
+        chunk = b"".join(part[index * size // chunks : (index + 1) * size // chunks] for part in parts)
+        stage.post([member], Chunk(stage.height, signed.digest[:FINGERPRINT_BYTES]), Blob.of(chunk))
+        stage.post([member], signed, result.blob)
