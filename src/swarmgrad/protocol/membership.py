@@ -14,7 +14,8 @@ NOTICE_BLOCKS = 2
 """A layout is announced this far ahead, so that peers can dial their new neighbours."""
 PROBATION_AUDITS = 3
 MAX_MEMBERS = 100_000
-MISSES_BEFORE_REST = 2
+MISSES_BEFORE_REST = float("inf")
+"""Tile duty goes by the draw alone."""
 REST_BLOCKS = 24
 
 
