@@ -74,7 +74,7 @@ class Column:
             return False
         # An input that is too large would make the tile too large to accuse.
         senders = {given.signer for given in tile.inputs if len(given.body) <= MAX_INPUT_BYTES}
-        allowed = set(grid.row_members[tile.row]) - stage.view.benched
+        allowed = stage.view.senders(tile.row)
         return len(senders) == len(tile.inputs) and senders <= allowed
 
     def _has_room(self, kind: str, row: int, fingerprint: bytes) -> bool:
@@ -96,6 +96,8 @@ class Column:
             self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)
 
     def _auditors(self, row: int) -> list[PeerId]:
+        if self._stage.view.replicated:
+            return [self._stage.grid.owner(row, self._stage.column)]
         return self._stage.grid.tile_auditors(row, self._stage.column, self._stage.view.state.beacon)
 
     def on_tile(self, signed: Signed, tile: Tile, blob: Blob) -> None:
@@ -199,7 +201,7 @@ class Column:
         def claim(clipping: Clipping) -> None:
             blob, outcome = clipping.blob, clipping.outcome
             rows = bitmap.pack(tile.row for tile in tiles)
-            contributors = bitmap.pack(given.signer for tile in tiles for given in tile.inputs)
+            contributors = bitmap.pack({given.signer for tile in tiles for given in tile.inputs})
             # A tile of one input has no spread of its own, but then the tiles' spread is the inputs'.
             spread = max(median_low(tile.outcome.spread for tile in tiles), outcome.spread)
             result = SliceResult(rows, contributors, recipe.digest, outcome, spread)

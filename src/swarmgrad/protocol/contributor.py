@@ -32,10 +32,13 @@ class Contributor:
     def begin(self, stage: Stage, auditing: bool, then: Callable[[], None]) -> None:
         """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
         ctx, view = self._ctx, stage.view
-        owners = [stage.grid.owner(stage.row, column) for column in range(stage.grid.columns)]
+        rows = range(stage.grid.rows) if view.replicated else [stage.row]
+        owners = [
+            sorted({stage.grid.owner(row, column) for row in rows}) for column in range(stage.grid.columns)
+        ]
         if auditing or ctx.me in view.benched:
             # This shows that I audit, but not whom: the target may be in any row.
-            stage.post(owners, Abstain(stage.height))
+            stage.post([peer for group in owners for peer in group], Abstain(stage.height))
             self._misses -= 1
             if ctx.me not in view.benched:
                 ctx.note("abstained", step=stage.step)
@@ -47,12 +50,14 @@ class Contributor:
                 ctx.note("computed", step=stage.step, effort=result.effort, seconds=result.seconds)
             if result and stage.scope.open:
                 stage.mark("gradient")
-                for column, (owner, blob) in enumerate(zip(owners, result.inputs, strict=True)):
+                # Each starts at its own column, or the last columns would get all their inputs last.
+                for column in [*range(stage.column, len(owners)), *range(stage.column)]:
+                    blob = result.inputs[column]
                     state_hash = stage.model.state_hash
                     given = Input(
                         stage.height, stage.step, column, len(owners), result.effort, state_hash, blob.digest
                     )
-                    stage.post([owner], ctx.sign(given), blob)
+                    stage.post(owners[column], ctx.sign(given), blob)
                 then()
 
         return stage.scope.run(Contribute(view, ctx.me, self._effort), computed, even_if_closed=True)

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 from fractions import Fraction
 from functools import cache, lru_cache
-from math import comb, isqrt
+from math import comb
 
 from msgspec import Struct
 
@@ -41,9 +41,8 @@ def capture_odds(peers: int, columns: int) -> Fraction:
 
 @cache
 def column_count(peers: int, limit: int) -> int:
-    """The most columns, up to about a square, that keep capture unlikely."""
-    widest = min(limit, peers // MIN_ROWS, isqrt(peers * 11 // 10))
-    return next((c for c in range(widest, 1, -1) if capture_odds(peers, c) <= CAPTURE_ODDS), 1)
+    """Three members for each slice, whatever the odds of capture."""
+    return max(1, min(limit, peers // MIN_ROWS))
 
 
 class Layout(Struct, frozen=True, cache_hash=True):

@@ -121,8 +121,9 @@ class Height:
         match statement:
             case Plan() | Proposal() | Vote() if statement.round > stage.round:
                 self._keep_for_its_round(sender, signed, statement)
-            case Input() if blob and place[0] in self._owned:
-                self._owned[place[0]].on_input(signed, statement, blob)
+            case Input() if blob:
+                for owner in self._owned.values():
+                    owner.on_input(signed, statement, blob)
             case Tile() if blob and stage.training:
                 self._column.on_tile(signed, statement, blob)
                 self.dirty |= self.auditor.active

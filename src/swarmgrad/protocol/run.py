@@ -63,7 +63,9 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     layout_blocks: Annotated[int, Meta(ge=4)] = 48
     absence_blocks: Annotated[int, Meta(ge=16)] = 64
     checkpoint_steps: Positive = 32
-    mesh_peers: Positive = 100
+    replicas: Literal["all", "thirds"] = "all"
+    """Whether each of a slice's three members takes inputs from everybody, or from a third."""
+    mesh_peers: Positive = 100_000
     """Up to this size every pair of peers is linked. Larger swarms relay along rows and columns."""
 
 

@@ -65,6 +65,13 @@ class View:
         return quorum(len(self.grid.voters))
 
     @property
+    def replicated(self) -> bool:
+        return self.run.rules.replicas == "all"
+
+    def senders(self, row: int) -> set[PeerId]:
+        return set(self.grid.place if self.replicated else self.grid.row_members[row]) - self.benched
+
+    @property
     def meshed(self) -> bool:
         return len(self.grid.place) <= self.run.rules.mesh_peers
 
