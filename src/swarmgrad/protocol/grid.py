@@ -53,6 +53,8 @@ class Layout(Struct, frozen=True, cache_hash=True):
     probationers: tuple[PeerId, ...]
     """They contribute gradients, but neither vote nor own tiles."""
     columns: int
+    dialable: int
+    """How many of the first seats could be dialled when they were dealt."""
 
 
 def draw_layout(
@@ -68,7 +70,7 @@ def draw_layout(
     """
     order = sorted(draws.shuffled(voters, derive("layout", seed)), key=lambda peer: peer not in dialable)
     limit = min(len(dialable), column_count(len(voters), len(voters)) >> squeeze)
-    return Layout(tuple(order), tuple(probationers), column_count(len(voters), limit))
+    return Layout(tuple(order), tuple(probationers), column_count(len(voters), limit), len(dialable))
 
 
 class Grid:

@@ -183,7 +183,8 @@ def _roster(state: State) -> Roster:
 
 def _seated(state: State) -> Roster:
     layout = state.layout
-    dialable = tuple(peer for peer in layout.seats if state.members[peer].address)
+    # Not today's addresses: a leader's allies could hide theirs to steer the deal.
+    dialable = layout.seats[: layout.dialable]
     return Roster(tuple(sorted(layout.seats)), dialable, layout.probationers, state.height)
 
 
