@@ -334,3 +334,16 @@ def test_only_the_organizer_can_drill_a_run_and_the_attacker_is_banned(collectiv
     organizer.until(lambda: organizer.events("banned"))
     assert [(ban["peer"], ban["reason"]) for ban in organizer.events("banned")] == [(4, "wrong gradient")]
     organizer.advances()
+
+
+def test_a_peer_says_so_while_nobody_has_a_shard(collective):
+    (collective.folder / "bowl.py").write_text(TASK)
+    (collective.folder / "data.txt").write_text("The organizer alone has this.")
+    collective.found(task={"name": "bowl:make", "data": "data.txt"})
+    (shard,) = (collective.folder / "organizer" / "shards").iterdir()
+    hidden = shard.rename(collective.folder / "hidden")
+    collective.join("organizer")
+    volunteer = collective.join("a", *collective.invite()).takes_part()
+    volunteer.until(lambda: "files: 0 of 1 are here" in volunteer.output)
+    hidden.rename(shard)
+    volunteer.until((volunteer.home / "shards" / shard.name).exists)

@@ -47,6 +47,7 @@ class Narrator:
         self._output, self._live = output, output.isatty()
         self._applied: deque[Event] = deque(maxlen=20)
         self._loss: float | None = None
+        self._loss_step = 0
         self._shown_at = -LOG_SECONDS
         self._last = "", 0.0
         self._started_at = 0.0
@@ -61,7 +62,7 @@ class Narrator:
             self._applied.append(event)
             self._show_progress(ctx)
         elif name == "loss":
-            self._loss = event["loss"]
+            self._loss, self._loss_step = event["loss"], event["step"]
         elif (sentence := self._sentence(event, ctx)) and self._is_news(sentence):
             self._last = sentence, time.monotonic()
             self.say(sentence)
@@ -100,7 +101,9 @@ class Narrator:
         state, parts = ctx.view.state, []
         step = self._applied[-1]["step"] if self._applied else state.step
         if self._loss is not None:
-            parts.append(f"loss {self._loss:.4g}")
+            # A large model is measured rarely, and would seem to have stopped learning.
+            when = f" at step {self._loss_step:,}" if self._loss_step < step else ""
+            parts.append(f"loss {self._loss:.4g}{when}")
         if step + 1 < state.step:
             parts.append(f"catching up with step {state.step:,}")
         elif len(self._applied) > 1:
