@@ -9,7 +9,6 @@ from swarmgrad.protocol.blocks import Equivocation, Finding
 from swarmgrad.protocol.grid import hostile_odds
 from swarmgrad.protocol.state import FIRST_SUSPENSION_BLOCKS
 from swarmgrad.protocol.statements import Attestation, Charge, read
-from swarmgrad.protocol.view import BRIEF_BENCH_BLOCKS
 
 LIFE = cases.TERMS * cases.TERM_BLOCKS
 
@@ -253,7 +252,7 @@ def test_a_veto_that_comes_to_nothing_ends_vetoes_for_a_while(court, finding):
     court.wait(cases.OVERDUE_BLOCKS) if finding is None else decide(court, accusation, finding)
     assert not vetoes(court, court.accusation(2, court.input(3)[0]))
     assert 3 in court.view.benched and not court.view.alert
-    court.wait(BRIEF_BENCH_BLOCKS)
+    court.wait(3)
     assert court.view.benched == court.state.suspended("contributor")
     court.wait(cases.WARY_BLOCKS)
     assert vetoes(court, court.accusation(4, court.input(5)[0]))

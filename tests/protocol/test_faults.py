@@ -16,6 +16,7 @@ from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.protocol import bitmap
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.blocks import Phase, Signed
+from swarmgrad.protocol.fetch import Server
 from swarmgrad.protocol.messages import Bounce, Give, Want, read_sent
 from swarmgrad.protocol.statements import Certified, Vote
 
@@ -89,10 +90,20 @@ def test_peers_started_in_two_groups_form_one():
     swarm.advance(3, swarm.hosts)
 
 
+OUTLASTS_HISTORY = pytest.mark.xfail(
+    reason="a limit in docs/faults.md: the checkpoint is pruned before it has downloaded",
+    raises=AssertionError,
+    strict=True,
+)
+
+
 @pytest.mark.usefixtures("small_chunks")
-@pytest.mark.parametrize(("seconds_per_piece", "archive"), [(0.15, False), (0.7, True)])
+@pytest.mark.parametrize(
+    ("seconds_per_piece", "archive"),
+    [(0.15, False), (0.3, False), (0.7, True), pytest.param(0.7, False, marks=OUTLASTS_HISTORY)],
+)
 def test_a_newcomer_whose_download_spans_many_steps_catches_up(seconds_per_piece, archive):
-    """The slower download outlasts the least history that peers keep, so there they keep more."""
+    """Without an archive, simulated peers keep only the least history."""
     swarm = Swarm(4, rules={"checkpoint_steps": 8}, archive=archive)
     swarm.advance(42)
     newcomer, feed = swarm.join(Profile()), swarm.feed
@@ -129,9 +140,8 @@ def test_one_default_suits_fast_and_slow_links(delay, round_trips):
     swarm.advance(3)
     normal = swarm.advance(10) / 10
     assert normal < round_trips * 2 * delay
-    excused = Counter(fields["step"] for fields in swarm.noted("abstained"))
     for block in swarm.checker.blocks[3:]:
-        assert all(bitmap.count(s.contributors) + excused[block.step] == 10 for s in block.work.slices)
+        assert all(bitmap.count(s.contributors) == 10 for s in block.work.slices)
     # A leader that hangs gives no sign, so only a timeout can replace it.
     swarm.pause(swarm.hosts[swarm.checker.view.leader(0)])
     assert swarm.advance(2) < 2 * normal + max(4 * normal, 0.5)
@@ -214,9 +224,10 @@ def test_a_peer_without_contacts_says_why_and_keeps_trying():
     assert swarm.contributed(member) and swarm.contributed(newcomer)
 
 
-def test_memory_levels_off_under_churn():
-    """The links are slow, so that each sample spans the minute for which served requests are remembered."""
-    swarm = Swarm(4, delay=0.15, rules={"checkpoint_steps": 4, "layout_blocks": 8})
+@pytest.mark.parametrize("delay", [0.005, 0.15])
+def test_memory_levels_off_under_churn(delay):
+    """Served requests are remembered for a minute. On fast links the run is shorter, so they are left out."""
+    swarm = Swarm(4, delay=delay, rules={"checkpoint_steps": 4, "layout_blocks": 8})
 
     def reachable_objects():
         """From one peer that stays up, not counting classes, modules or the checker."""
@@ -229,7 +240,8 @@ def test_memory_levels_off_under_churn():
                 and "__name__" not in (item if type(item) is dict else ())
             ):
                 seen.add(id(item))
-                queue += gc.get_referents(item)
+                if not (isinstance(item, Server) and delay < 0.1):
+                    queue += gc.get_referents(item)
         return len(seen)
 
     sizes = []

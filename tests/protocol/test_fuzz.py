@@ -136,6 +136,22 @@ def test_a_whole_ledger_that_the_rules_reject_is_kept(noise):
     assert store.height() == height
 
 
+@settings(deadline=None)
+@given(st.randoms(use_true_random=True), st.binary(max_size=9))
+def test_an_unreadable_block_at_any_height_erases_nothing(chance, noise):
+    """One from before the last snapshot and checkpoint may go unread."""
+    simulated = recording()[0]
+    store = simulated.hosts[0].store.copy()
+    height = chance.randint(1, store.height())
+    store.append(height, store.records(height, 1)[0][:-1] + b"\xc1" + noise + b"!")
+    before = store.records(1, store.height())
+    with suppress(UserError):
+        assert remember(store, simulated.run, simulated.run_id, FakeVerifier()).view.state.height == len(
+            before
+        )
+    assert store.records(1, len(before)) == before
+
+
 @settings(max_examples=EXAMPLES // 16, deadline=None, suppress_health_check=list(HealthCheck))
 @given(st.integers(0, 1 << 32), st.randoms(use_true_random=True), st.sampled_from([100, 4]))
 def test_a_swarm_trains_while_a_member_signs_and_sends_changed_messages(seed, chance, mesh_peers):

@@ -16,8 +16,10 @@ from swarmgrad.protocol.statements import AuditNote, Certified, Presence, read
 class Chain:
     """A ledger whose blocks the test writes, in everybody's name."""
 
-    def __init__(self, peers=8, *, steps=0, **rules):
-        simulation = Simulation([Profile() for _ in range(peers)], 1, rules=Rules(absence_blocks=16, **rules))
+    def __init__(self, peers=8, *, steps=0, seed=0, **rules):
+        simulation = Simulation(
+            [Profile() for _ in range(peers)], seed, rules=Rules(absence_blocks=16, **rules)
+        )
         assert simulation.run_until(lambda: simulation.hosts[0].store.height() >= steps, 60)
         self.real = list(commits(simulation.hosts[0].store))[:steps]
         self.identities = [host.identity for host in simulation.hosts]
@@ -63,10 +65,10 @@ class Chain:
         return self.view.domain.apply(newcomer, "somewhere:1", (ticket, grant) if invited else None)
 
 
-@pytest.fixture
-def second():
+@pytest.fixture(params=[0, 1])
+def second(request):
     """A chain after one real step, with the real second block."""
-    chain = Chain(steps=2)
+    chain = Chain(steps=2, seed=request.param)
     chain.view = ledger.accept(chain.view, chain.real[0])[1]
     return chain, chain.real[1], decode_block(chain.real[1].block)
 
