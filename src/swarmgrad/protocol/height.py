@@ -1,27 +1,19 @@
 """One attempt at one block: hands each message to its part, and moves the parts along together."""
 
-from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import cases, ledger
 from swarmgrad.protocol.agreement import Agreement, Candidate
-from swarmgrad.protocol.auditor import Auditor
-from swarmgrad.protocol.blocks import Certificate, Commit, Phase, Signed
-from swarmgrad.protocol.census import Census
-from swarmgrad.protocol.column import Column
-from swarmgrad.protocol.contributor import Contributor
-from swarmgrad.protocol.court import Court
-from swarmgrad.protocol.fetch import Fetcher, Server
+from swarmgrad.protocol.blocks import Certificate, Phase, Signed
+from swarmgrad.protocol.cell import Cell
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantTile
-from swarmgrad.protocol.pacemaker import Pacemaker, backoff
-from swarmgrad.protocol.recovery import Recovery
+from swarmgrad.protocol.pacemaker import Pacemaker
 from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.slices import Slices
+from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import (
     AnyStatement,
@@ -38,31 +30,10 @@ from swarmgrad.protocol.statements import (
     Vote,
     plan_digest,
 )
-from swarmgrad.protocol.tiles import TileOwner
-from swarmgrad.protocol.vault import Vault
 
 StepMessage = Certified | Abstain | Inspect | Locked | Offer | Push | WantTile
-MIN_FALLBACK_SECONDS = 0.5
 ROUNDS_AHEAD = 2
 """How far ahead of my round I keep a leader's messages."""
-
-
-@dataclass(frozen=True)
-class Services:
-    """The parts of a peer that outlast a height."""
-
-    fetcher: Fetcher
-    server: Server
-    vault: Vault
-    court: Court
-    contributor: Contributor
-    census: Census
-    recovery: Recovery
-    commit: Callable[[Commit], None]
-    ask: Callable[[list[PeerId]], None]
-    """Ask these peers for whatever I lack."""
-    distrust: Callable[[], None]
-    """My model may be what holds the swarm up."""
 
 
 class Height:
@@ -75,15 +46,10 @@ class Height:
         )
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
         self._leader = Leader(stage, self.agreement, parent, self._flowing_plan)
-        self._column = Column(stage, services.court, self.touch)
-        self._slices = Slices(stage)
-        rows = stage.grid.rows_owned(stage.ctx.me) if stage.training else []
-        self._owned = {row: TileOwner(stage, row) for row in rows}
-        idle = not services.contributor.compute_bound
-        self.auditor = Auditor(stage, self._column, services.court, services.fetcher, idle=idle)
+        self._cell = cell = Cell(stage, services, self.touch)
+        self._column, self._slices, self.auditor = cell.column, cell.slices, cell.auditor
         self._plan: tuple[Signed, Plan] | None = None
         self._round = stage.round
-        self._hurried = self._timed = False
         self._asked: set[str] = set()
         self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, Plan | Proposal | Vote]] = {}
         self._resigned = -1
@@ -91,28 +57,10 @@ class Height:
         self._seconded = False
         """Another peer has proposed a block with my state hash."""
         self.dirty = True
-        if stage.training:
-            self._excuse_unauditable()
-            services.contributor.begin(stage, self.auditor.replaces_gradient, self._contributed)
+        cell.begin()
 
     def touch(self) -> None:
         self.dirty = True
-
-    def _contributed(self) -> None:
-        """Every wait has a denominator. This is the fallback for when even that is never reached.
-
-        It goes by how long tiles take when they do come. A step's time would include the fallback itself.
-        """
-        stage = self.stage
-
-        def close_tiles() -> None:
-            for owner in self._owned.values():
-                owner.gather.close()
-            stage.scope.after(patience / 2, self._column.report)
-
-        usual = stage.ctx.pace.typical("tiles", stage.ctx.step_seconds)
-        patience = (MIN_FALLBACK_SECONDS + 2 * max(usual, stage.elapsed)) * backoff(stage, 0)
-        stage.scope.after(patience, close_tiles)
 
     def on_statement(
         self, sender: PeerId, signed: Signed, statement: AnyStatement, blob: Blob | None
@@ -124,14 +72,14 @@ class Height:
         match statement:
             case Plan() | Proposal() | Vote() if statement.round > stage.round:
                 self._keep_for_its_round(sender, signed, statement)
-            case Input() if blob and place[0] in self._owned:
-                self._owned[place[0]].on_input(signed, statement, blob)
+            case Input() if blob and place[0] in self._cell.owned:
+                self._cell.owned[place[0]].on_input(signed, statement, blob)
             case Tile() if blob and stage.training:
                 self._column.on_tile(signed, statement, blob)
                 self.dirty |= self.auditor.active
             case Attestation() if stage.training:
-                if statement.row in self._owned:
-                    self._owned[statement.row].on_attestation(signed, statement)
+                if statement.row in self._cell.owned:
+                    self._cell.owned[statement.row].on_attestation(signed, statement)
                 self._column.on_attestation(sender, signed, statement)
             case Plan():
                 self._on_plan(signed, statement)
@@ -189,40 +137,21 @@ class Height:
                     self._ask_once(f"block {message.phase}", sender)
             case Locked():
                 self.agreement.on_block(message.block)
-            case Abstain():
-                for owner in self._owned.values():
-                    owner.gather.excuse(sender)
-            case Inspect() if blob and stage.training and sender == message.tile.signer:
-                self._column.on_inspect(message.tile, blob)
             case Offer():
                 self._slices.on_offer(sender, message)
                 if self._plan is None and 2 * len(self._slices.offers) >= stage.grid.columns > 4:
                     self._ask_once("plan", sender)
-            case Push() if blob:
-                self._slices.on_push(sender, message, blob)
-            case WantTile() if message.fingerprint in self._column.tiles:
-                in_column = sender in stage.grid.column_members[stage.column]
-                if in_column and self._services.server.allow(sender, message.fingerprint):
-                    self._column.serve(sender, message.fingerprint)
+            case _:
+                self._cell.on_message(sender, message, blob)
 
     def _ask_once(self, about: str, peer: PeerId) -> None:
         if about not in self._asked and peer in self.stage.ctx.links:
             self._asked.add(about)
-            self._services.ask([peer])
+            self._services.sync.say("ask", [peer])
 
     def on_link_down(self, peer: PeerId) -> None:
-        for gather in (self._column.gather, *(owner.gather for owner in self._owned.values())):
-            gather.excuse(peer)
-        self._excuse_unauditable()
+        self._cell.on_link_down(peer)
         self.dirty = True
-
-    def _excuse_unauditable(self) -> None:
-        """A tile whose possible auditors are all gone will never be ready, so nobody waits for its owner."""
-        stage, grid = self.stage, self.stage.grid
-        if gone := stage.ctx.down.intersection(grid.column_voters[stage.column]):
-            for row in range(grid.rows):
-                if gone.issuperset(grid.tile_auditors(row, stage.column, stage.view.state.beacon)):
-                    self._column.gather.excuse(grid.owner(row, stage.column))
 
     def on_bounce(self, relay: PeerId, peer: PeerId) -> None:
         self._pacemaker.on_bounce(relay, peer)
@@ -281,7 +210,7 @@ class Height:
 
     def _nudge(self) -> None:
         ctx = self.stage.ctx
-        self._services.ask(ctx.some_links(2))
+        self._services.sync.say("ask", ctx.some_links(2))
         if self._leader.starved:
             self.agreement.wish(lambda wish: ctx.send([ctx.me], ctx.sign(wish)))
         self._leader.give_up()
@@ -310,23 +239,13 @@ class Height:
         stage, services = self.stage, self._services
         if stage.round != self._round:
             self._enter_round()
-        if stage.training:
-            self.auditor.review()
-            if self._column.gather.closed and not self._timed:
-                self._timed = True
-                stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))
-            if not self._hurried and 2 * len(self._column.ready) >= stage.grid.rows:
-                self._hurried = True
-                for owner in self._owned.values():
-                    owner.gather.hurry()
+        self._cell.review()
         candidate = self.agreement.candidate
         if candidate and (work := candidate.block.work) and not services.vault.saved(stage.step, work):
             hint = None if candidate.proposal.justification else self._slices.hint
             services.vault.secure(stage.step, work, self.touch, hint)
         may_vote = services.recovery.may_vote(stage.round)
-        # Time spent waiting out the fallback says nothing of how fast the swarm is.
-        worked = stage.elapsed if self._timed else stage.marks.get("gradient", 0)
-        self._pacemaker.expect(self._awaited(), worked)
+        self._pacemaker.expect(self._awaited(), self._cell.worked)
         if candidate and candidate.block.work:
             self._proposed_in.add(stage.round)
         # A column whose majority claims a slice and then withholds its votes defeats every leader alike.

@@ -5,12 +5,12 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from swarmgrad.crypto.hashing import Blob, derive
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import messages as wire
 from swarmgrad.protocol.auditor import Auditor
-from swarmgrad.protocol.blocks import MAX_ENTRIES, Block, Commit, Phase, Signed, decode_block
+from swarmgrad.protocol.blocks import MAX_ENTRIES, Block, Commit, decode_block
 from swarmgrad.protocol.census import Census
 from swarmgrad.protocol.chain import Chain
 from swarmgrad.protocol.context import NOBODY, Context, Options
@@ -18,7 +18,8 @@ from swarmgrad.protocol.contributor import Contributor
 from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.early import Early
 from swarmgrad.protocol.fetch import Fetcher, Server
-from swarmgrad.protocol.height import Height, Services, StepMessage
+from swarmgrad.protocol.height import Height
+from swarmgrad.protocol.inbox import Inbox
 from swarmgrad.protocol.jobs import CHUNK_BYTES, Promises
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.pacemaker import OUTLIER
@@ -26,12 +27,12 @@ from swarmgrad.protocol.petitions import Petitions
 from swarmgrad.protocol.recovery import Recovery
 from swarmgrad.protocol.replica import Replica
 from swarmgrad.protocol.routing import Router
-from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.stage import Stage, expiry
-from swarmgrad.protocol.statements import Certified, Docket, Presence
+from swarmgrad.protocol.statements import Docket
 from swarmgrad.protocol.sync import Sync
 from swarmgrad.protocol.vault import Vault
-from swarmgrad.protocol.view import Forged, View
+from swarmgrad.protocol.view import View
 
 HEARTBEAT_SECONDS = 0.5
 
@@ -74,7 +75,12 @@ class Peer:
         self.replica = Replica(ctx, self.fetcher, self._vault, tail, self._begin)
         self._services = Services(
             self.fetcher, self._server, self._vault, self._court, self._contributor, self._census,
-            self._recovery, self._decide, partial(self._sync.say, "ask"), self._rebuild,
+            self._recovery, self._router, self._sync, self._petitions, self._neighbourhood,
+            self._decide, self._rebuild,
+        )  # fmt: skip
+        self._inbox = Inbox(
+            ctx, self._services, self._early,
+            height=lambda: self._height, commit=self._commit, reconsider=self._reconsider,
         )  # fmt: skip
         last = memory.tail[-1] if memory.tail else None
         self._chain = Chain(ctx, last, self._end_height, self.replica.saved)
@@ -90,7 +96,7 @@ class Peer:
         self._guarded(self._dispatch, event)
         while True:
             if ctx.loopback:
-                self._receive(ctx.me, *ctx.loopback.popleft())
+                self._inbox.receive(ctx.me, *ctx.loopback.popleft())
             elif self._height and self._height.dirty:
                 self._guarded(self._height.review)
             elif ctx.timers and ctx.timers[0][0] <= now and isinstance(event, fx.Tick):
@@ -116,7 +122,7 @@ class Peer:
                     return
                 if blob:
                     self.fetcher.arrived(sender, blob)
-                self._receive(sender, message, blob)
+                self._inbox.receive(sender, message, blob)
             case fx.Done(request, result):
                 request.then(result)
             case fx.LinkUp(peer):
@@ -149,84 +155,6 @@ class Peer:
                 self.replica.advance()
                 self._heartbeat()
 
-    def _receive(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
-        # A signed statement may only have been relayed. Its costly checks come after that of its signature.
-        author, neighbourhood = message.signer if isinstance(message, Signed) else sender, self._neighbourhood
-        if author in neighbourhood.ignored:
-            return
-        try:
-            self._route(sender, message, blob)
-        except Invalid as error:
-            if isinstance(error, Forged) and author not in (NOBODY, self.ctx.me):
-                neighbourhood.ignored.add(author)
-            if author == self.ctx.me == sender:
-                self.ctx.note("ignored", reason=str(error))
-            elif author == sender:
-                neighbourhood.rejected(sender, str(error))
-
-    def _route(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
-        ctx, height = self.ctx, self._height
-        ctx.heard[sender] = ctx.view.height
-        match message:
-            case Signed():
-                self._on_signed(sender, message, blob)
-            case _ if isinstance(message, StepMessage):
-                if height and message.height == height.stage.height:
-                    height.on_message(sender, message, blob)
-                else:
-                    self._defer(sender, message.height, message, blob)
-            case wire.Routed():
-                self._router.relay(sender, message)
-            case wire.Bounce() if height:
-                height.on_bounce(sender, message.peer)
-            case wire.Want():
-                self._server.want(sender, message.digest)
-            case wire.Lack():
-                self.fetcher.refused(sender, message.digest)
-            case wire.Submit() if self._sync.may_reply(sender):
-                self._petitions.submit(message.entry)
-            case wire.Status():
-                self._on_status(sender, message)
-            case wire.Commits() if message.start <= ctx.view.height:
-                taking_part = height is not None
-                if self._commit(message.commits[ctx.view.height - message.start :]):
-                    self._sync.answered(sender)
-                    if not taking_part and self._sync.level:
-                        self._sync.say("follow", [sender])
-                elif message.start + len(message.commits) > ctx.view.height:
-                    self._neighbourhood.ignored.add(sender)
-
-    def _on_signed(self, sender: PeerId, signed: Signed, blob: Blob | None) -> None:
-        ctx, height, statement = self.ctx, self._height, wire.read_sent(signed)
-        if isinstance(statement, wire.Poll):
-            if ctx.me != NOBODY and self._sync.may_reply(sender):
-                self._census.answer(sender, signed)
-        elif isinstance(statement, wire.Standing):
-            if statement.asker == ctx.nonce:
-                ctx.view.check_signed(signed)
-                self._learn(signed.signer, statement.status)
-        elif isinstance(statement, Presence):
-            neighbourhood = self._neighbourhood
-            if neighbourhood.addresses.hear(
-                sender, signed, statement, stalled=height is None or neighbourhood.stalled
-            ):
-                neighbourhood.update()
-        elif height and statement.height == height.stage.height:
-            height.on_statement(sender, signed, statement, blob)
-        else:
-            self._defer(sender, statement.height, signed, blob)
-
-    def _defer(self, sender: PeerId, height: int, message: wire.Message, blob: Blob | None) -> None:
-        """Keep what I will need at this height or the next, and catch up if the sender is past mine."""
-        mine = self.ctx.view.height
-        if sender == self.ctx.me or height < mine:
-            return
-        decided = isinstance(message, Certified) and message.phase is Phase.COMMIT
-        if height + decided > mine:
-            self._sync.notice(sender, height + decided)
-        if height <= mine + 1 and sender >= 0:
-            self._early.keep(sender, height, message, blob)
-
     def _status(self) -> wire.Status:
         if self._height:
             return self._height.status()
@@ -235,28 +163,6 @@ class Peer:
         return wire.Status(
             "tell", height, proofs=tuple(proof for proof in kept if proof), blank=self._recovery.blank
         )
-
-    def _on_status(self, sender: PeerId, status: wire.Status) -> None:
-        mine = self.ctx.view.height
-        self._sync.hear(sender, status.height)
-        if status.mode != "tell" and self._sync.may_reply(sender):
-            if status.mode == "hello" or status.height > mine:
-                self._sync.say("tell", [sender])
-            if status.mode != "hello" and status.height < mine:
-                self._sync.send_commits(sender, status.height)
-            elif status.mode == "follow":
-                self._sync.add_follower(sender)
-            elif status.height == mine and self._height:
-                self._height.repair(sender, status)
-        self._learn(sender, status)
-
-    def _learn(self, peer: PeerId, status: wire.Status) -> None:
-        """A status counts only after its locks, since a fence relies on my having adopted them."""
-        if self._height and status.height == self.ctx.view.height:
-            for proof in status.proofs:
-                self._height.agreement.on_certified(proof)
-        self._recovery.hear(peer, status)
-        self._reconsider()
 
     def _reconsider(self) -> None:
         if self._height:
@@ -334,11 +240,11 @@ class Peer:
         parent = self._chain.last.certificate if self._chain.last else None
         self._height = Height(stage, self._services, self._promises, parent)
         for proof in recovery.proofs():
-            self._receive(NOBODY, proof, None)
+            self._inbox.receive(NOBODY, proof, None)
         recovery.begin(stage.round)
         self._send_docket()
         for sender, message, blob in self._early.take():
-            self._receive(sender, message, blob)
+            self._inbox.receive(sender, message, blob)
         return None
 
     def _knock(self) -> None:

@@ -1,0 +1,97 @@
+"""The work of my place in the grid during one height: a gradient, tiles, a slice and audits."""
+
+from collections.abc import Callable
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.auditor import Auditor
+from swarmgrad.protocol.column import Column
+from swarmgrad.protocol.messages import Abstain, Inspect, Push, WantTile
+from swarmgrad.protocol.pacemaker import backoff
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.services import Services
+from swarmgrad.protocol.slices import Slices
+from swarmgrad.protocol.stage import Stage
+from swarmgrad.protocol.tiles import TileOwner
+
+MIN_FALLBACK_SECONDS = 0.5
+
+
+class Cell:
+    def __init__(self, stage: Stage, services: Services, on_change: Callable[[], None]) -> None:
+        self._stage, self._services = stage, services
+        self.column = Column(stage, services.court, on_change)
+        self.slices = Slices(stage)
+        rows = stage.grid.rows_owned(stage.ctx.me) if stage.training else []
+        self.owned = {row: TileOwner(stage, row) for row in rows}
+        """The tiles that I make: my own row's, and those of members that I stand in for."""
+        idle = not services.contributor.compute_bound
+        self.auditor = Auditor(stage, self.column, services.court, services.fetcher, idle=idle)
+        self._hurried = self._timed = False
+
+    @property
+    def worked(self) -> float:
+        """Seconds spent on this step. Waiting out the fallback says nothing of how fast the swarm is."""
+        return self._stage.elapsed if self._timed else self._stage.marks.get("gradient", 0)
+
+    def begin(self) -> None:
+        if self._stage.training:
+            self._excuse_unauditable()
+            self._services.contributor.begin(self._stage, self.auditor.replaces_gradient, self._contributed)
+
+    def _contributed(self) -> None:
+        """Every wait has a denominator. This is the fallback for when even that is never reached.
+
+        It goes by how long tiles take when they do come. A step's time would include the fallback itself.
+        """
+        stage = self._stage
+
+        def close_tiles() -> None:
+            for owner in self.owned.values():
+                owner.gather.close()
+            stage.scope.after(patience / 2, self.column.report)
+
+        usual = stage.ctx.pace.typical("tiles", stage.ctx.step_seconds)
+        patience = (MIN_FALLBACK_SECONDS + 2 * max(usual, stage.elapsed)) * backoff(stage, 0)
+        stage.scope.after(patience, close_tiles)
+
+    def on_message(
+        self, sender: PeerId, message: Abstain | Inspect | Push | WantTile, blob: Blob | None
+    ) -> None:
+        stage = self._stage
+        match message:
+            case Abstain():
+                for owner in self.owned.values():
+                    owner.gather.excuse(sender)
+            case Inspect() if blob and stage.training and sender == message.tile.signer:
+                self.column.on_inspect(message.tile, blob)
+            case Push() if blob:
+                self.slices.on_push(sender, message, blob)
+            case WantTile() if message.fingerprint in self.column.tiles:
+                in_column = sender in stage.grid.column_members[stage.column]
+                if in_column and self._services.server.allow(sender, message.fingerprint):
+                    self.column.serve(sender, message.fingerprint)
+
+    def on_link_down(self, peer: PeerId) -> None:
+        for gather in (self.column.gather, *(owner.gather for owner in self.owned.values())):
+            gather.excuse(peer)
+        self._excuse_unauditable()
+
+    def _excuse_unauditable(self) -> None:
+        """A tile whose possible auditors are all gone will never be ready, so nobody waits for its owner."""
+        stage, grid = self._stage, self._stage.grid
+        if gone := stage.ctx.down.intersection(grid.column_voters[stage.column]):
+            for row in range(grid.rows):
+                if gone.issuperset(grid.tile_auditors(row, stage.column, stage.view.state.beacon)):
+                    self.column.gather.excuse(grid.owner(row, stage.column))
+
+    def review(self) -> None:
+        stage = self._stage
+        if stage.training:
+            self.auditor.review()
+            if self.column.gather.closed and not self._timed:
+                self._timed = True
+                stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))
+            if not self._hurried and 2 * len(self.column.ready) >= stage.grid.rows:
+                self._hurried = True
+                for owner in self.owned.values():
+                    owner.gather.hurry()

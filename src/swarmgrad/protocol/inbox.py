@@ -1,0 +1,132 @@
+"""Hands each message to the part of the peer that it concerns, and marks down those who send bad ones."""
+
+from collections.abc import Callable, Sequence
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol import messages as wire
+from swarmgrad.protocol.blocks import Commit, Phase, Signed
+from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.early import Early
+from swarmgrad.protocol.height import Height, StepMessage
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.services import Services
+from swarmgrad.protocol.statements import Certified, Presence
+from swarmgrad.protocol.view import Forged
+
+
+class Inbox:
+    def __init__(
+        self,
+        ctx: Context,
+        services: Services,
+        early: Early,
+        *,
+        height: Callable[[], Height | None],
+        commit: Callable[[Sequence[Commit]], bool],
+        reconsider: Callable[[], None],
+    ) -> None:
+        """`commit` tries blocks that others have decided, and `reconsider` follows news of a neighbour."""
+        self._ctx, self._services, self._early = ctx, services, early
+        self._sync, self._neighbourhood = services.sync, services.neighbourhood
+        self._height, self._commit, self._reconsider = height, commit, reconsider
+
+    def receive(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
+        # A signed statement may only have been relayed. Its costly checks come after that of its signature.
+        author, neighbourhood = message.signer if isinstance(message, Signed) else sender, self._neighbourhood
+        if author in neighbourhood.ignored:
+            return
+        try:
+            self._route(sender, message, blob)
+        except Invalid as error:
+            if isinstance(error, Forged) and author not in (NOBODY, self._ctx.me):
+                neighbourhood.ignored.add(author)
+            if author == self._ctx.me == sender:
+                self._ctx.note("ignored", reason=str(error))
+            elif author == sender:
+                neighbourhood.rejected(sender, str(error))
+
+    def _route(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
+        ctx, height = self._ctx, self._height()
+        ctx.heard[sender] = ctx.view.height
+        match message:
+            case Signed():
+                self._on_signed(sender, message, blob)
+            case _ if isinstance(message, StepMessage):
+                if height and message.height == height.stage.height:
+                    height.on_message(sender, message, blob)
+                else:
+                    self._defer(sender, message.height, message, blob)
+            case wire.Routed():
+                self._services.router.relay(sender, message)
+            case wire.Bounce() if height:
+                height.on_bounce(sender, message.peer)
+            case wire.Want():
+                self._services.server.want(sender, message.digest)
+            case wire.Lack():
+                self._services.fetcher.refused(sender, message.digest)
+            case wire.Submit() if self._sync.may_reply(sender):
+                self._services.petitions.submit(message.entry)
+            case wire.Status():
+                self._on_status(sender, message)
+            case wire.Commits() if message.start <= ctx.view.height:
+                taking_part = height is not None
+                if self._commit(message.commits[ctx.view.height - message.start :]):
+                    self._sync.answered(sender)
+                    if not taking_part and self._sync.level:
+                        self._sync.say("follow", [sender])
+                elif message.start + len(message.commits) > ctx.view.height:
+                    self._neighbourhood.ignored.add(sender)
+
+    def _on_signed(self, sender: PeerId, signed: Signed, blob: Blob | None) -> None:
+        ctx, height, statement = self._ctx, self._height(), wire.read_sent(signed)
+        if isinstance(statement, wire.Poll):
+            if ctx.me != NOBODY and self._sync.may_reply(sender):
+                self._services.census.answer(sender, signed)
+        elif isinstance(statement, wire.Standing):
+            if statement.asker == ctx.nonce:
+                ctx.view.check_signed(signed)
+                self._learn(signed.signer, statement.status)
+        elif isinstance(statement, Presence):
+            neighbourhood = self._neighbourhood
+            if neighbourhood.addresses.hear(
+                sender, signed, statement, stalled=height is None or neighbourhood.stalled
+            ):
+                neighbourhood.update()
+        elif height and statement.height == height.stage.height:
+            height.on_statement(sender, signed, statement, blob)
+        else:
+            self._defer(sender, statement.height, signed, blob)
+
+    def _defer(self, sender: PeerId, height: int, message: wire.Message, blob: Blob | None) -> None:
+        """Keep what I will need at this height or the next, and catch up if the sender is past mine."""
+        mine = self._ctx.view.height
+        if sender == self._ctx.me or height < mine:
+            return
+        decided = isinstance(message, Certified) and message.phase is Phase.COMMIT
+        if height + decided > mine:
+            self._sync.notice(sender, height + decided)
+        if height <= mine + 1 and sender >= 0:
+            self._early.keep(sender, height, message, blob)
+
+    def _on_status(self, sender: PeerId, status: wire.Status) -> None:
+        mine = self._ctx.view.height
+        self._sync.hear(sender, status.height)
+        if status.mode != "tell" and self._sync.may_reply(sender):
+            if status.mode == "hello" or status.height > mine:
+                self._sync.say("tell", [sender])
+            if status.mode != "hello" and status.height < mine:
+                self._sync.send_commits(sender, status.height)
+            elif status.mode == "follow":
+                self._sync.add_follower(sender)
+            elif status.height == mine and (height := self._height()):
+                height.repair(sender, status)
+        self._learn(sender, status)
+
+    def _learn(self, peer: PeerId, status: wire.Status) -> None:
+        """A status counts only after its locks, since a fence relies on my having adopted them."""
+        if (height := self._height()) and status.height == self._ctx.view.height:
+            for proof in status.proofs:
+                height.agreement.on_certified(proof)
+        self._services.recovery.hear(peer, status)
+        self._reconsider()
