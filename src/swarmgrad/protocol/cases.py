@@ -30,6 +30,7 @@ WATCH_BLOCKS = 8192
 """A cheat rarely comes alone, so idle peers audit more for this long after one is found."""
 MAX_VETOES = 6
 
+EQUIVOCATION = "two versions of one message"
 _NAMES = {Charge.GRADIENT: "wrong gradient", Charge.TILE: "wrong tile", Charge.SLICE: "wrong slice"}
 
 
@@ -112,7 +113,16 @@ def _ban(state: State, peer: PeerId, reason: str, case: Case | None) -> list[New
 def equivocate(view: View, state: State, proof: Equivocation) -> list[News]:
     require(proof.first.signer not in state.banned, "banned already")
     require(len(view.grid.voters - state.banned) > 1, "the last voter cannot be banned")
-    return _ban(state, evidence.check_equivocation(view, proof), "two versions of one message", None)
+    return _ban(state, evidence.check_equivocation(view, proof), EQUIVOCATION, None)
+
+
+def grounds_for_ban(charge: Charge, finding: Finding, *, gross: bool) -> str:
+    """Why a verdict bans the accused if guilty, and otherwise the accuser. Empty if it bans nobody."""
+    if charge is Charge.WITHHOLDING:
+        return ""
+    if finding is Finding.GUILTY:
+        return _NAMES[charge]
+    return "false accusation" if finding is Finding.INNOCENT and gross else ""
 
 
 def rule(view: View, state: State, verdict: Verdict) -> list[News]:
@@ -128,18 +138,19 @@ def rule(view: View, state: State, verdict: Verdict) -> list[News]:
     del state.cases[verdict.case]
     if case.charge is Charge.WITHHOLDING:
         return []
+    grounds = grounds_for_ban(case.charge, verdict.finding, gross=case.gross)
     if verdict.finding is Finding.GUILTY:
         if case.charge is not Charge.SLICE:
             state.alert_until, state.watch_until = state.height + ALERT_BLOCKS, state.height + WATCH_BLOCKS
-        return [news for peer in case.accused for news in _ban(state, peer, _NAMES[case.charge], case)]
+        return [news for peer in case.accused for news in _ban(state, peer, grounds, case)]
     _doubt(state, case)
     if verdict.finding is Finding.SLOPPY:
         # Without a price for overstating, a pair of allies could veto every step with one imprecise input.
         return _suspend_contributor(state, case) + (
             _discredit(state, case, "it overstated") if case.gross else []
         )
-    if case.gross:
-        return _ban(state, case.accuser, "false accusation", case)
+    if grounds:
+        return _ban(state, case.accuser, grounds, case)
     # A small gap may be the accuser's own rounding error, so claiming one never risks a ban.
     return _discredit(state, case, "jurors did not find the gap")
 

@@ -11,7 +11,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.node.history import PAGE
 from swarmgrad.node.overview.report import Ban, Quote
 from swarmgrad.node.store import Store
-from swarmgrad.protocol import bitmap, evidence
+from swarmgrad.protocol import bitmap, cases, evidence
 from swarmgrad.protocol.blocks import (
     Block,
     Equivocation,
@@ -21,7 +21,7 @@ from swarmgrad.protocol.blocks import (
     decode_block,
     decode_commit,
 )
-from swarmgrad.protocol.statements import Accusation, Charge, read, read_as
+from swarmgrad.protocol.statements import Accusation, read, read_as
 from swarmgrad.protocol.view import View
 
 _TAGS = [str(entry.__struct_config__.tag).encode() for entry in (Verdict, Equivocation)]
@@ -64,16 +64,14 @@ def _accusation(store: Store, verdict: Verdict, height: int) -> Signed:
 def _sentences(store: Store, view: View, block: Block, verdict: Verdict) -> Iterator[Ban]:
     signed = _accusation(store, verdict, block.height)
     accusation = read_as(signed, Accusation)
-    if accusation.charge is Charge.WITHHOLDING:
+    reason = cases.grounds_for_ban(accusation.charge, verdict.finding, gross=accusation.gross)
+    if not reason:
         return
     if verdict.finding is Finding.GUILTY:
-        reason = f"wrong {accusation.charge.name.lower()}"
         statements = [item for item in (accusation.statement, accusation.attestation) if item]
         culprits = [item.signer for item in statements]
-    elif verdict.finding is Finding.INNOCENT and accusation.gross:
-        reason, statements, culprits = "false accusation", [signed, accusation.statement], [signed.signer]
     else:
-        return
+        statements, culprits = [signed, accusation.statement], [signed.signer]
     for peer in culprits:
         yield Ban(
             peer=peer,
@@ -98,7 +96,7 @@ def _bans_in(store: Store, view: View, block: Block) -> Iterator[Ban]:
                 peer=entry.first.signer,
                 height=block.height,
                 step=block.step,
-                reason="two versions of one message",
+                reason=cases.EQUIVOCATION,
                 statements=[quote(entry.first), quote(entry.second)],
             )
 
