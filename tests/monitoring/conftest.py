@@ -72,13 +72,13 @@ def recording():
     profiles = [Profile(dialable=number != 3) for number in range(20)]
     for number, attack in ATTACKS.items():
         profiles[number].parts = parts_for(attack, first_step=2, settings={}, allies=[number])
-    charter, address = simulator.Charter, Simulation._address
+    charter, address = simulator.Charter, simulator.Host.address.fget
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(
             simulator, "Charter", lambda *given, **more: replace(charter(*given, **more), name=NAME)
         )
-        hostile = staticmethod(lambda host: ADDRESS if host.number == 1 else address(host))
-        patch.setattr(Simulation, "_address", hostile)
+        hostile = property(lambda host: ADDRESS if host.number == 1 else address(host))
+        patch.setattr(simulator.Host, "address", hostile)
         recording = Recording(simulation := Simulation(profiles, seed=1, steps=1000))
     assert simulation.run_until(lambda: recording.state.banned == set(ATTACKS), 120)
     _equivocate(simulation)
