@@ -12,7 +12,7 @@ def live(trace, number, steps, started=0.0, state_hash="aa"):
     trace.take(number, {"event": "started", "time": started})
     for step in steps:
         counters = {"cpu_seconds": 100 + 3 * step, "task_cpu_seconds": step, "uploaded_bytes": 50 * step}
-        gauges = {"gradients": 3, "links": 3, "memory_bytes": 1, "state_hash": state_hash}
+        gauges = {"gradients": 3, "links": 3, "peak_memory_bytes": 1, "state_hash": state_hash}
         trace.take(number, {"event": "applied", "step": step, "time": 2.0 * step, **counters, **gauges})
 
 

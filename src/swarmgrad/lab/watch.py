@@ -126,4 +126,4 @@ class Trace:
         if event["event"] == "applied":
             life.first_applied, life.last_applied = life.first_applied or event, event
             self.links.append(event["links"])
-            self.memory_bytes = max(self.memory_bytes, event["memory_bytes"])
+            self.memory_bytes = max(self.memory_bytes, event["peak_memory_bytes"])

@@ -2,6 +2,8 @@
 
 import ctypes
 import platform
+import resource
+import sys
 
 import numpy as np
 
@@ -22,3 +24,8 @@ def keep_freed_memory(spare_bytes: int = 64 * 2**20) -> None:
         mallopt = ctypes.CDLL(None).mallopt
         mallopt(_M_MMAP_THRESHOLD, 32 * 2**20)
         mallopt(_M_TRIM_THRESHOLD, spare_bytes)
+
+
+def peak_resident_bytes() -> int:
+    """The kernel's high-water mark, which also sees the buffers that live only within a step."""
+    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * (1 if sys.platform == "darwin" else 1024)

@@ -20,6 +20,7 @@ from swarmgrad.node.engine import Engine
 from swarmgrad.node.events import Event, EventLog, recent_events
 from swarmgrad.node.history import remember
 from swarmgrad.node.home import Home
+from swarmgrad.node.memory import peak_resident_bytes
 from swarmgrad.node.shelf import Shelf
 from swarmgrad.node.store import Store
 from swarmgrad.node.transport import Lane, Shaper, Transport
@@ -201,6 +202,7 @@ class Shell:
                 "task_cpu_seconds": self.engine.task_cpu_seconds,
                 "uploaded_bytes": self.transport.sent_bytes,
                 "memory_bytes": self._process.memory_info().rss,
+                "peak_memory_bytes": peak_resident_bytes(),
                 "links": self.transport.links,
             }
         # After my own gradient, which would otherwise have to queue behind the evaluation.
