@@ -57,6 +57,31 @@ None of the five promises was broken. Besides the ten trials, 18 random schedule
 peers and one of 11 kinds of attacker. Each had 14 overlapping kills, freezes and partitions and one harmed
 disk, and 12 to 52 restarts. All kept every promise.
 
+## Tests that were changed after they failed
+
+Each change was undone or attacked with a broken build, to learn whether the test or the system had been wrong.
+
+| Change | At fault | Evidence | Now |
+|---|---|---|---|
+| The slower download got an archive | the system | Without one, downloads over 19 and 37 steps catch up. One over 85 steps began six checkpoints in 370 steps and finished none | The first form is back as an expected failure |
+| The memory test got slow links | the test | Over 1,400 steps on fast links, the count is a sawtooth between 1,880 and 2,784 objects, and drops each minute when served requests are forgotten | Both speeds run, and both catch a leak of two objects a step |
+| The latency test excused auditors | the test, while small swarms had such auditors | Under 32 voters nobody is excused now: 10 of 10 in 12 runs | It demands all 10 again |
+| The ledger fixture took seed 1 | the test | With seed 0 every peer was drawn, so there was no undrawn auditor to forge. Seeds 0 to 8 pass now | Seeds 0 and 1 run |
+| Repeatability ignores `seconds` | the test | It comes from the real clock. The protocol logs it, and asks only whether it is zero | Kept |
+| `relapse` ignores junk | the fault's trigger | It raised on an attacker's bytes that an honest peer relayed. The same votes trigger it, and the nine broken builds are still caught | Kept |
+| A whole ledger that the rules reject is an error | the system, and it was fixed | The old test demanded the cut that erased sound ledgers. The new one damaged only the last block | Any height again |
+| The veto reaches one step back, and a wary swarm benches | neither: [the policy](audit-policy.md) changed | A window one step wider is caught. The bench's length was imported, so any length passed | The length is pinned |
+
+Keeping a checkpoint for a slow newcomer was not built. Packs are pruned oldest first and `verify` relies on that,
+so keeping one means keeping all later history, beyond the owner's budget and at a stranger's request.
+
+A test with one hung leader among 10 peers once lost a round for want of an audit note, and passed after the
+leader draw changed. Over 30 seeds and the 10 steps after the hang, 4 of 300 steps lost a round that way. Each
+time no live peer had been drawn, which has a chance of 0.6^9, or 1%. No drawn auditor failed to report.
+
+The same seeds showed something worse. The new draw keeps a silent peer eligible for 12 blocks, so the hung peer
+led again and cost another timeout. That test failed on 3 of 30 seeds, and the test of waiting for the dead on 4.
+
 ## Wrong guesses
 
 - Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a
