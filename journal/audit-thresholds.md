@@ -73,12 +73,13 @@ Two changes followed:
 Auditors accuse at three times a threshold. So on `text` a bias of 0.1% is caught, on DistilGPT2 one of 1% is but
 0.1% is not, and on a kinked model only gross lies are.
 
-## Still open
+## Limits
 
 - Only x86 processors were compared: no GPU and no ARM.
 - The kinked margin is thin and the tail is heavy. A long run on a small ReLU model may suspend an honest peer.
   Convicting only on several gradients of one peer would allow a far lower threshold, as flips are rare and a
   bias is not. Not built.
 - The gap is relative to the slice's length, but rounding error does not shrink with the gradient. A noise-free
-  least-squares fit had an honest gap of 0 at 1e-4 from its optimum, and of 2e-2 at 1e-6. A floor under the
-  gap's denominator, tied to the radius, would close this.
+  least-squares fit had an honest gap of 0 at 1e-4 from its optimum, and of 2e-2 at 1e-6. So the gap's
+  denominator now has a floor, 0.3% of the first radius (commit 05a6cfa). A lie in a gradient shorter than that
+  counts for less.

@@ -16,7 +16,8 @@ certificate travels with it.
 
 The design drew past tiles from a later block's beacon, with the challenge in the ledger. A leader knows its
 beacon before anybody else, so the draw is not hidden from its allies, and every draw would cost ledger space in
-a calm swarm. Now half of the secretly drawn gradient auditors also recompute their target's whole tile. The
+a calm swarm. Now secretly drawn gradient auditors also recompute their target's whole tile: half of them in a
+calm swarm, and all during a watch. A quarter of volunteers do, and a quarter of everybody in an alert. The
 ledger sees a challenge only if the owner will not show its inputs.
 
 ## Any voter may accuse

@@ -26,6 +26,7 @@ the jury code ran. The faults came from reading the rules as an attacker and the
 | After the last step, a new leader proposed before the ballots reached it | `mixed`: 45 failed rounds, 3 liars free, 5 honest accusers suspended | the leader rests from the start of its round |
 | A leader chose the list from which the next leader was drawn | `usurp`, 100 peers: 31 hostile leaders in a row, 39 of 72 blocks. With a lot for each peer, 15 of 72 | each peer's rank depends only on the beacon and its id |
 | A leader chose which allies left, knowing the beacon that would deal the rest | `layout_grinding.py`: a column falls for 100 of 100 beacons at 1,000 peers, 13 at 200 and none at 100 | the roster is fixed up to 14 blocks before its deal |
+| A forced redraw cannot wait for a later beacon, and dealt the dialable first | by reading: after four hostile leaders in a row, 5e-4 in each block, allies could hide their addresses to steer it | it goes by who was dialable at the last deal (e2800a6) |
 | Records ignored trailing fields | by reading: a padded input is too large to accuse | unknown fields are refused, and a tile's inputs have a size limit |
 | A tile could name a peer that had not joined yet | by reading: it is wrong when the examiner accuses and right when the jury sits | such a tile cannot be challenged or accused |
 

@@ -17,9 +17,9 @@ loaded machine.
 The last was measured with `benchmarks/overview.py`, with the ban near the end. Later looks with no new block took
 under 1 ms. A run without bans skips the search.
 
-The search has two prices. It repeats a few lines of `cases.rule`, namely who a verdict bans, and a test compares
-the two. And it cannot give a jury's size, which follows from the state at that height and is in no block. Short
-ledgers are replayed anyway, and the "banned" event now carries the size for long ones.
+The search has two prices. It must know whom a verdict bans, so it shares `cases.grounds_for_ban` with the ledger,
+and a test compares the two. And it cannot give a jury's size, which follows from the state at that height and
+is in no block. Short ledgers are replayed anyway, and the "banned" event carries the size for long ones.
 
 ## A process, not a thread
 

@@ -83,5 +83,5 @@ If links ever matter more than processors, lloyd with one shared rotation for ea
 
 - That 8 bits for the slice were worth having. While noise dominates, each stage multiplies the variance by its own
   factor, so bits should be nearly even. Plain 4,4,4 trained no worse than 4,4,8.
-- That 3,3,3 was safe. It was the default for half an hour, on the strength of the text task alone.
+- That 3,3,3 was safe. It was the default until e9403f0, on the strength of the text task alone.
 - That the peak of 128 normal values has a mean square of 7.7. It is 8.2, as a test of the error found.

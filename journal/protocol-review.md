@@ -1,7 +1,7 @@
 # An independent reading of the protocol
 
 The question was whether 15% of members, or a stranger who holds the run id, can fork the chain, get an honest
-peer banned, stall or crash the swarm, or lie for free. The reader had written none of the code. Each suspicion
+peer banned, stall or crash the swarm, or lie for free. The reading was done by a model that had written none of the code. Each suspicion
 was tried in the simulator, which by then already passed some forty attacks. Every figure is from one seed.
 
 The attackers are in `lab/attacks/exploits.py`, and run as `swarmgrad.lab.attacks.exploits:Dynasty` and so on.

@@ -69,8 +69,8 @@ restarts the rest. That build then failed at the second seed.
 
 ## Not done
 
-- Peers that lose power leave their links open for 10 s, and gathers need two strikes each to drop them. A
-  tenth of 100 peers lost that way cost 3.4 to 5.8 steps, against under 1 for a kill.
+- Peers that lose power leave their links open for 14 s (10 in the simulator), and gathers need two strikes each to drop
+  them. A tenth of 100 peers lost that way cost 3.4 to 5.8 steps, against under 1 for a kill.
 - Timeouts can stay long after a fault: 20 to 40 s after a pause before the first step was timed. The slowest
   schedules take 100 to 400 s to heal, against a median of 2 s.
 - A checkpoint that takes longer to download than the others keep history is never finished. A lease would

@@ -1,0 +1,42 @@
+# Journal
+
+Why each design decision was made: the problem, what was tried, and what lost. Figures here belong to the code of
+their day, and [docs/](../docs) has the current ones. A rival that was built is named by its commit, where its
+scripts are too.
+
+| Entry | Question |
+|---|---|
+| [Starting point](starting-point.md) | What was measured before the design, and what did its first draft get wrong? |
+| **The shape of a step** | |
+| [Topology](topology.md) | A grid, or a flat butterfly? |
+| [Grid and agreement](grid-and-agreement.md) | Can one certificate prove both agreement and audit? |
+| [Tile duty](tile-duty.md) | Should an owner that keeps missing steps rest? |
+| [Waiting](waiting.md) | How long to wait, and for whom? |
+| [Overlap](overlap.md) | Should computing overlap the exchange? |
+| **Catching liars** | |
+| [Audit policy](audit-policy.md) | Whom to audit, how often, and can lies be undone? |
+| [Audit thresholds](audit-thresholds.md) | How far apart are honest gradients? |
+| [Gradient audit timing](gradient-audit-timing.md) | Audit after one's own gradient, or instead of it? |
+| [Tile audit](tile-audit.md) | One auditor for a tile, or secret chunks? |
+| [Evidence and juries](evidence-and-juries.md) | Who may accuse, and what stops a storm of accusations? |
+| **Checking the protocol** | |
+| [Model checking](model-checking.md) | Do the locking and membership rules hold? |
+| [Recovery](recovery.md) | When may a peer that lost its disk vote again? |
+| [Hostile peers](hostile-peers.md) | What did the attackers find? |
+| [Protocol review](protocol-review.md) | What did a second reading find? |
+| [Independent check](independent-check.md) | Do real processes keep the promises under faults? |
+| **Arithmetic and learning** | |
+| [Precision](precision.md) | How few bits, and which rounding? |
+| [Native kernels](native-kernels.md) | What made the arithmetic fast, with the same bytes everywhere? |
+| [Learning gap](learning-gap.md) | Why is a real swarm's loss a little higher? |
+| [Tasks](tasks.md) | How can a stranger repeat a gradient? |
+| **Costs and plumbing** | |
+| [Cost model](cost-model.md) | What does a step cost at sizes that we cannot run? |
+| [BLS costs](bls-costs.md) | What do certificates cost at 1,000 peers? |
+| [Link layer](link-layer.md) | Where does the CPU go, and how do votes pass tensors? |
+| [Pack files](pack-files.md) | How are tensors saved? |
+| **Commands** | |
+| [Joining and leaving](joining-and-leaving.md) | What is in an invitation, and when may a peer go? |
+| [Offline verification](offline-verification.md) | What may `verify` call missing? |
+| [Monitoring](monitoring.md) | How to watch a peer without slowing it? |
+| [Local launcher](local-launcher.md) | How do a thousand peers start on one machine? |
