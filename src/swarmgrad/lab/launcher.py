@@ -52,7 +52,9 @@ class Launcher:
 
     def run(self, start_at: float = 0.0, timeout_seconds: float = float("inf")) -> None:
         """Returns or raises only after every peer is gone."""
-        usual = signal.signal(signal.SIGTERM, signal.default_int_handler)
+        # A shell starts background jobs with SIGINT ignored, and they must still stop when sent one.
+        stops = signal.SIGINT, signal.SIGTERM
+        usual = {number: signal.signal(number, signal.default_int_handler) for number in stops}
         try:
             with closing(self._progress), closing(self._crew):
                 self._start(start_at)
@@ -64,7 +66,8 @@ class Launcher:
                     self._progress.say(f"the run ended before {left} of the scenario's events")
                 time.sleep(self.swarm.site.linger_seconds)
         finally:
-            signal.signal(signal.SIGTERM, usual)
+            for number, handler in usual.items():
+                signal.signal(number, handler)
             self._read()
 
     def _start(self, start_at: float) -> None:
