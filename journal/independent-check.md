@@ -66,7 +66,7 @@ Each change was undone or attacked with a broken build, to learn whether the tes
 | The slower download got an archive | the system | Without one, downloads over 19 and 37 steps catch up. One over 85 steps began six checkpoints in 370 steps and finished none | The first form is back as an expected failure |
 | The memory test got slow links | the test | Over 1,400 steps on fast links, the count is a sawtooth between 1,880 and 2,784 objects, and drops each minute when served requests are forgotten | Both speeds run, and both catch a leak of two objects a step |
 | The latency test excused auditors | the test, while small swarms had such auditors | Under 32 voters nobody is excused now: 10 of 10 in 12 runs | It demands all 10 again |
-| The ledger fixture took seed 1 | the test | With seed 0 every peer was drawn, so there was no undrawn auditor to forge. Seeds 0 to 8 pass now | Seeds 0 and 1 run |
+| The ledger fixture took seed 1 | the test | With seed 0 every peer was drawn, so there was no undrawn auditor to forge. Seeds 0 to 9 pass now | Seeds 0 and 1 run |
 | Repeatability ignores `seconds` | the test | It comes from the real clock. The protocol logs it, and asks only whether it is zero | Kept |
 | `relapse` ignores junk | the fault's trigger | It raised on an attacker's bytes that an honest peer relayed. The same votes trigger it, and the nine broken builds are still caught | Kept |
 | A whole ledger that the rules reject is an error | the system, and it was fixed | The old test demanded the cut that erased sound ledgers. The new one damaged only the last block | Any height again |
@@ -81,6 +81,16 @@ time no live peer had been drawn, which has a chance of 0.6^9, or 1%. No drawn a
 
 The same seeds showed something worse. The new draw keeps a silent peer eligible for 12 blocks, so the hung peer
 led again and cost another timeout. That test failed on 3 of 30 seeds, and the test of waiting for the dead on 4.
+Both pass on their committed seed. A trial change to the pacemaker skipped, without a timeout, a leader that had
+already timed out and had not been seen since. It left 0 and 2 failures, the two being a first timeout, and passed
+300 schedules. It is not in the product.
+
+## The last check
+
+On 34ca600, each run once: all 31 tests in `tests/promises` passed, and so did 10,000 schedules and the two runs of
+real peers in [the manual](../docs/faults.md#what-faults-cost). One aim was missed. The simulator has a restarted
+peer back in its second step, but it gives a replayed step a millisecond and a gradient 0.2 s. Real peers with
+steps of 0.14 s needed four to six.
 
 ## Wrong guesses
 
