@@ -421,3 +421,12 @@ def test_a_column_that_claims_its_slice_and_does_not_vote_is_redrawn():
     swarm = Swarm(16, hostile=column[: (len(column) + 1) // 2], attack="false-reports")
     swarm.advance(3)
     assert swarm.checker.blocks[0].redraw
+
+
+@pytest.mark.parametrize("seed", [11, 17, 26])
+def test_a_hung_leader_that_is_drawn_again_costs_no_second_timeout(seed):
+    swarm = Swarm(10, delay=0.0005, seed=seed)
+    swarm.advance(3)
+    normal = swarm.advance(10) / 10
+    swarm.pause(swarm.hosts[swarm.checker.view.leader(0)])
+    assert swarm.advance(2) < 2 * normal + max(4 * normal, 0.5)

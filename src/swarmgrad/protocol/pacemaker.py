@@ -45,6 +45,8 @@ class Pacemaker:
         stage, ctx = self._stage, self._stage.ctx
         if stage.round != self._round:
             self._timeouts += self._timed_out
+            if self._timed_out:
+                ctx.strikes["leader", stage.view.leader(self._round)] = stage.height
             self._timed_out = False
             self._round, self._wishes, self._collector = stage.round, 0, None
         elif what == self._waiting:
@@ -91,13 +93,21 @@ class Pacemaker:
             return peer in ctx.down
         return stage.grid.relays(ctx.me, peer) - ctx.down <= self._bounces[peer]
 
+    def _leaderless(self) -> bool:
+        """The leader is lost, or it let an earlier round time out and has given no sign of life since."""
+        stage, ctx, leader = self._stage, self._stage.ctx, self._stage.leader
+        failed = ctx.strikes["leader", leader]
+        unseen = failed > 0 and stage.view.state.seen[leader] <= failed < stage.height
+        silent = unseen and leader != ctx.me and not ctx.is_lively(leader)
+        return self._lost(leader) or (stage.round == 0 and silent)
+
     def check_round(self, sitting_out: set[PeerId], *, resigned: bool) -> None:
         """A round that cannot succeed gets no timeout: its leader, a column or a quorum is missing."""
         stage, ctx = self._stage, self._stage.ctx
         if self._collector is not None:
             if self._lost(self._collector) and not self._lost(self._collectors()[0]):
                 self._wish()
-        elif resigned or self._lost(stage.leader) or (stage.round < REDRAW_ROUND and stage.doomed):
+        elif resigned or self._leaderless() or (stage.round < REDRAW_ROUND and stage.doomed):
             self._wish()
         elif sitting_out:
             known = stage.grid.voters & {ctx.me, *ctx.links, *ctx.down}
