@@ -31,6 +31,7 @@ scripts are too.
 | [Learning gap](learning-gap.md) | Why is a real swarm's loss a little higher? |
 | [Tasks](tasks.md) | How can a stranger repeat a gradient? |
 | **Costs and plumbing** | |
+| [Baseline](baseline.md) | What did the first version cost, and what made it faster? |
 | [Cost model](cost-model.md) | What does a step cost at sizes that we cannot run? |
 | [BLS costs](bls-costs.md) | What do certificates cost at 1,000 peers? |
 | [Link layer](link-layer.md) | Where does the CPU go, and how do votes pass tensors? |

@@ -83,7 +83,7 @@ The same seeds showed something worse. The new draw keeps a silent peer eligible
 led again and cost another timeout. That test failed on 3 of 30 seeds, and the test of waiting for the dead on 4.
 Both pass on their committed seed. A trial change to the pacemaker skipped, without a timeout, a leader that had
 already timed out and had not been seen since. It left 0 and 2 failures, the two being a first timeout, and passed
-300 schedules. It is not in the product.
+300 schedules. It became 4196d1b.
 
 ## The last check
 

@@ -1,0 +1,45 @@
+# The baseline, and what made it faster
+
+The baseline is commit **26b212b**: the whole protocol on real sockets, with NumPy arithmetic at 4/4/8 bits.
+Medians of three runs of 6 steps x 10M floats, on a 32-core machine that ran nothing else:
+
+| Peers | Gradients a second | Median step, s | CPU-s per peer and step | Memory between steps, MB | Upload, MB |
+|---|---|---|---|---|---|
+| 16 | 11.3 | 1.44 | 0.96 | 475 | 21.5 |
+| 128 | 13.2 | 9.59 | 2.15 | 428 | 31.6 |
+
+At 128 peers that is half the speed of btard's method (26.4 a second), which has no protection but clipping.
+
+## At 128 peers x 10M floats
+
+| Commit | Change | Gradients a second, each run | CPU-s |
+|---|---|---|---|
+| 26b212b | baseline | 13.6, 14.0, 13.3 | 2.02 |
+| 36d7fb9 | native kernels, 3/3/3 bits | 90.6, 90.0, 87.4 | 0.245 |
+| 85b025e | 3/3/4 bits, 12 steps | 73.9, 88.8, 91.7 | 0.243 |
+| 398f496 | drop a pack's pages from the cache after its fsync | 87.2, 90.4, 94.8 | 0.243 |
+| 26b212b | baseline again | 12.2, 13.4, 13.2 | 2.15 |
+| 34ca600 | as 85b025e, 6 steps | 69.9, 80.3, 76.3 | 0.269 |
+
+Each pair of rows was timed alternately in one launch of the machine. The last launch was slower for both rows.
+We did not time 34ca600 against 85b025e, so a small regression between them is not ruled out.
+
+`perf` put 17% of the time in clearing fresh pages, half of them for the page cache, so we expected 398f496 to
+gain 8%. It gained 2%, inside the noise, and was taken out again.
+
+What is left, by `perf` on a shared machine: the operating system 28%, our kernels 22%, the interpreter 14%,
+BLAKE3 13%, the synthetic gradient 7%, BLS 5%, AES-GCM 4%. The goal of four times btard's goodput is missed, at
+2.9 times (3.4 in the better launches). The grid is 21 x 6 there, so every peer receives and clips 3.5 vectors'
+worth of tiles, and all 128 peers sync to one disk.
+
+## At 1,000 peers on 51 machines
+
+We tried to buy speed under attack by closing waits sooner: a fifth of the slack once 75% had arrived, in place
+of half of it at 80%. Runs of 14 steps:
+
+| | Calm: step, s | Gradients used | Unpunishable attack: step, s | Gradients used |
+|---|---|---|---|---|
+| as shipped (12 steps when calm) | 2.84 | 98% | 3.65 | 93% |
+| closing sooner | 2.71 | 89% | 3.34 | 83% |
+
+The time saved was paid for in gradients, so we kept the patient rule.
