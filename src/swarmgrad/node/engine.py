@@ -13,7 +13,6 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node import checkpoints
 from swarmgrad.node.history import PROMISES, SNAPSHOT, History, commits
 from swarmgrad.node.store import Store
-from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import evidence, jobs, ledger
 from swarmgrad.protocol.blocks import MAX_BLOCK_BYTES, Commit, encode
@@ -141,14 +140,10 @@ class Engine:
             raise RuntimeError("a step cannot be applied before a checkpoint is loaded")
         # If the disk was full, the step is done already and only its checkpoint is left to write.
         if model.step < job.step:
-            found = [
-                blob or self.store.read(name) for blob, name in zip(job.slices, job.work.digests, strict=True)
-            ]
-            slices = [blob.data for blob in found if blob]
-            if len(slices) < len(found):
+            state_hash = self.history.advance(model, job.work, job.slices)
+            if state_hash is None:
                 return None
-            codec = Codec(len(model.parameters), len(slices), self.run.precision)
-            self._state_hash, self._last = model.apply(codec, slices, job.work.radius), None
+            self._state_hash, self._last = state_hash, None
         if self._pinned and self._pinned[0] < job.step - 4:
             self._pinned = None
         if not ledger.checkpoint_is_due(self.run, job.step):

@@ -1,11 +1,13 @@
 """Reading a stored ledger: a peer's place after a restart, and the model at any step that it still holds."""
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from itertools import zip_longest
 
 import msgspec
 
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node import checkpoints
@@ -67,9 +69,10 @@ class History:
     def checkpoint_steps(self) -> list[int]:
         return sorted({0, *(step for step, _ in self._store.packs("checkpoint"))})
 
-    def advance(self, model: Model, work: Work) -> bytes | None:
-        """Apply a step from disk and return the new state hash, or None if a slice is not there."""
-        slices = [blob.data for digest in work.digests if (blob := self._store.read(digest))]
+    def advance(self, model: Model, work: Work, held: Sequence[Blob | None] = ()) -> bytes | None:
+        """Apply a step and return the new state hash, or None if a slice is neither `held` nor on disk."""
+        found = [blob or self._store.read(digest) for digest, blob in zip_longest(work.digests, held)]
+        slices = [blob.data for blob in found if blob]
         if len(slices) < len(work.slices):
             return None
         return model.apply(
