@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from swarmgrad.crypto import draws
-from swarmgrad.crypto.hashing import Blob, derive, digest
+from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Floats
 from swarmgrad.protocol import evidence
@@ -17,6 +17,7 @@ from swarmgrad.protocol.jobs import Recompute
 from swarmgrad.protocol.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import Accusation, AuditNote, Charge, Recipe
+from swarmgrad.protocol.view import ticket_lot
 
 SECOND_AUDIT_SHARE = 0.5
 """How often an auditor also recomputes the whole tile, in case its first auditor was friendly."""
@@ -39,9 +40,9 @@ class Auditor:
         self.stage, self.column, self.court, self.fetcher = stage, column, court, fetcher
         self.scope = stage.ctx.forever.child()
         self.ticket = stage.ctx.options.identity.bls_sign(stage.view.ticket_message)
-        self._draw = draws.fraction(digest(self.ticket))
+        self._draw = ticket_lot(self.ticket)
         self._secret = derive("audit", stage.ctx.options.secret, stage.height)
-        watching = idle and stage.view.state.height < stage.view.state.watch_until
+        watching = idle and stage.view.watching
         self._volunteering = watching and draws.fraction(derive("volunteer", self._secret)) < VOLUNTEER_SHARE
         self._audits: list[_Audit] = []
         self._followed: set[Recipe] = set()
@@ -116,8 +117,7 @@ class Auditor:
     def _begin(self, peers: set[PeerId]) -> "_Audit | None":
         """Choose a target, and start on its gradient in place of any whose input has not turned up."""
         stage, me = self.stage, self.stage.ctx.me
-        alone = len(stage.grid.place) - len(stage.view.benched) < 3
-        choices = sorted(peers if alone and peers == {me} else peers - {me})
+        choices = sorted(peers if stage.view.allows_self_audit and peers == {me} else peers - {me})
         if not choices:
             return None
         secret = derive("target", self._secret, len(self._audits))
@@ -131,9 +131,8 @@ class Auditor:
 
     def _inspect(self, audit: "_Audit", tiles: Iterable[HeldTile]) -> None:
         view = self.stage.view
-        watching = view.state.height < view.state.watch_until
         # When many audit, each checks fewer tiles, since a tile's bundle is a large download.
-        share = SECOND_AUDIT_SHARE * (0.5 if view.alert or not self.drawn else 2 if watching else 1)
+        share = SECOND_AUDIT_SHARE * (0.5 if view.alert or not self.drawn else 2 if view.watching else 1)
         for held in tiles:
             if audit.target in _senders([held]):
                 return audit.inspect(held, thorough=draws.fraction(derive("second", self._secret)) < share)

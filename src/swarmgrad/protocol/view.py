@@ -27,6 +27,11 @@ BRIEF_BENCH_BLOCKS = 3
 """Even a wary swarm does without the accused for as long as a sound case takes."""
 
 
+def ticket_lot(ticket: bytes) -> float:
+    """A voter is drawn to audit if this is under the round's audit share."""
+    return draws.fraction(digest(ticket))
+
+
 class Forged(Invalid):
     """Found false by a costly check. Honest peers pass on nothing that they have not put to it."""
 
@@ -128,6 +133,15 @@ class View:
     def alert(self) -> bool:
         return self.state.height < self.state.alert_until
 
+    @property
+    def watching(self) -> bool:
+        return self.state.height < self.state.watch_until
+
+    @property
+    def allows_self_audit(self) -> bool:
+        """With so few contributors, an auditor may find no input but its own."""
+        return len(self.grid.place) - len(self.benched) < 3
+
     def audit_share(self, round: int) -> float:
         """The share of voters drawn to audit a gradient. Each failed round doubles it."""
         calm = max(self.run.rules.audit_rate, MIN_EXPECTED_AUDITS / len(self.grid.voters))
@@ -142,12 +156,12 @@ class View:
         return self.domain.ticket(self.height, self.state.beacon)
 
     def is_drawn(self, ticket: bytes, round: int) -> bool:
-        return draws.fraction(digest(ticket)) < self.audit_share(round)
+        return ticket_lot(ticket) < self.audit_share(round)
 
     def check_audit(self, signed: Signed, round: int) -> AuditNote:
         note = read_as(signed, AuditNote)
         require(note.height == self.height and signed.signer in self.grid.voters, "an audit from elsewhere")
-        require(note.target != signed.signer or len(self.grid.place) - len(self.benched) < 3, "a self-audit")
+        require(note.target != signed.signer or self.allows_self_audit, "a self-audit")
         require(self.is_drawn(note.ticket, round), "an audit by a peer that was not drawn")
         self.check_signed(signed)
         self.check_bls([signed.signer], self.ticket_message, note.ticket)
