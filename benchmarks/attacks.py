@@ -1,129 +1,272 @@
-"""Each attack by 15% of a swarm: does it break a promise, who is banned, and what does it cost?
+"""Each attack by 15% of a swarm, singly and all at once, at each size. Prints one JSON line for each cell.
 
-    python benchmarks/attacks.py simulate --peers 100 --steps 40 --seeds 3 [ATTACK ...]
-    python benchmarks/attacks.py processes --peers 20 --steps 40 [ATTACK ...]
+    python benchmarks/attacks.py --jobs 4                         the whole matrix
+    python benchmarks/attacks.py --real 100 --shard 1/6           a sixth of one column
+    python benchmarks/attacks.py sign-flip 'cry-wolf{"gross": false}' --simulated 20 --seeds 3
+    python benchmarks/attacks.py --summarise lines.jsonl          a table of earlier output
 
-An attack may carry settings, as in 'cry-wolf{"gross": false}'. The exit status is 1 if a promise broke.
+A cell is faulty at a fork, an honest ban, an unaudited commit, a stall, a crash, a shift above the radius, a
+ban that `swarmgrad verify` does not confirm, or tampering that it accepts. A run goes on past `--steps` while
+a peer that has signed a provable lie is unbanned, and lists under "free" those that outlast `--max-steps`.
+The exit status is 1 if a cell is faulty, and otherwise 2 if a liar is free.
 """
 
 import argparse
+import gc
 import json
+import resource
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
-from functools import partial
-from itertools import product
+import time
+import traceback
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from dataclasses import asdict, dataclass
 from pathlib import Path
 from statistics import mean
+from typing import Any
 
-from swarmgrad.lab.attacks import BUILT_IN
+import attack_checks as checks
+
+from swarmgrad.errors import UserError
+from swarmgrad.lab.attacks import BUILT_IN, check_attack
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.lab.promises import BrokenPromise
+from swarmgrad.lab.records import open_records, simulated_records
+from swarmgrad.node.events import parse_events
+from swarmgrad.node.home import Home
 from swarmgrad.protocol.grid import HOSTILE_PERCENT
-from swarmgrad.protocol.run import Rules
 
 CALM = "calm"
-SWARMGRAD = [sys.executable, "-m", "swarmgrad"]
+REAL, SIMULATED = [8, 20, 100], [1000]
+Line = dict[str, Any]
+
+
+def usual_steps(peers: int) -> tuple[int, int]:
+    """The fewest and the most. The one attacker among 8 peers needs 92 steps to play every kind."""
+    return (100, 400) if peers <= 20 else (20, 160) if peers <= 200 else (8, 30)
+
+
+@dataclass(frozen=True)
+class Cell:
+    host: str
+    peers: int
+    attack: str
+    seed: int
+    min_steps: int
+    max_steps: int
+    floats: int
+    gradient_seconds: float
+
+    @property
+    def attackers(self) -> set[int]:
+        return set(range(self.peers - self.peers * HOSTILE_PERCENT // 100, self.peers))
 
 
 @dataclass
-class Result:
+class Outcome:
+    steps: int
     goodput: float
-    banned: int
-    honest_suspended: int
-    violations: list[str]
+    """Honest gradients a second, over the first `min_steps`."""
+    banned: set[int]
+    suspended: set[int]
+    lies: dict[int, list[Line]]
+    shifts: dict[str, float]
+    witness: Path
+    faults: list[str]
 
 
-def parse_attack(text: str) -> tuple[str, dict]:
+def parse_attack(text: str) -> tuple[str, dict[str, Any]]:
     name, brace, settings = text.partition("{")
     return name, json.loads(brace + settings or "{}")
 
 
-def simulate(options: argparse.Namespace, attack: str, seed: int) -> Result:
-    name, settings = parse_attack(attack)
+def in_simulator(cell: Cell, folder: Path) -> Outcome:
+    name, settings = parse_attack(cell.attack)
+    # A full collection walks every peer's objects, so with many peers it must be rare.
+    gc.set_threshold(1000 * cell.peers, 10, 5)
     skirmish = Skirmish(
-        None if name == CALM else name, options.peers, options.steps, seed, settings,
-        Rules(mesh_peers=options.mesh_peers), options.gradient_seconds,
-        task_options={"floats": options.floats},
+        None if name == CALM else name, cell.peers, cell.max_steps, cell.seed, settings,
+        gradient_seconds=cell.gradient_seconds, task_options={"floats": cell.floats}, archive=True,
     )  # fmt: skip
-    try:
-        skirmish.run()
-    except BrokenPromise as error:
-        return Result(0, len(skirmish.banned), 0, [str(error)])
-    suspended = skirmish.suspended.keys() - skirmish.attackers
-    return Result(skirmish.goodput, len(skirmish.banned), len(suspended), [])
+
+    def nearly_done() -> bool:
+        """The blocks after the last step finish the open cases, and cost less to simulate than steps."""
+        if cell.min_steps - 2 not in skirmish.applied_at:
+            return False
+        state = skirmish.checker.view.state
+        parties = {peer for case in state.cases.values() for peer in (case.accuser, *case.accused)}
+        return skirmish.lies.keys() <= state.banned | parties
+
+    skirmish.run_until(nearly_done, further=2)
+    checks.export(skirmish.simulation, folder / "witness")
+    shifts = checks.measure_shifts(simulated_records(skirmish.simulation), cell.attackers)
+    return Outcome(
+        skirmish.steps, skirmish.goodput_through(cell.min_steps), set(skirmish.banned),
+        set(skirmish.suspended), skirmish.lies, shifts, folder / "witness", [],
+    )  # fmt: skip
 
 
-def processes(options: argparse.Namespace, attack: str, seed: int) -> Result:
-    """Runs `swarmgrad local`, and then `swarmgrad verify` on an honest peer."""
-    (name, settings), hostile = parse_attack(attack), options.peers * HOSTILE_PERCENT // 100
-    lines = ["[rules]", f"mesh_peers = {options.mesh_peers}"]
-    lines += ["[[peer]]", f"gradient_seconds = {options.gradient_seconds}"]
+def _scenario(cell: Cell) -> str:
+    name, settings = parse_attack(cell.attack)
+    lines = ["[[peer]]", f"gradient_seconds = {cell.gradient_seconds}"]
     if name != CALM:
-        lines += ["[[attack]]", f"name = {name!r}", f"count = {hostile}", f"first_step = {FIRST_STEP}"]
+        lines += ["[[attack]]", f"name = {name!r}", f"count = {len(cell.attackers)}"]
+        lines += [f"first_step = {FIRST_STEP}"]
         lines += [f"settings.{key} = {json.dumps(value)}" for key, value in settings.items()]
-    with tempfile.TemporaryDirectory() as folder:
-        scenario, run = Path(folder, "scenario.toml"), Path(folder, "run")
-        scenario.write_text("\n".join(lines))
-        given = {"floats": options.floats, "peers": options.peers, "steps": options.steps, "seed": seed}
-        command = [*SWARMGRAD, "local", "--task", "synthetic", "--scenario", scenario, "--dir", run]
-        command += [f"--{key}={value}" for key, value in given.items()]
-        ran = subprocess.run(["timeout", str(options.timeout), *command], capture_output=True, text=True)
+    return "\n".join(lines)
+
+
+def on_processes(cell: Cell, folder: Path) -> Outcome:
+    scenario, run = folder / "scenario.toml", folder / "run"
+    scenario.write_text(_scenario(cell))
+
+    def train(steps: int) -> Line:
+        """A later call resumes the same run."""
+        given = {"floats": cell.floats, "peers": cell.peers, "steps": steps, "seed": cell.seed, "dir": run}
+        patience = 120 + steps * (5 + 10 * cell.gradient_seconds + cell.peers / 10)
+        command = ["timeout", str(patience), sys.executable, "-m", "swarmgrad", "local", "--archive"]
+        command += ["--task=synthetic", f"--scenario={scenario}", *(f"--{k}={v}" for k, v in given.items())]
+        ran = subprocess.run(command, capture_output=True, text=True)
         if ran.returncode:
-            return Result(0, 0, 0, [f"exit {ran.returncode}: {(ran.stdout + ran.stderr)[-300:]!r}"])
-        report = json.loads((run / "report.json").read_text())
-        checked = subprocess.run([*SWARMGRAD, "verify", run / "peers/0"], capture_output=True, text=True)
-        crashed = [
-            log.parent.name for log in run.glob("peers/*/output.log") if "Traceback" in log.read_text()
-        ]
-    violations = report["violations"] + [f"peer {number} crashed" for number in crashed]
-    if checked.returncode:
-        violations.append(f"verify: {checked.stderr.strip()}")
-    if "does not hold" in checked.stdout:
-        violations.append("verify could not recompute a ban")
+            raise BrokenPromise(f"exit {ran.returncode}: {(ran.stdout + ran.stderr)[-300:]}")
+        return json.loads((run / "report.json").read_text())
+
+    def lies() -> dict[int, list[Line]]:
+        logs = {peer: Home(run / "peers" / str(peer)).events_file.read_bytes() for peer in cell.attackers}
+        told = {peer: [e for e in parse_events(log) if e["event"] == "lied"] for peer, log in logs.items()}
+        return {peer: events for peer, events in told.items() if events}
+
+    report = train(steps := cell.min_steps)
     # Attackers add nothing to goodput, so their calm stand-ins must not either.
-    goodput = report["goodput"] * (1 - hostile / options.peers if name == CALM else 1)
-    suspended = set(report["suspended"]) - set(report["attackers"])
-    return Result(goodput, len(report["banned"]), len(suspended), violations)
+    goodput = report["goodput"] * (1 - len(cell.attackers) / cell.peers if cell.attack == CALM else 1)
+    while steps < cell.max_steps and lies().keys() - set(report["banned"]):
+        report = train(steps := min(2 * steps, cell.max_steps))
+    crashed = [log.parent.name for log in run.glob("peers/*/output.log") if "Traceback" in log.read_text()]
+    with open_records(run) as records:
+        shifts = checks.measure_shifts(records, cell.attackers)
+    return Outcome(
+        steps, goodput, set(report["banned"]), set(report["suspended"]), lies(), shifts, run / "peers/0",
+        [f"peer {number} crashed" for number in crashed],
+    )  # fmt: skip
+
+
+def judge(cell: Cell, outcome: Outcome) -> Line:
+    command = checks.VERIFY_REAL if cell.host == "real" else checks.VERIFY_SIMULATED
+    evidence, faults = checks.check_evidence(outcome.witness, command, len(outcome.banned))
+    if outcome.shifts["worst_shift"] > 1:
+        faults.append("a slice moved by more than its radius")
+    free = [lies for peer, lies in outcome.lies.items() if peer not in outcome.banned]
+    return {
+        "faults": outcome.faults + faults,
+        "steps": outcome.steps,
+        "goodput": round(outcome.goodput, 2),
+        **outcome.shifts,
+        "liars": len(outcome.lies),
+        "banned": len(outcome.banned),
+        "free": Counter(lies[-1]["attack"] for lies in free),
+        **evidence,
+        "attackers_suspended": len(outcome.suspended & cell.attackers),
+        "honest_suspended": len(outcome.suspended - cell.attackers),
+    }
+
+
+def run_cell(cell: Cell) -> Line:
+    start = time.monotonic()
+    with tempfile.TemporaryDirectory() as folder:
+        try:
+            found = judge(cell, (on_processes if cell.host == "real" else in_simulator)(cell, Path(folder)))
+        except (BrokenPromise, UserError) as error:
+            found = {"faults": [str(error)]}
+        except Exception:
+            found = {"faults": [traceback.format_exc(limit=-3)]}
+    peak = max(resource.getrusage(who).ru_maxrss for who in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
+    cost = {"seconds": round(time.monotonic() - start), "largest_process_mb": peak >> 10}
+    return asdict(cell) | found | cost
+
+
+def summarise(lines: list[Line]) -> None:
+    """Goodput is a share of the calm cell's in the same column, and seeds are taken together."""
+    groups = defaultdict(list)
+    for line in lines:
+        groups[line["host"], line["peers"], line["gradient_seconds"], line["attack"]].append(line)
+
+    def values(key: tuple, name: str) -> list:
+        return [line[name] for line in groups.get(key, ()) if name in line]
+
+    print(f"{'':44} goodput  shift  banned  liars  free  honest suspended")
+    for key in sorted(groups):
+        calm, goodput = values((*key[:3], CALM), "goodput"), values(key, "goodput")
+        share = f"{mean(goodput) / mean(calm):.0%}" if calm and goodput else "-"
+        free = sum(sum(kinds.values()) for kinds in values(key, "free"))
+        print(
+            f"{key[0]:9} {key[1]:5} {key[3]:28} {share:>7} {max(values(key, 'worst_shift'), default=0):6.2f}",
+            f"{sum(values(key, 'banned')):7} {sum(values(key, 'liars')):6} {free:5}",
+            f"{sum(values(key, 'honest_suspended')):5} ",
+            *(fault for faults in values(key, "faults") for fault in faults),
+        )
+
+
+def shard(text: str) -> slice:
+    index, count = map(int, text.split("/"))
+    if not 1 <= index <= count:
+        raise ValueError(text)
+    return slice(index - 1, None, count)
+
+
+def cells_of(options: argparse.Namespace) -> list[Cell]:
+    chosen = options.real or options.simulated
+    sizes = (
+        {"real": options.real, "simulated": options.simulated}
+        if chosen
+        else {"real": REAL, "simulated": SIMULATED}
+    )
+    cells = []
+    for host, peers in ((host, peers) for host in sizes for peers in sizes[host]):
+        fewest = options.steps or usual_steps(peers)[0]
+        most = max(fewest, options.max_steps or usual_steps(peers)[1])
+        cells += [
+            Cell(host, peers, attack, seed, fewest, most, options.floats, options.gradient_seconds)
+            for attack in options.attacks or [CALM, *BUILT_IN]
+            for seed in range(options.seeds)
+        ]
+    return cells[options.shard]
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("host", choices=["simulate", "processes"])
-    parser.add_argument("attacks", nargs="*")
-    parser.add_argument("--peers", type=int, default=20)
-    parser.add_argument("--steps", type=int, default=40)
-    parser.add_argument("--floats", type=int, default=300)
-    parser.add_argument("--seeds", type=int, default=1)
-    parser.add_argument("--mesh-peers", type=int, default=Rules().mesh_peers)
-    parser.add_argument("--gradient-seconds", type=float, default=0.05)
-    parser.add_argument("--jobs", type=int, default=1)
-    parser.add_argument("--timeout", type=int, default=600, help="seconds for one run on real processes")
-    options = parser.parse_intermixed_args()
+    add = parser.add_argument
+    add("attacks", nargs="*", help=f"default: {CALM} and every built-in one")
+    add("--real", type=int, nargs="+", default=[], metavar="PEERS", help="sizes to run on real processes")
+    add("--simulated", type=int, nargs="+", default=[], metavar="PEERS", help="sizes to simulate")
+    add("--steps", type=int, help="default: 100 up to 20 peers, 20 up to 200, and then 8")
+    add("--max-steps", type=int, help="default: 400, 160 and 30")
+    add("--floats", type=int, default=2000)
+    add("--gradient-seconds", type=float, default=0.05)
+    add("--seeds", type=int, default=1)
+    add("--jobs", type=int, default=1, help="cells to run at once")
+    add("--shard", type=shard, default="1/1", metavar="I/N", help="run every Nth cell, from the Ith on")
+    add("--summarise", type=Path, nargs="+", metavar="FILE", help="run nothing, and tabulate these outputs")
+    options = parser.parse_args()
+    for name, settings in map(parse_attack, set(options.attacks) - {CALM}):
+        check_attack(name, settings)
 
-    attacks, broken, calm = [CALM, *(options.attacks or BUILT_IN)], False, 0.0
-    run = partial(simulate if options.host == "simulate" else processes, options)
-    print(f"{'attack':32} goodput  banned  honest suspended")
-    with ProcessPoolExecutor(options.jobs) as pool:
-        pending = pool.map(run, *zip(*product(attacks, range(options.seeds)), strict=True))
-        for attack in attacks:
-            results = [next(pending) for _ in range(options.seeds)]
-            goodput = mean(result.goodput for result in results)
-            calm = calm or goodput
-            banned = (
-                f"{sum(r.banned for r in results)}/{options.peers * HOSTILE_PERCENT // 100 * len(results)}"
-            )
-            suspended = sum(result.honest_suspended for result in results)
-            faults = [f"seed {seed}: {fault}" for seed, r in enumerate(results) for fault in r.violations]
-            broken |= bool(faults)
-            print(
-                f"{attack:32} {goodput / calm:7.0%} {banned:>7} {suspended:5}  {'; '.join(faults)}",
-                flush=True,
-            )
-    return int(broken)
+    lines = []
+    if options.summarise:
+        lines = [json.loads(line) for path in options.summarise for line in path.read_text().splitlines()]
+        summarise(lines)
+    else:
+        # A process for each cell gives its memory back, and keeps its peak apart.
+        with ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as pool:
+            for done in as_completed([pool.submit(run_cell, cell) for cell in cells_of(options)]):
+                lines.append(done.result())
+                print(json.dumps(lines[-1]), flush=True)
+    return 1 if any(line["faults"] for line in lines) else 2 * any(line["free"] for line in lines)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    try:
+        sys.exit(main())
+    except UserError as error:
+        sys.exit(str(error))

@@ -82,6 +82,7 @@ class CryWolf(_Petitioner):
             self.ctx.hold(blob, height + self.age + KEPT_BLOCKS)
         self._hoard.append((height, signed))
         if height - self._hoard[0][0] >= self.age:
+            self.lied = self.gross
             self.petition(self.accusation(Charge.GRADIENT, self._hoard[0][1], gross=self.gross))
 
 

@@ -69,6 +69,8 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True):
 
     def enlist(self, ctx: Context, allies: frozenset[PeerId], emit: Callable[[Send], None]) -> None:
         self.ctx, self.allies, self._emit = ctx, allies, emit
+        self.lied = False
+        """Set it on signing something provably false. Changing a gradient, inputs or a result does so."""
         self.start()
 
     def start(self) -> None:

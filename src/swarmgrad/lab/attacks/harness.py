@@ -39,7 +39,7 @@ class HostilePeer(Peer):
         super().__init__(options, memory)
         self._attack, self._first_step, self._allies = attack, first_step, allies
         self._extra: list[fx.Effect] = []
-        self._hooked_height = 0
+        self._hooked_height = self._lied_at = 0
         self._sign = self.ctx.sign
         self.ctx.sign = self._sign_instead  # type: ignore[method-assign]
         attack.enlist(self.ctx, allies, self._extra.append)
@@ -70,6 +70,10 @@ class HostilePeer(Peer):
                 kept.append(effect)
             elif not (attack.covers and self._harms_ally(effect.message)):
                 kept += attack.sends(effect)
+        if attack.lied and attack.punishable and self._lied_at != self.ctx.view.height:
+            self._lied_at = self.ctx.view.height
+            kept.append(fx.Note("lied", {"height": self._lied_at, "attack": type(attack).__name__}))
+        attack.lied = False
         kept += self._extra
         self._extra.clear()
         return kept
@@ -104,13 +108,18 @@ def _hook_planner(planner: Planner, attack: Attack) -> None:
 
 class HostileEngine(Engine):
     peer: HostilePeer
+    _bent = False
+    """My last gradient was not the true one."""
 
     def own_gradient(self, job: jobs.Contribute, parameters: Vector) -> Vector:
         honest, attack = super().own_gradient(job, parameters), self.peer.attack
         if attack is None:
             return honest
         scene = Scene(job.view, self, parameters, job.peer, job.effort, attack.allies)
-        return np.asarray(attack.gradient(np.array(honest), scene), np.float32)
+        true = np.array(honest)
+        sent = np.asarray(attack.gradient(true.copy(), scene), np.float32)
+        self._bent = not np.array_equal(sent, true)
+        return sent
 
     def perform(self, job: Any) -> Any:  # type: ignore[override]
         attack = self.peer.attack
@@ -124,9 +133,13 @@ class HostileEngine(Engine):
             return gap
         result = super().perform(job)
         if isinstance(job, jobs.Contribute) and result:
-            packed = attack.inputs([blob.data for blob in result.inputs], job.view)
-            result = replace(result, inputs=[Blob.of(data) for data in packed])
-        return attack.result(job, result)
+            inputs = [Blob.of(data) for data in attack.inputs([b.data for b in result.inputs], job.view)]
+            if self._bent or [blob.digest for blob in inputs] != [blob.digest for blob in result.inputs]:
+                attack.lied = True
+            result = replace(result, inputs=inputs)
+        if (reported := attack.result(job, result)) is not result:
+            attack.lied = True
+        return reported
 
 
 def _partisan_gap(job: jobs.Measure, attack: Attack) -> float | None:

@@ -94,7 +94,7 @@ class TwoBlocks(Attack):
         block = decode_block(proposal.block)
         leaving = ctx.sign(Presence(block.height, ctx.options.address, leaving=True))
         rival = encode(structs.replace(block, entries=(*block.entries, leaving)))
-        second = self.second_signature(structs.replace(proposal, block=rival))
+        second, self.lied = self.second_signature(structs.replace(proposal, block=rival)), True
         return [
             replace(send, to=[peer for peer in send.to if peer % 3 != 0]),
             replace(send, to=[peer for peer in send.to if peer % 3 != 1], message=second),

@@ -72,6 +72,7 @@ class TwoVersions(Attack):
             other = self.ctx.sign(structs.replace(statement, bundle=bytes(32)))
         else:
             return [send]
+        self.lied = True
         return [send, replace(send, message=other)]
 
 

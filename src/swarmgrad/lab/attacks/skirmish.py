@@ -1,5 +1,6 @@
 """One attack on a simulated swarm, and what came of it."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -29,12 +30,15 @@ class Skirmish:
     gradient_seconds: float = 0.05
     task: str = "synthetic"
     task_options: dict[str, Any] | None = None
+    archive: bool = False
 
     def __post_init__(self) -> None:
         self.attackers = set(range(self.peers - self.peers * HOSTILE_PERCENT // 100, self.peers))
         self.finished: set[int] = set()
         self.banned: dict[int, str] = {}
         self.suspended: dict[int, str] = {}
+        self.lies: dict[int, list[dict[str, Any]]] = {}
+        """For each attacker, the `lied` events in which it owned up to a provable lie."""
         self.applied_at: dict[int, float] = {}
         profiles = [Profile(self.gradient_seconds) for _ in range(self.peers)]
         for peer in self.attackers if self.attack else ():
@@ -42,16 +46,20 @@ class Skirmish:
                 str(self.attack), first_step=FIRST_STEP, settings=self.settings, allies=sorted(self.attackers)
             )
         self.simulation = Simulation(
-            profiles, self.seed, steps=self.steps, rules=self.rules, task=self.task, options=self.task_options
-        )
+            profiles, self.seed, steps=self.steps, rules=self.rules, task=self.task,
+            options=self.task_options, archive=self.archive,
+        )  # fmt: skip
         self.simulation.observers.append(self._observe)
         self.checker = Checker(self.simulation, frozenset(self.attackers))
 
     def _observe(self, host: Host, effect: Effect) -> None:
-        if not isinstance(effect, Note) or host.number in self.attackers:
+        if not isinstance(effect, Note):
             return
         fields = effect.fields
-        if effect.event == "finished":
+        if host.number in self.attackers:
+            if effect.event == "lied":
+                self.lies.setdefault(host.number, []).append(fields)
+        elif effect.event == "finished":
             self.finished.add(host.number)
         elif effect.event == "applied":
             self.applied_at.setdefault(fields["step"], self.simulation.now)
@@ -73,12 +81,13 @@ class Skirmish:
 
     def run_until_caught(self) -> "Skirmish":
         """End the run a few steps after the last attacker's ban, if that comes before `steps`."""
+        return self.run_until(lambda: self.banned.keys() >= self.attackers, further=3)
+
+    def run_until(self, done: Callable[[], bool], further: int) -> "Skirmish":
+        """End the run `further` steps after `done` first holds, if that comes before `steps`."""
         simulation = self.simulation
-        simulation.run_until(
-            lambda: self.banned.keys() >= self.attackers or self._all_finished(),
-            self._patience,
-        )
-        self.steps = min(self.steps, max(self.applied_at, default=0) + 3)
+        simulation.run_until(lambda: done() or self._all_finished(), self._patience)
+        self.steps = min(self.steps, max(self.applied_at, default=0) + further)
         for host in simulation.hosts:
             if host.peer:
                 host.peer.ctx.options = replace(host.peer.ctx.options, stop_at=self.steps)
@@ -86,11 +95,14 @@ class Skirmish:
 
     @property
     def goodput(self) -> float:
+        return self.goodput_through(self.steps)
+
+    def goodput_through(self, last: int) -> float:
         """Honest gradients in committed steps for each simulated second of the attack."""
         used = 0.0
         for block in self.checker.blocks:
-            if block.work and block.step >= FIRST_STEP:
+            if block.work and FIRST_STEP <= block.step <= last:
                 slices = [set(bitmap.unpack(result.contributors)) for result in block.work.slices]
                 used += sum(len(peers - self.attackers) for peers in slices) / len(slices)
-        end = self.applied_at[self.steps]
+        end = self.applied_at[last]
         return used / (end - self.applied_at.get(FIRST_STEP - 1, 0))
