@@ -39,7 +39,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.protocol.grid import HOSTILE_PERCENT
 
 CALM = "calm"
-REAL, SIMULATED = [8, 20, 100], [1000]
+COLUMNS = [("real", 8), ("real", 20), ("real", 100), ("simulated", 1000)]
 Line = dict[str, Any]
 
 
@@ -216,14 +216,9 @@ def shard(text: str) -> slice:
 
 
 def cells_of(options: argparse.Namespace) -> list[Cell]:
-    chosen = options.real or options.simulated
-    sizes = (
-        {"real": options.real, "simulated": options.simulated}
-        if chosen
-        else {"real": REAL, "simulated": SIMULATED}
-    )
+    asked = [("real", n) for n in options.real] + [("simulated", n) for n in options.simulated]
     cells = []
-    for host, peers in ((host, peers) for host in sizes for peers in sizes[host]):
+    for host, peers in asked or COLUMNS:
         fewest = options.steps or usual_steps(peers)[0]
         most = max(fewest, options.max_steps or usual_steps(peers)[1])
         cells += [
