@@ -14,20 +14,24 @@ import resource
 import statistics
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from functools import lru_cache
 
+import numpy as np
 from home_links import DELAY_MS, RATE_MBIT
 
-from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol import messages, peer, tiles
 from swarmgrad.protocol.context import Pace
+from swarmgrad.protocol.effects import Effect, Note
 from swarmgrad.protocol.grid import column_count
 
 SLICE_FLOATS = 256
+ENDLESS = 1_000_000
+"""A run that ended would mix its closing blocks into the last step's figures."""
 SIMULATED_LIMIT_SECONDS = 7 * 86_400
 
 
@@ -56,7 +60,7 @@ def build(options: argparse.Namespace) -> Simulation:
     full, short = (Codec(floats, columns, Precision()) for floats in (options.floats, SLICE_FLOATS * columns))
     scale = full.size("input") / short.size("input")
     simulation = Simulation(
-        profiles, options.seed, steps=options.steps, options={"floats": short.floats}, scale=scale
+        profiles, options.seed, steps=ENDLESS, options={"floats": short.floats}, scale=scale
     )
     tiles.SMALL_TILE_BYTES = int(tiles.SMALL_TILE_BYTES / scale)
     for host in simulation.hosts:
@@ -70,32 +74,55 @@ def spread(values: Iterable[float]) -> dict[str, float]:
     return {"mean": statistics.fmean(ordered), "median": statistics.median(ordered), "max": ordered[-1]}
 
 
-def summarise(simulation: Simulation, step: int) -> dict[str, object]:
-    """The figures per step are means over all steps so far."""
-    hosts = simulation.hosts
-    applied = [(when, note.fields) for when, _, note in simulation.notes if note.event == "applied"]
-    first = {fields["step"]: when for when, fields in reversed(applied)}
-    view = next(host.peer.ctx.view for host in hosts if host.peer and simulation.step_of(host) >= step)
-    return {
-        "peers": len(hosts),
-        "step": step,
-        "rows": view.grid.rows,
-        "columns": view.grid.columns,
-        "step_seconds": first[step] - first.get(step - 1, 0),
-        "state_hashes": len({fields["state_hash"] for _, fields in applied if fields["step"] == step}),
-        "gradients_used": next(fields["gradients"] for _, fields in applied if fields["step"] == step),
-        "blocks": view.state.height,
-        "news": Counter(
-            f"{note.event}: {note.fields['reason']}"
-            for _, number, note in simulation.notes
-            if number == 0 and "jury" in note.fields
-        ),
-        "messages_per_step": spread(host.sent_messages / step for host in hosts),
-        "upload_bytes_per_step": spread(host.sent_bytes / step for host in hosts),
-        "links": spread(len(host.links) for host in hosts),
-        "simulator_cpu_seconds": time.process_time(),
-        "simulator_peak_bytes": 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss,
-    }
+class Steps:
+    """Follows the log. A step lasts from the first peer's applying the one before to its applying this."""
+
+    def __init__(self, simulation: Simulation) -> None:
+        self._simulation = simulation
+        self._totals = self._take_totals()
+        self.figures: dict[int, dict[str, object]] = {}
+        self.hashes: defaultdict[int, Counter[str]] = defaultdict(Counter)
+        self.news: Counter[str] = Counter()
+        simulation.observers.append(self._observe)
+
+    def _take_totals(self) -> tuple[float, np.ndarray]:
+        hosts = self._simulation.hosts
+        return self._simulation.now, np.array([(host.sent_messages, host.sent_bytes) for host in hosts])
+
+    def _observe(self, host: Host, effect: Effect) -> None:
+        if not isinstance(effect, Note) or host.peer is None:
+            return
+        if host.number == 0 and "jury" in effect.fields:
+            self.news[f"{effect.event}: {effect.fields['reason']}"] += 1
+        if effect.event != "applied":
+            return
+        step, view = effect.fields["step"], host.peer.ctx.view
+        self.hashes[step][effect.fields["state_hash"]] += 1
+        if step not in self.figures:
+            (start, before), self._totals = self._totals, self._take_totals()
+            sent = self._totals[1] - before
+            self.figures[step] = {
+                "step": step,
+                "blocks": view.state.height,
+                "grid": (view.grid.rows, view.grid.columns),
+                "seconds": self._simulation.now - start,
+                "gradients_used": effect.fields["gradients"],
+                "messages": spread(sent[:, 0]),
+                "upload_bytes": spread(sent[:, 1]),
+                "links": spread(len(other.links) for other in self._simulation.hosts),
+            }
+
+    def run(self, step: int) -> dict[str, object]:
+        """Until every peer has applied `step`."""
+        simulation, hashes = self._simulation, self.hashes[step]
+        if not simulation.run_until(lambda: hashes.total() == len(simulation.hosts), SIMULATED_LIMIT_SECONDS):
+            sys.exit(f"only {hashes.total()} peers applied step {step}")
+        return self.figures[step] | {
+            "state_hashes": len(hashes),
+            "news": self.news,
+            "simulator_cpu_seconds": time.process_time(),
+            "simulator_peak_bytes": 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss,
+        }
 
 
 def main() -> None:
@@ -108,10 +135,7 @@ def main() -> None:
     parser.add_argument("--mbit", type=float, nargs=2, default=RATE_MBIT, help="the range of uplinks")
     parser.add_argument("--gradient-seconds", type=float, default=30)
     parser.add_argument(
-        "--heartbeat-seconds",
-        type=float,
-        default=peer.HEARTBEAT_SECONDS,
-        help="more makes the simulator faster",
+        "--heartbeat-seconds", type=float, default=20, help=f"real peers use {peer.HEARTBEAT_SECONDS}"
     )
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
@@ -120,21 +144,9 @@ def main() -> None:
     messages.read_sent = lru_cache(4 * options.peers)(messages.read_sent)
     # Full collections would walk every peer's objects again and again, so collect once a step.
     gc.disable()
-    simulation = build(options)
-    applied, read = [0] * (options.steps + 1), 0
-
-    def all_applied(step: int) -> bool:
-        nonlocal read
-        for _, _, note in simulation.notes[read:]:
-            if note.event == "applied":
-                applied[note.fields["step"]] += 1
-        read = len(simulation.notes)
-        return applied[step] == options.peers
-
+    steps = Steps(build(options))
     for step in range(1, options.steps + 1):
-        if not simulation.run_until(lambda: all_applied(step), SIMULATED_LIMIT_SECONDS):  # noqa: B023
-            sys.exit(f"only {applied[step]} peers applied step {step}")
-        print(json.dumps(summarise(simulation, step)), flush=True)
+        print(json.dumps({"peers": options.peers} | steps.run(step)), flush=True)
         gc.collect()
 
 

@@ -24,6 +24,12 @@ def _number(data: bytes) -> int:
     return int.from_bytes(blake2b(data, digest_size=16).digest()) % _MODULUS
 
 
+@lru_cache(maxsize=16)
+def _shared(data: bytes) -> bytes:
+    """One copy of what many peers save. A block grows with the swarm, so a copy each would be quadratic."""
+    return data
+
+
 class FakeIdentity(Identity):
     """Anyone could forge these, so a simulated attacker must sign only as itself and its allies."""
 
@@ -86,7 +92,7 @@ class MemoryStore(Store):
 
     def append_many(self, first_height: int, records: Iterable[bytes]) -> None:
         self._require_writable()
-        rows = list(records)
+        rows = list(map(_shared, records))
         self._rows[first_height - 1 : first_height - 1 + len(rows)] = rows
 
     def height(self) -> int:
@@ -103,7 +109,7 @@ class MemoryStore(Store):
 
     def put(self, name: str, value: bytes) -> None:
         self._require_writable()
-        self._named[name] = value
+        self._named[name] = _shared(value)
 
     def get(self, name: str) -> bytes | None:
         return self._named.get(name)

@@ -6,6 +6,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from typing import TypeVarTuple
 
 from swarmgrad.lab.fakes import FakeIdentity, MemoryStore
 from swarmgrad.node.engine import Engine
@@ -16,6 +17,7 @@ from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.run import PeerId
 
 Action = Callable[[], object]
+Given = TypeVarTuple("Given")
 
 
 @dataclass
@@ -60,30 +62,32 @@ class Host:
     def address(self) -> str:
         return f"host{self.number}:{self.port}" if self.profile.dialable else ""
 
-    def act(self, life: int, action: Action) -> None:
+    def act(self, life: int, action: Callable[[*Given], object], *given: *Given) -> None:
         """Run something of this life's now, or when a pause ends."""
         if self.life == life:
-            action() if self.paused is None else self.paused.append(action)
+            action(*given) if self.paused is None else self.paused.append(partial(action, *given))
 
 
 class Clock:
+    """Actions wait with their arguments, since millions of closures would fill the memory."""
+
     def __init__(self) -> None:
         self.now = 0.0
-        self._agenda: list[tuple[float, int, Action]] = []
+        self._agenda: list[tuple[float, int, Callable[..., object], tuple[object, ...]]] = []
         self._order = itertools.count()
 
-    def at(self, delay: float, action: Action) -> None:
-        heapq.heappush(self._agenda, (self.now + delay, next(self._order), action))
+    def at(self, delay: float, action: Callable[[*Given], object], *given: *Given) -> None:
+        heapq.heappush(self._agenda, (self.now + delay, next(self._order), action, given))
 
-    def later(self, host: Host, delay: float, action: Action) -> None:
+    def later(self, host: Host, delay: float, action: Callable[[*Given], object], *given: *Given) -> None:
         """Like `at`, but a crash of the host cancels it and a pause holds it back."""
-        self.at(delay, partial(host.act, host.life, action))
+        self.at(delay, host.act, host.life, action, *given)
 
     def step(self, end: float) -> bool:
         """Run the next action, or move on to `end` and return False if there is none until then."""
         if not self._agenda or self._agenda[0][0] > end:
             self.now = end
             return False
-        self.now, _, action = heapq.heappop(self._agenda)
-        action()
+        self.now, _, action, given = heapq.heappop(self._agenda)
+        action(*given)
         return True

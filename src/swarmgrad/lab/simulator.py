@@ -4,7 +4,6 @@ import random
 import tempfile
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -62,6 +61,9 @@ class Simulation:
         self.run, _ = found(charter, shards, [member_of(host.identity, host.address) for host in self.hosts])
         self.run_id = digest(self.run.encode())
         self.task = load_task(spec, Machine(Shelf(shards).path))
+        if not spec.shards:
+            # Otherwise it goes at exit, which a pool's worker or a killed process never reaches.
+            self._shards.cleanup()
         # Peers that start together share their views, so each block is checked once and not n times.
         first = ledger.genesis(self.run, self.run_id, FakeVerifier())
         for host in self.hosts:
@@ -153,7 +155,7 @@ class Simulation:
         deadline = host.peer.deadline
         if deadline is not None and (host.tick_at is None or deadline < host.tick_at):
             host.tick_at = deadline
-            self._clock.later(host, max(deadline - self.now, 0) + 1e-9, partial(self._tick, host, deadline))
+            self._clock.later(host, max(deadline - self.now, 0) + 1e-9, self._tick, host, deadline)
 
     def _tick(self, host: Host, deadline: float) -> None:
         if host.tick_at == deadline:
@@ -170,7 +172,7 @@ class Simulation:
             case fx.Note():
                 self.notes.append((self.now, host.number, effect))
                 if effect.event == "joined":
-                    self._clock.later(host, 0, partial(self._wires.rename, host))
+                    self._clock.later(host, 0, self._wires.rename, host)
             case fx.Expire():
                 self._wires.expire(host, effect.below)
             case fx.Connect():
@@ -186,18 +188,17 @@ class Simulation:
             return
         request = queue.pop(min(range(len(queue)), key=lambda index: queue[index].job.deferrable))
         host.working[name] = request
-
-        def finish() -> None:
-            try:
-                result = host.engine.perform(request.job) if host.engine else None
-            except OSError:
-                self._clock.later(host, RETRY_SECONDS, finish)
-                return
-            del host.working[name]
-            self.feed(host, fx.Done(request, result))
-            self._work(host, name)
-
         seconds = host.profile.disk_seconds if name is jobs.Queue.DISK else 0.001
         if isinstance(request.job, jobs.Contribute | jobs.Recompute):
             seconds = host.profile.gradient_seconds * request.job.effort / FULL_EFFORT
-        self._clock.later(host, seconds * self.random.uniform(0.9, 1.2), finish)
+        self._clock.later(host, seconds * self.random.uniform(0.9, 1.2), self._finish, host, request)
+
+    def _finish(self, host: Host, request: fx.Perform) -> None:
+        try:
+            result = host.engine.perform(request.job) if host.engine else None
+        except OSError:
+            self._clock.later(host, RETRY_SECONDS, self._finish, host, request)
+            return
+        del host.working[request.job.queue]
+        self.feed(host, fx.Done(request, result))
+        self._work(host, request.job.queue)

@@ -42,9 +42,7 @@ class Wires:
         for a, b in itertools.product(one, other):
             self.cut.update([(a, b)] if one_way else [(a, b), (b, a)])
             if serial := self.hosts[a].links.get(b):
-                self._clock.at(
-                    DEAD_LINK_SECONDS, partial(self._time_out, self.hosts[a], self.hosts[b], serial)
-                )
+                self._clock.at(DEAD_LINK_SECONDS, self._time_out, self.hosts[a], self.hosts[b], serial)
 
     def heal(self) -> None:
         self.cut.clear()
@@ -76,7 +74,7 @@ class Wires:
 
     def disconnect(self, host: Host, peer: PeerId) -> None:
         if other := self._host_of(host, peer):
-            self._clock.later(host, 0, partial(self._unlink, host, other))
+            self._clock.later(host, 0, self._unlink, host, other)
 
     def _name(self, host: Host, other: Host) -> PeerId:
         """The id under which `host` knows `other`."""
@@ -89,6 +87,8 @@ class Wires:
         return PeerId(next(later, -2 - other.number))
 
     def _host_of(self, host: Host, peer: PeerId) -> Host | None:
+        if 0 <= peer < self._founders:
+            return self.hosts[peer]
         members = host.peer.ctx.view.state.members if host.peer else []
         if 0 <= peer < len(members):
             return self._by_key.get(members[peer].key)
@@ -104,28 +104,27 @@ class Wires:
 
     def _dial(self, a: Host, b: Host, delay: float) -> None:
         pair = a.number, b.number
-        if b.number in a.links or pair in self._dialling or not a.wanted.get(b.number):
+        if b.number not in a.links and pair not in self._dialling and a.wanted.get(b.number):
+            self._dialling.add(pair)
+            self._clock.at(delay + 2 * (a.profile.delay_seconds + b.profile.delay_seconds), self._link, a, b)
+
+    def _link(self, a: Host, b: Host) -> None:
+        pair = a.number, b.number
+        self._dialling.discard(pair)
+        if b.number in a.links or b.number not in a.wanted:
             return
-        self._dialling.add(pair)
-
-        def connect() -> None:
-            self._dialling.discard(pair)
-            if b.number in a.links or b.number not in a.wanted:
-                return
-            blocked = pair in self.cut or pair[::-1] in self.cut or a.wanted[b.number] != b.address
-            if b.peer is None or blocked or a.paused is not None or b.paused is not None:
-                if a.paused is None:
-                    self._feed(a, fx.LinkDown(self._name(a, b)))
-                self._dial(a, b, REDIAL_SECONDS)
-                return
-            if a.number in b.links:
-                self._drop(b, a, b.links[a.number])
-            a.links[b.number] = b.links[a.number] = next(self._serials)
-            for one, other in (a, b), (b, a):
-                one.names[other.number] = self._name(one, other)
-                self._feed(one, fx.LinkUp(one.names[other.number]))
-
-        self._clock.at(delay + 2 * (a.profile.delay_seconds + b.profile.delay_seconds), connect)
+        blocked = pair in self.cut or pair[::-1] in self.cut or a.wanted[b.number] != b.address
+        if b.peer is None or blocked or a.paused is not None or b.paused is not None:
+            if a.paused is None:
+                self._feed(a, fx.LinkDown(self._name(a, b)))
+            self._dial(a, b, REDIAL_SECONDS)
+            return
+        if a.number in b.links:
+            self._drop(b, a, b.links[a.number])
+        a.links[b.number] = b.links[a.number] = next(self._serials)
+        for one, other in (a, b), (b, a):
+            one.names[other.number] = self._name(one, other)
+            self._feed(one, fx.LinkUp(one.names[other.number]))
 
     def _unlink(self, a: Host, b: Host) -> None:
         if serial := a.links.get(b.number):
@@ -136,7 +135,7 @@ class Wires:
         """Close one end of a link."""
         if host.links.get(other.number) == serial:
             del host.links[other.number]
-            host.act(host.life, partial(self._feed, host, fx.LinkDown(host.names.pop(other.number))))
+            host.act(host.life, self._feed, host, fx.LinkDown(host.names.pop(other.number)))
             self._dial(host, other, REDIAL_SECONDS)
 
     def send(self, host: Host, send: fx.Send) -> None:
@@ -164,28 +163,30 @@ class Wires:
 
     def _upload(self, host: Host) -> None:
         """Blobs share the uplink one after another. Control messages overtake them."""
-        if not host.uploads:
-            return
-        blob = host.uploads[0][2].blob
-        size = (blob.size if blob else 0) * self._scale
+        if host.uploads:
+            blob = host.uploads[0][2].blob
+            size = (blob.size if blob else 0) * self._scale
+            seconds = size / host.profile.upload_bytes_per_second
+            self._clock.later(host, seconds, self._uploaded, host, size)
 
-        def sent() -> None:
-            host.sent_bytes += size
-            self._transmit(host, *host.uploads.popleft())
-            self._upload(host)
-
-        self._clock.later(host, size / host.profile.upload_bytes_per_second, sent)
+    def _uploaded(self, host: Host, size: float) -> None:
+        host.sent_bytes += size
+        self._transmit(host, *host.uploads.popleft())
+        self._upload(host)
 
     def _transmit(self, host: Host, number: int, serial: int, send: fx.Send) -> None:
-        other, pair, now = self.hosts[number], (host.number, number), self._clock.now
-
-        def receive() -> None:
-            if other.links.get(host.number) == serial:
-                self._feed(other, fx.Received(other.names[host.number], send.message, send.blob))
-
-        def arrive() -> None:
-            self._stalled[pair].append(arrive) if pair in self.cut else other.act(other.life, receive)
-
-        delay = host.profile.delay_seconds * self._random.uniform(1, 1.3)
+        now, delay = self._clock.now, host.profile.delay_seconds * self._random.uniform(1, 1.3)
         host.arrivals[number] = when = max(now + delay, host.arrivals.get(number, 0) + 1e-9)
-        self._clock.at(when - now, arrive)
+        self._clock.at(when - now, self._arrive, host, self.hosts[number], serial, send)
+
+    def _arrive(self, sender: Host, host: Host, serial: int, send: fx.Send) -> None:
+        if self.cut and (pair := (sender.number, host.number)) in self.cut:
+            self._stalled[pair].append(partial(self._arrive, sender, host, serial, send))
+        elif host.paused is not None:
+            host.paused.append(partial(self._receive, sender, host, serial, send))
+        else:
+            self._receive(sender, host, serial, send)
+
+    def _receive(self, sender: Host, host: Host, serial: int, send: fx.Send) -> None:
+        if host.links.get(sender.number) == serial:
+            self._feed(host, fx.Received(host.names[sender.number], send.message, send.blob))
