@@ -27,8 +27,8 @@ from swarmgrad.protocol.run import Rules
 from swarmgrad.protocol.view import MIN_EXPECTED_AUDITS
 
 RUNS = Path(__file__).with_name("cost_runs.jsonl")
-STATE_BYTES_PER_FLOAT = 12
-"""The parameters and AdamW's two moments."""
+STATE_BYTES_PER_FLOAT = 8
+"""The parameters and the optimizer's moments."""
 
 
 class Job(Struct, dict=True):

@@ -42,7 +42,7 @@ def run_peer(args: argparse.Namespace, start: Barrier) -> dict[str, list[float]]
         "slice": lambda: codec.slice(0, tiles, weights, RADIUS, b""),
         "apply": lambda: model.apply(codec, slices, RADIUS),
         "hash alone": model.state_hash,
-        "gap": lambda: codec.gap(0, gradient, inputs[0], b"0"),
+        "gap": lambda: codec.gap(0, codec.take(0, gradient), inputs[0], b"0"),
     }
     seconds = defaultdict(list)
     start.wait()

@@ -1,12 +1,9 @@
-import mmap
-
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from numpy.linalg import norm
 
-from swarmgrad.numeric import _kernels
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 
@@ -83,18 +80,11 @@ def test_any_array_of_the_right_shape_is_a_gradient():
 
 
 def test_offsets_past_32_bits_do_not_wrap():
-    """Only the last column's few pages are ever touched."""
-    floats, columns = 2**32 + 2**23, 2**16
-    try:
-        gradient = np.frombuffer(mmap.mmap(-1, 4 * floats, mmap.MAP_PRIVATE), np.float32)
-    except OSError:
-        pytest.skip("this machine will not reserve 17 GB of addresses")
-    codec = Codec(floats, columns, Precision())
-    nothing = bytes(codec.size("input"))
-    gradient[-1] = 3
-    assert _kernels.gap(codec.shape, columns - 1, codec.bits["input"], nothing, gradient) == pytest.approx(
-        (3, 3)
-    )
+    """The last column ends five floats short, which only a right offset can tell."""
+    columns = 2**16
+    codec = Codec(2**32 + 2**23 - 5, columns, Precision())
+    values = codec.decode("input", columns - 1, b"\x77" * codec.size("input"))
+    assert values[-128:-5].all() and not values[-5:].any()
 
 
 def test_values_that_are_not_finite_count_as_zero():
@@ -160,7 +150,7 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
     tile = codec.tile(1, inputs, radius, b"")
     final = codec.slice(1, [tile.data, *hostile("tile")], [1, 2, 3], radius, b"")
     assert np.isfinite([tile.spread, tile.norm, final.spread, final.norm]).all()
-    assert np.isfinite(codec.gap(1, normal(floats), inputs[0], b""))
+    assert np.isfinite(codec.gap(1, codec.take(1, normal(floats)), inputs[0], b""))
     assert np.isfinite(codec.aggregate(hostile("slice"), radius) ** 2).all()
 
 
@@ -172,7 +162,8 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
         lambda codec: codec.tile(0, [bytes(codec.size("input") + 1)], 1.0, b""),
         lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [0], 1.0, b""),
         lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [1, 1], 1.0, b""),
-        lambda codec: codec.gap(0, normal(100), b"", b""),
+        lambda codec: codec.gap(0, normal(50), b"", b""),
+        lambda codec: codec.gap(0, normal(100), bytes(codec.size("input")), b""),
         lambda codec: codec.decode("slice", 0, bytes(codec.size("slice") - 1)),
         lambda codec: codec.aggregate([bytes(codec.size("slice"))], 1.0),
         lambda codec: Codec(100, 2, Precision(input_bits=9)),

@@ -11,11 +11,11 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
-    (1, 3, (4, 4, 8), "adamw"): "5d32c2ee69165cf6",
+    (1, 3, (4, 4, 8), "adamw"): "7f96f9048d2e2261",
     (100, 2, (3, 3, 3), "sgd"): "ca4f0f0074cee78b",
-    (40_001, 3, (3, 3, 4), "adamw"): "d7cb76fa0512cacb",
+    (40_001, 3, (3, 3, 4), "adamw"): "2a556ab7c4f61935",
     (40_001, 1, (1, 2, 5), "sgd"): "fbae34c25ae3ac3d",
-    (40_001, 2, (6, 7, 8), "adamw"): "a734b7084a83935a",
+    (40_001, 2, (6, 7, 8), "adamw"): "a8ea7965cc8a9298",
 }
 
 

@@ -14,7 +14,7 @@ def normal(seed, floats=FLOATS):
 
 
 def gap(own, claimed):
-    return CODEC.gap(1, own, CODEC.encode(claimed, SEED)[1], SEED)
+    return CODEC.gap(1, CODEC.take(1, own), CODEC.encode(claimed, SEED)[1], SEED)
 
 
 @pytest.mark.parametrize("scale", [0, 1e-42, 1e-25, 1e-9, 1, 1e14, 1e33])
@@ -22,7 +22,7 @@ def gap(own, claimed):
 def test_the_same_gradient_has_no_gap(scale, floats):
     codec, gradient = Codec(floats, 3, Precision()), normal(0, floats) ** 3 * np.float32(scale)
     for column, packed in enumerate(codec.encode(gradient, SEED)):
-        assert codec.gap(column, gradient, packed, SEED) == 0.0
+        assert codec.gap(column, codec.take(column, gradient), packed, SEED) == 0.0
 
 
 @pytest.mark.parametrize("error", [1e-7, 1e-6, 1e-5, 1e-4])
@@ -44,7 +44,7 @@ def test_a_scaled_gradient_has_a_wide_gap(factor):
 
 def test_another_seed_has_a_gap():
     """Otherwise a liar could try seeds until the rounding suited it."""
-    assert CODEC.gap(1, normal(0), CODEC.encode(normal(0), b"other")[1], SEED) > 0.05
+    assert CODEC.gap(1, CODEC.take(1, normal(0)), CODEC.encode(normal(0), b"other")[1], SEED) > 0.05
 
 
 def test_anything_but_zero_is_far_from_a_zero_gradient():
@@ -59,13 +59,13 @@ def test_wide_intervals_do_not_hide_a_lie(inflation):
     forged, wide = (bytearray(CODEC.encode(normal(0) * factor, SEED)[1]) for factor in (0, inflation))
     steps = np.frombuffer(wide, block, offset=KEY_BYTES)["step"]
     np.frombuffer(forged, block, offset=KEY_BYTES)["step"] = steps
-    assert CODEC.gap(1, normal(0), forged, SEED) > 0.9 * (inflation - 1)
+    assert CODEC.gap(1, CODEC.take(1, normal(0)), forged, SEED) > 0.9 * (inflation - 1)
 
 
 def test_one_changed_level_has_a_gap():
     forged = bytearray(CODEC.encode(normal(0), SEED)[1])
     forged[1000] ^= 1
-    assert CODEC.gap(1, normal(0), forged, SEED) > 0
+    assert CODEC.gap(1, CODEC.take(1, normal(0)), forged, SEED) > 0
 
 
 def test_a_floor_excuses_rounding_error_near_an_optimum_but_not_a_lie():

@@ -24,21 +24,37 @@ def slices(step):
     return CODEC.encode(normal(100 + step) * np.float32(0.1 + step % 2), b"")
 
 
-@pytest.mark.parametrize("spec", SPECS)
-def test_steps_agree_with_torch(spec):
+def moves(spec, steps, slices_at):
+    """How far torch's optimizer moves the weights, and how far ours does."""
     torch = pytest.importorskip("torch")
     model, weights = Model(spec, FLOATS, normal(0)), torch.tensor(normal(0))
     if spec.name == "adamw":
         optimizer = torch.optim.AdamW([weights], betas=(spec.momentum, spec.beta2), eps=spec.epsilon)
     else:
         optimizer = torch.optim.SGD([weights], momentum=spec.momentum)
-    for step in range(15):
+    for step in range(steps):
         optimizer.param_groups[0].update(lr=learning_rate(spec, step), weight_decay=spec.weight_decay)
-        weights.grad = torch.tensor(CODEC.aggregate(slices(step), RADIUS))
+        weights.grad = torch.tensor(CODEC.aggregate(slices_at(step), RADIUS))
         optimizer.step()
-        model.apply(CODEC, slices(step), RADIUS)
-    assert model.step == 15
-    np.testing.assert_allclose(model.parameters, weights.numpy(), atol=1e-5)
+        model.apply(CODEC, slices_at(step), RADIUS)
+    assert model.step == steps
+    return weights.numpy() - normal(0), model.parameters - normal(0)
+
+
+@pytest.mark.parametrize(("spec", "tolerance"), [(SPECS[0], 4e-4), (SPECS[1], 1e-5)])
+def test_steps_agree_with_torch(spec, tolerance):
+    theirs, ours = moves(spec, 15, slices)
+    np.testing.assert_allclose(ours, theirs, atol=tolerance)
+    assert ours @ theirs / (theirs @ theirs) == pytest.approx(1, abs=1e-4)
+
+
+def test_short_moments_follow_changes_below_their_last_bit():
+    """Rounded to the nearest, the square would never fall after the gradients shrink."""
+    loud, quiet = (CODEC.encode(normal(1) * np.float32(scale), b"") for scale in (0.1, 0.01))
+    spec = OptimizerSpec(momentum=0.999, beta2=0.999, weight_decay=0)
+    theirs, ours = moves(spec, 1500, lambda step: loud if step < 100 else quiet)
+    assert ours @ theirs / (theirs @ theirs) == pytest.approx(1, abs=0.005)
+    assert np.linalg.norm(ours - theirs) < 0.08 * np.linalg.norm(theirs)
 
 
 def test_the_rate_warms_up_and_decays():

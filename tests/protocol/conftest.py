@@ -51,6 +51,9 @@ class Courtroom:
     def gradient(self, peer):
         return np.random.default_rng(peer).normal(size=self.view.run.calibration.floats).astype(np.float32)
 
+    def audited(self, peer):
+        return self.view.codec().take(0, self.gradient(peer))
+
     def input(self, peer, gradient=None, **changes):
         """A signed input for column 0, and its bytes."""
         view, step = self.view, self.state.step + 1

@@ -158,7 +158,7 @@ def test_exhibits_are_fixed_by_the_accused_and_not_by_the_accuser(court):
         (Accusation(1, Charge.SLICE, claim, recipe=recipe), tiles),
     ]:
         assert evidence.exhibits(court.view, accusation) == [(blob.digest, blob.size) for blob in blobs]
-        assert evidence.measure(court.view, accusation, blobs, court.gradient(1)) == 0
+        assert evidence.measure(court.view, accusation, blobs, court.audited(1)) == 0
 
 
 def tile_gap(court, tile, bundle):
@@ -196,7 +196,7 @@ def test_an_owner_is_not_blamed_for_a_liar_s_input(court):
 
 def test_a_gradient_is_judged_against_its_signer_s_batch(court):
     def finding(signed, blob):
-        gap = evidence.measure(court.view, Accusation(1, Charge.GRADIENT, signed), [blob], court.gradient(1))
+        gap = evidence.measure(court.view, Accusation(1, Charge.GRADIENT, signed), [blob], court.audited(1))
         return evidence.finding_for(gap, court.view.run.calibration)
 
     assert finding(*court.input(1)) is Finding.INNOCENT

@@ -32,7 +32,8 @@ class Altered(SyntheticTask):
 
 def gaps(sent, recomputed, precision):
     codec = Codec(len(sent), 4, precision)
-    return [codec.gap(j, recomputed, packed, b"seed") for j, packed in enumerate(codec.encode(sent, b"seed"))]
+    inputs = enumerate(codec.encode(sent, b"seed"))
+    return [codec.gap(j, codec.take(j, recomputed), packed, b"seed") for j, packed in inputs]
 
 
 @pytest.mark.parametrize("noise", [0, 1, 10])

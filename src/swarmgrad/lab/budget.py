@@ -14,7 +14,8 @@ from swarmgrad.protocol.run import Run
 PROCESS_BYTES = 20 << 20
 """A peer's own pages before it holds a model."""
 MODEL_BYTES_PER_FLOAT = 16
-"""Parameters, one moment of the optimizer, a gradient and the slices in flight: a lower bound."""
+"""Parameters, the optimizer's moments, a gradient and the slices in flight: a lower bound."""
+CHECKPOINT_BYTES_PER_FLOAT = 8
 DESCRIPTORS = 256
 DISK_SHARE = 0.25
 
@@ -49,8 +50,7 @@ def check_disk(folder: Path, run: Run, peers: int, *, archive: bool) -> None:
     every, free = run.rules.checkpoint_steps, shutil.disk_usage(folder).free
     # Pruning drops a checkpoint's worth of steps at a time, so up to two such spans are always kept.
     kept = run.steps if archive else min(run.steps, 2 * every)
-    checkpoint_bytes = 12 if run.optimizer.name == "adamw" else 8
-    per_float = kept * run.precision.slice_bits / 8 + kept // every * checkpoint_bytes
+    per_float = kept * run.precision.slice_bits / 8 + kept // every * CHECKPOINT_BYTES_PER_FLOAT
     if (needed := peers * run.calibration.floats * per_float) > free:
         raise UserError(
             f"{peers} peers need {_gigabytes(needed)} of disk and {_gigabytes(free)} is free: "

@@ -21,8 +21,7 @@ def amount(size: float) -> str:
 
 
 def _state_bytes(run: Run) -> int:
-    moments = 2 if run.optimizer.name == "adamw" else 1
-    return 4 * (run.calibration.floats + moments * run.calibration.trainable)
+    return 4 * (run.calibration.floats + run.calibration.trainable)
 
 
 def memory_needed(run: Run) -> int:

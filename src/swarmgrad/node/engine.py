@@ -13,6 +13,7 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node import checkpoints
 from swarmgrad.node.history import PROMISES, SNAPSHOT, History, commits
 from swarmgrad.node.store import Store
+from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import evidence, jobs, ledger
 from swarmgrad.protocol.blocks import MAX_BLOCK_BYTES, Commit, encode
@@ -103,6 +104,7 @@ class Engine:
             state_hash, parameters = self._state_hash, self.model.parameters
         else:
             if not self._pinned or self._pinned[0] != job.step:
+                self._pinned = None  # Or it would stay in memory beside the whole replayed model.
                 past = self.history.model_at(job.step - 1)
                 if past is None:
                     return None
@@ -110,7 +112,8 @@ class Engine:
             _, state_hash, parameters = self._pinned
         if state_hash != job.state_hash:
             return None
-        return np.array(self.gradient(parameters, job.step, job.peer, job.effort))
+        codec = Codec(len(parameters), job.columns, self.run.precision)
+        return codec.take(job.column, self.gradient(parameters, job.step, job.peer, job.effort))
 
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:

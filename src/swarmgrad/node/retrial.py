@@ -59,7 +59,8 @@ def retry(ban: Ban, reader: Reader, view: View, model: Model | None) -> None:
             if first := reader.history.checkpoint(0):
                 self_test(reader.task, first.parameters, run.calibration, run.seed)
             seed = run.batch_seed(given.step, accusation.statement.signer)
-            gradient = reader.task.gradient(model.parameters, seed, given.effort / FULL_EFFORT)
+            whole = reader.task.gradient(model.parameters, seed, given.effort / FULL_EFFORT)
+            gradient = view.codec(given.columns).take(given.column, whole)
         except UserError as error:
             ban.obstacle = str(error)
             return

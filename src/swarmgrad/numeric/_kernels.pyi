@@ -23,8 +23,8 @@ def clip(
 ) -> tuple[bytes, float, float]:
     """The packed result, the inputs' median distance from it, and its length."""
 
-def gap(shape: _Shape, column: int, bits: int, packed: Buffer, vector: Floats, /) -> tuple[float, float]:
-    """The distance of the vector's slice from the packed intervals, and that slice's length."""
+def gap(shape: _Shape, column: int, bits: int, packed: Buffer, values: Floats, /) -> tuple[float, float]:
+    """The distance of one column's values from the packed intervals, and their length."""
 
 def decode(shape: _Shape, column: int, bits: int, packed: Buffer, out: Floats, /) -> None: ...
 def aggregate(
@@ -35,13 +35,14 @@ def apply(
     bits: int,
     slices: tuple[Buffer, ...],
     longest: float,
-    settings: tuple[float, float, float, float, float],
+    settings: tuple[bool, float, float, float, float, float],
     step: int,
     trainable: int,
+    parameters: Floats,
+    moments: Floats,
     /,
-    *arrays: Floats,
 ) -> None:
-    """Settings are rate, weight decay, momentum, beta2 and epsilon. Two arrays mean SGD and three AdamW."""
+    """Settings are whether this is AdamW or SGD, then rate, weight decay, momentum, beta2 and epsilon."""
 
 def builds() -> list[str]:
     """The builds that this processor can run. The last is the fastest, and the default."""

@@ -64,14 +64,12 @@ class Codec:
         """The same rule with weights. Tiles are means, so they are clipped at half the radius."""
         return self._clip("tile", "slice", column, tiles, weights, radius / 2, seed)
 
-    def gap(
-        self, column: int, gradient: Floats, packed_input: Buffer, seed: bytes, floor: float = 0
-    ) -> float:
-        """How far `gradient` is from any that packs to `packed_input`, relative to its slice's length.
+    def gap(self, column: int, values: Floats, packed_input: Buffer, seed: bytes, floor: float = 0) -> float:
+        """How far `values`, from `take`, are from any that pack to `packed_input`, relative to their length.
 
         A slice counts as at least `floor` long: near an optimum, a gradient is little but rounding error.
         """
-        distance, length = _kernels.gap(self.shape, column, self.bits["input"], packed_input, _flat(gradient))
+        distance, length = _kernels.gap(self.shape, column, self.bits["input"], packed_input, _flat(values))
         if int.from_bytes(packed_input[:KEY_BYTES], "little") != _key("input", seed):
             return LARGEST_GAP  # Whoever chooses the noise can choose the rounding errors.
         return distance and distance / max(length, floor, distance / LARGEST_GAP)

@@ -21,19 +21,22 @@ class Model:
         self.trainable = trainable
         self.step = step
         self.parameters: Floats = np.require(parameters, np.float32, ["C", "A", "W"])
-        self._moments = [np.zeros(trainable, np.float32) for _ in range(2 if spec.name == "adamw" else 1)]
+        # `np.zeros` would leave the system to find these pages during the first step, while others wait.
+        self._moments = np.full(trainable, 0, np.float32)
+        """SGD's momentum, or both of AdamW's moments in 16 bits each."""
 
     @property
     def arrays(self) -> list[Floats]:
         """The complete state, writable: the parameters, then the optimizer's moments."""
-        return [self.parameters, *self._moments]
+        return [self.parameters, self._moments]
 
     def apply(self, codec: Codec, slices: Sequence[Buffer], radius: float) -> bytes:
         """Take one step with the committed aggregate, and return the new state hash."""
         spec = self.spec
         aggregate = codec.shape, codec.bits["slice"], tuple(slices), radius / 2
-        settings = learning_rate(spec, self.step), spec.weight_decay, spec.momentum, spec.beta2, spec.epsilon
-        _kernels.apply(*aggregate, settings, self.step + 1, self.trainable, *self.arrays)
+        rate = learning_rate(spec, self.step)
+        settings = spec.name == "adamw", rate, spec.weight_decay, spec.momentum, spec.beta2, spec.epsilon
+        _kernels.apply(*aggregate, settings, self.step + 1, self.trainable, self.parameters, self._moments)
         self.step += 1
         return self.state_hash()
 

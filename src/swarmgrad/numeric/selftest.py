@@ -10,7 +10,7 @@ from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
-EXPECTED = "b74c6d3d05df9d59"
+EXPECTED = "fb1db64a4ee12c1b"
 _RADII = (1e9, 30.0, 0.25, 1e9)
 
 
@@ -36,7 +36,8 @@ def transcript(floats: int, columns: int, precision: Precision, spec: OptimizerS
             final = codec.slice(j, [tile.data for tile in tiles], [1, 2, 4], radius, b"slice")
             for result in (*tiles, final):
                 record.update(bytes(result.data) + struct.pack("<dd", result.spread, result.norm))
-            record.update(b"".join(held) + struct.pack("<d", codec.gap(j, gradients[1], held[0], b"0")))
+            gap = codec.gap(j, codec.take(j, gradients[1]), held[0], b"0")
+            record.update(b"".join(held) + struct.pack("<d", gap))
             slices.append(final.data)
         record.update(model.apply(codec, slices, radius))
     for array in model.arrays:

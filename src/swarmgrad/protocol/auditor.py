@@ -168,7 +168,8 @@ class _Audit:
 
         stage = self._stage
         self._attempt: Scope = self._auditor.scope.child()
-        self._attempt.run(Recompute(stage.step, self.target, effort, stage.model.state_hash), recomputed)
+        subject = stage.step, self.target, effort, stage.model.state_hash
+        self._attempt.run(Recompute(*subject, stage.column, stage.grid.columns), recomputed)
 
     def abandon(self) -> None:
         self._attempt.close()

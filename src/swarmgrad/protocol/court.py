@@ -226,4 +226,4 @@ class Court:
 
 def _recomputation(signed: Signed) -> Recompute:
     given = read_as(signed, Input)
-    return Recompute(given.step, signed.signer, given.effort, given.state_hash)
+    return Recompute(given.step, signed.signer, given.effort, given.state_hash, given.column, given.columns)

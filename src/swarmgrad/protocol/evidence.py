@@ -140,7 +140,7 @@ def measure(
 ) -> float:
     """How wrong the accused is: 0 or infinity for exact arithmetic, and the gap for a gradient.
 
-    `blobs` are the exhibits. For a gradient, `gradient` is the checker's own recomputation.
+    `blobs` are the exhibits. For a gradient, `gradient` is that column of the checker's recomputation.
     """
     subject = subject_of(accusation)
     if isinstance(subject, Tile):

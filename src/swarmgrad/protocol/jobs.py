@@ -52,7 +52,10 @@ class Contribute(Job[Contribution | None]):
 
 @dataclass(frozen=True)
 class Recompute(Job[NDArray[np.float32] | None]):
-    """Compute another peer's gradient. None if I do not hold the parameters that it started from."""
+    """Compute another peer's gradient, and keep one column of it.
+
+    None if I do not hold the parameters that it started from.
+    """
 
     queue = Queue.MODEL
     deferrable = True
@@ -60,6 +63,8 @@ class Recompute(Job[NDArray[np.float32] | None]):
     peer: PeerId
     effort: int
     state_hash: bytes
+    column: int
+    columns: int
 
 
 @dataclass(frozen=True)

@@ -38,11 +38,13 @@ static double outside_code(float peak, uint32_t code, int bits) {
     return (wanted > highest ? wanted - highest : wanted < lowest ? lowest - wanted : 0) / step_for(1, bits);
 }
 
-static Gap gap(const Layout *layout, const float *vector, Slice input) {
+/* `column` holds the recomputed blocks of this input alone, one after another. */
+static Gap gap(const Layout *layout, const float *column, Slice input) {
+    Layout alone = {layout->blocks * layout->width, 1, layout->width, layout->blocks};
     float values[BLOCK] ALIGNED;
     Gap total = {0, 0};
     for (int64_t block = 0; block < layout->blocks; block++) {
-        float peak = rotate_in(layout, vector, run_start(layout, input.column, block), values);
+        float peak = rotate_in(&alone, column, block * layout->width, values);
         total.outside += outside_intervals(layout, values, input, block);
         double shape = BLOCK; /* The squared length over the squared peak. */
         if (peak >= FLT_MIN) {

@@ -71,8 +71,8 @@ typedef struct {
 
 typedef struct {
     float *parameters;
-    float *mean;
-    float *square; /* NULL for SGD. */
+    float *moments; /* One word for each trainable float. See update.h. */
+    int adamw;      /* Or else SGD. */
     int64_t trainable;
     double rate, weight_decay, momentum, beta2, epsilon;
     int64_t step; /* Counts from 1. */
@@ -84,7 +84,7 @@ typedef struct {
     void (*encode)(const Layout *, const float *vector, const Slice *columns);
     bool (*clip)(const Layout *, const Slice *inputs, const int64_t *weights, int64_t count, double radius,
                  Slice result, Clipped *);
-    Gap (*gap)(const Layout *, const float *vector, Slice input);
+    Gap (*gap)(const Layout *, const float *column, Slice input);
     void (*decode)(const Layout *, Slice, float *values);
     bool (*aggregate)(const Layout *, const Slice *columns, double longest, float *vector);
     bool (*apply)(const Layout *, const Slice *columns, double longest, const Optimizer *);

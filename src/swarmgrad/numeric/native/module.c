@@ -101,11 +101,11 @@ static PyObject *gap(PyObject *self, PyObject *args) {
         return NULL;
     Loan *loans = NULL;
     Slice input;
-    float *vector;
+    float *values;
     if (borrow_slice(&loans, packed, &layout, column, bits, &input) &&
-        borrow_floats(&loans, owner, layout.floats, 0, &vector)) {
+        borrow_floats(&loans, owner, layout.blocks * layout.width, 0, &values)) {
         Gap squares;
-        RUN(squares = kernels->gap(&layout, vector, input));
+        RUN(squares = kernels->gap(&layout, values, input));
         result = Py_BuildValue("dd", sqrt(squares.outside), sqrt(squares.length));
     }
     give_back(loans);
@@ -158,11 +158,11 @@ static PyObject *apply(PyObject *self, PyObject *args) {
     double longest;
     long long trainable, step;
     Optimizer optimizer = {0};
-    PyObject *owners, *parameters, *mean, *square = NULL, *result = NULL;
-    if (!PyArg_ParseTuple(args, "O&O&O!O&(ddddd)LLOO|O", to_layout, &layout, to_bits, &bits, &PyTuple_Type,
-                          &owners, to_radius, &longest, &optimizer.rate, &optimizer.weight_decay,
-                          &optimizer.momentum, &optimizer.beta2, &optimizer.epsilon, &step, &trainable,
-                          &parameters, &mean, &square)) {
+    PyObject *owners, *parameters, *moments, *result = NULL;
+    if (!PyArg_ParseTuple(args, "O&O&O!O&(pddddd)LLOO", to_layout, &layout, to_bits, &bits, &PyTuple_Type,
+                          &owners, to_radius, &longest, &optimizer.adamw, &optimizer.rate,
+                          &optimizer.weight_decay, &optimizer.momentum, &optimizer.beta2, &optimizer.epsilon,
+                          &step, &trainable, &parameters, &moments)) {
         return NULL;
     }
     if (step < 1 || trainable < 0 || trainable > layout.floats) {
@@ -174,8 +174,7 @@ static PyObject *apply(PyObject *self, PyObject *args) {
     Loan *loans = NULL;
     Slice *columns = borrow_columns(&loans, owners, &layout, bits);
     if (columns && borrow_floats(&loans, parameters, layout.floats, PyBUF_WRITABLE, &optimizer.parameters) &&
-        borrow_floats(&loans, mean, trainable, PyBUF_WRITABLE, &optimizer.mean) &&
-        (!square || borrow_floats(&loans, square, trainable, PyBUF_WRITABLE, &optimizer.square))) {
+        borrow_floats(&loans, moments, trainable, PyBUF_WRITABLE, &optimizer.moments)) {
         bool done;
         RUN(done = kernels->apply(&layout, columns, longest, &optimizer));
         result = none_or_no_memory(done);

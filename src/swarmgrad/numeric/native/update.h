@@ -82,13 +82,24 @@ static Rates rates_of(const Optimizer *optimizer) {
     };
 }
 
-INLINE void adamw(Rates rates, const float *restrict gradient, int64_t count, float *restrict weights,
-                  float *restrict mean, float *restrict square) {
+/* AdamW's two moments share a word: the top 16 bits of the mean, then 16 of the square, which needs no sign.
+ * Noise is added to the bits that are cut off. That makes the rounding unbiased, so a moment still follows
+ * a change that is far smaller than its last bit, as with a beta2 of 0.999. */
+#define MEAN_BITS 0xFFFF0000u
+enum { SQUARE_SHIFT = 15 };
+
+INLINE void adamw(Rates rates, const float *restrict gradient, int64_t count, uint64_t noise,
+                  float *restrict weights, float *restrict moments) {
+    uint32_t mean_noise = (uint32_t)noise & ~MEAN_BITS, square_noise = (uint32_t)(noise >> (64 - SQUARE_SHIFT));
     for (int64_t i = 0; i < count; i++) {
-        mean[i] = flushed(mean[i] * rates.momentum + gradient[i] * rates.mean_gain);
-        square[i] = flushed(square[i] * rates.beta2 + gradient[i] * gradient[i] * rates.square_gain);
-        float spread = sqrtf(square[i]) * rates.root_correction + rates.epsilon;
-        weights[i] = flushed(weights[i] * rates.kept - mean[i] / spread * rates.corrected_rate);
+        uint32_t both = float_bits(moments[i]);
+        float mean = bits_float(both & MEAN_BITS), square = bits_float((both & ~MEAN_BITS) << SQUARE_SHIFT);
+        mean = flushed(mean * rates.momentum + gradient[i] * rates.mean_gain);
+        square = flushed(square * rates.beta2 + gradient[i] * gradient[i] * rates.square_gain);
+        float spread = sqrtf(square) * rates.root_correction + rates.epsilon;
+        weights[i] = flushed(weights[i] * rates.kept - mean / spread * rates.corrected_rate);
+        moments[i] = bits_float(((float_bits(mean) + mean_noise) & MEAN_BITS) |
+                                (float_bits(square) + square_noise) >> SQUARE_SHIFT);
     }
 }
 
@@ -105,15 +116,16 @@ static bool apply(const Layout *layout, const Slice *columns, double longest, co
     double *factors = projections(layout, columns, longest);
     if (!factors) return false;
     Rates rates = rates_of(optimizer);
+    uint64_t key = draw(0, (uint64_t)optimizer->step);
     for (int64_t run = 0, start = 0; start < layout->floats; run++, start += layout->width) {
         int64_t column = run % layout->columns;
         restore_block(layout, columns[column], run / layout->columns, factors[column], gradient);
         float *weights = optimizer->parameters + start;
         int64_t trained = run_length(layout, start, optimizer->trainable);
-        if (trained && optimizer->square) {
-            adamw(rates, gradient, trained, weights, optimizer->mean + start, optimizer->square + start);
+        if (trained && optimizer->adamw) {
+            adamw(rates, gradient, trained, draw(key, (uint64_t)run), weights, optimizer->moments + start);
         } else if (trained) {
-            sgd(rates, gradient, trained, weights, optimizer->mean + start);
+            sgd(rates, gradient, trained, weights, optimizer->moments + start);
         }
         int64_t length = run_length(layout, start, layout->floats);
         for (int64_t i = trained; i < length; i++) weights[i] = flushed(weights[i] - gradient[i]);
