@@ -453,3 +453,69 @@ async def test_visitors_that_never_read_share_one_budget_of_memory():
     queued = {key: sum(kept.outbox.queued_bytes) for key, kept in host.transport._links.items()}
     assert queued.pop(member.key) == 64 * MB
     assert 0 < sum(queued.values()) <= 512 * MB
+
+
+def begin(sender, receiver, lane, size):
+    """Announce a blob, and send next to none of it."""
+    line = sender.transport._links[receiver.key]
+    line.outbox.put(lane, b"", Blob(b"", bytes(size)), None)
+    line.write_some(1, lane)
+    line.outbox.queues[lane].clear()
+
+
+def half_received(peer):
+    return sum(line.inbox.open_bytes for line in peer.transport._links.values())
+
+
+@on_uvloop
+async def test_one_link_holds_two_largest_blobs_however_many_lanes_it_uses():
+    a, b = await linked(Peer(1), Peer(2))
+    begin(a, b, Lane.BACKGROUND, 60 * MB)
+    begin(a, b, Lane.STEP, 60 * MB)
+    await until(lambda: half_received(b) == 120 * MB)
+    begin(a, b, Lane.CONTROL, 60 * MB)
+    await until(lambda: "down" in b.changes)
+
+
+@on_uvloop
+async def test_links_that_we_did_not_ask_for_share_one_budget_for_open_blobs():
+    host, neighbour, modest, *greedy = (Peer(name) for name in range(12))
+    for caller in neighbour, modest, *greedy:
+        host.members.add(caller.key)
+        await linked(caller, host)
+    host.want(neighbour)
+    begin(neighbour, host, Lane.STEP, 64 * MB)
+    begin(modest, host, Lane.STEP, MB)
+    for caller in greedy:
+        begin(caller, host, Lane.STEP, 60 * MB)
+    await until(lambda: host.changes.count("down") == 4)
+    assert half_received(host) == (64 + 1 + 5 * 60) * MB
+    assert neighbour.changes == modest.changes == ["up"]
+
+
+@on_uvloop
+async def test_visitors_share_a_slice_of_the_processor_and_take_turns():
+    host, neighbour, polite, *rude = (Peer(name) for name in range(13))
+    for caller in neighbour, polite, *rude:
+        await linked(caller, host)
+    host.want(neighbour)
+    cost_s, heard = 0.002, []
+
+    def received(key, header, blob):
+        end = time.thread_time() + cost_s
+        while time.thread_time() < end:
+            pass
+        heard.append(header)
+
+    host.received = received
+    started = time.monotonic()
+    for caller in rude * 30:
+        caller.send(host, b"rude")
+        caller.transport._links[host.key].write_some(1, Lane.CONTROL)
+    await until(lambda: host.transport._visitor_turns._waiting)
+    before = len(heard)
+    polite.send(host, b"polite")
+    neighbour.send(host, b"neighbour")
+    await until(lambda: len(heard) == 302)
+    assert time.monotonic() - started > 299 * cost_s / transport.VISITOR_SHARE - 1
+    assert max(heard.index(b"neighbour"), heard.index(b"polite")) < before + 4 * len(rude)

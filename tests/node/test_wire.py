@@ -18,6 +18,7 @@ from swarmgrad.node.greeting import Credentials, Greeting
 from swarmgrad.node.link import FRAMES_PER_S, Hub, Link
 from swarmgrad.node.noise import HandshakeState
 from swarmgrad.node.pacing import Pace
+from swarmgrad.node.turnstile import Turnstile
 
 ALICE, BOB, EVE = (Identity(bytes([number]) * 32) for number in range(3))
 NOISE = bytes(range(251)) * 2400
@@ -75,6 +76,8 @@ class End:
             closed=Mock(),
             limits=lambda key: (2**20, 2**20),
             received=lambda key, header, blob: self.messages.append((header, blob)),
+            turnstile=lambda link: Turnstile(1),
+            opened=Mock(),
         )
         stream = Mock(is_closing=lambda: False, writelines=lambda parts: self.sent.extend(b"".join(parts)))
         stream.get_extra_info = {"peername": ("there", 1)}.get
@@ -166,7 +169,7 @@ def test_each_lane_delivers_in_order_all_that_did_not_expire(actions):
             assert len(plaintext) <= MAX_RECORD_BYTES
             feed(inbox, channel, plaintext)
 
-    outbox, inbox = Outbox(), Inbox(lambda: (2**20, 2**20), on_message, Mock())
+    outbox, inbox = Outbox(), Inbox(lambda: (2**20, 2**20), on_message, Mock(), Mock())
     for action in actions:
         match action:
             case "put", lane, header_size, blob_size, expires:
@@ -199,9 +202,10 @@ def test_hostile_frames_are_invalid_or_within_the_limits(records):
         assert len(header) <= 100
         assert blob is None or (blob.size <= 40_000 and Blob.of(blob.data) == blob)
 
-    inbox = Inbox(lambda: (100, 40_000), on_message, Mock())
+    inbox = Inbox(lambda: (100, 40_000), on_message, Mock(), Mock())
     for record in records:
         with suppress(Invalid):
             feed(inbox, *record)
         assert all(sum(map(len, message.unfilled)) <= 40_100 for message in inbox.unfinished.values())
+        assert inbox.open_bytes <= 80_300
         assert len(inbox.unfinished) <= len(Lane)

@@ -138,6 +138,7 @@ class _Incoming:
         except MemoryError:
             raise Invalid("a message does not fit in memory") from None
         self.unfilled = [part for part in (self.header, self.blob) if part]
+        self.size = sum(map(len, self.unfilled))
         self.hasher = blake3()
 
 
@@ -149,11 +150,17 @@ class Inbox:
         limits: Callable[[], tuple[int, int]],
         on_message: Callable[[bytes, Blob | None], None],
         on_signal: Callable[[Signal, int], None],
+        on_open: Callable[[], None],
     ) -> None:
         self._limits = limits
         self._on_message = on_message
         self._on_signal = on_signal
+        self._on_open = on_open
         self.unfinished: dict[int, _Incoming] = {}
+
+    @property
+    def open_bytes(self) -> int:
+        return sum(message.size for message in self.unfinished.values())
 
     def read_batch(self, batch: bytes) -> int:
         """Returns the number of frames."""
@@ -174,6 +181,7 @@ class Inbox:
                 offset = end
             elif kind == _OPEN and self._admit(lane, header_size, blob_size) > _INLINE_BYTES:
                 self.unfinished[lane] = _Incoming(header_size, blob_size)
+                self._on_open()
             elif kind == _CANCEL and lane in self.unfinished:
                 del self.unfinished[lane]
             elif kind in _SIGNALS:
@@ -206,4 +214,8 @@ class Inbox:
             blob_size = 0
         if header_size > max_header or blob_size > max_blob:
             raise Invalid("a message is over the size limit")
+        # Blobs travel in two lanes, so an honest sender never comes to this.
+        room = len(Lane) * max_header + 2 * max_blob
+        if self.unfinished and self.open_bytes + header_size + blob_size > room:
+            raise Invalid("the open messages together are over the size limit")
         return header_size + blob_size

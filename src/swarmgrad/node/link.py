@@ -18,6 +18,7 @@ from swarmgrad.node.greeting import Credentials, Greeting
 from swarmgrad.node.memory import uninitialised
 from swarmgrad.node.noise import TAG_BYTES
 from swarmgrad.node.pacing import TIMER_S, Pace, Uplink
+from swarmgrad.node.turnstile import Turnstile
 
 FRAMES_PER_S = 5000
 FRAME_BURST_S = 1.0
@@ -47,7 +48,7 @@ FAREWELLS: dict[int, str] = {
     Farewell.LEAVING: "the peer is shutting down",
     Farewell.DUPLICATE: "the peer is already linked to us",
     Farewell.REFUSED: "the peer refuses us for now",
-    Farewell.CROWDED: "the peer has too many visitors",
+    Farewell.CROWDED: "the peer has no room for us now",
     Farewell.UNWANTED: "neither side needs the link",
 }
 
@@ -65,6 +66,10 @@ class Hub:
     closed: Callable[["Link"], None]
     limits: Callable[[bytes], tuple[int, int]]
     received: Callable[[bytes, bytes, Blob | None], None]
+    turnstile: Callable[["Link"], Turnstile]
+    """Where a link waits that we have not asked for."""
+    opened: Callable[["Link"], None]
+    """A large message has begun to arrive."""
 
 
 class Link(asyncio.BufferedProtocol):
@@ -74,7 +79,7 @@ class Link(asyncio.BufferedProtocol):
         self.greeting = Greeting(hub.credentials, dialled_key)
         self.host = ""
         self.outbox = Outbox()
-        self.inbox = Inbox(lambda: hub.limits(self.key), self._on_message, self._on_signal)
+        self.inbox = Inbox(lambda: hub.limits(self.key), self._on_message, self._on_signal, self._on_open)
         self.up = self.writable = self.wanted = self.wanted_by_peer = False
         self.age_ticks = self.unwanted_ticks = 0
         self.reason = ""
@@ -216,13 +221,16 @@ class Link(asyncio.BufferedProtocol):
                     self._partial[: len(data)] = data
                     self._filled, self._needed = len(data), needed
                     return
-                if self.greeting.needs:
-                    self._read_greeting(bytes(data[:needed]))
-                elif (wait_s := self._frame_pace.wait_s(FRAME_BURST_S)) > 0:
-                    self._throttle(wait_s, bytes(data))
+                if (wait_s := self._frame_pace.wait_s(FRAME_BURST_S)) > 0:
+                    asyncio.get_running_loop().call_later(max(wait_s, 10 * TIMER_S), self._pause(data))
                     return
+                if self.wanted or (self.dialled and not self.up):
+                    self._read(data[:needed])
+                elif (turnstile := self._hub.turnstile(self)).admits():
+                    turnstile.meter(partial(self._read, data[:needed]))
                 else:
-                    self._read_record(data[: _PREFIX.size], data[_PREFIX.size : needed])
+                    turnstile.wait(self._pause(data))
+                    return
                 data = data[needed:]
         except Invalid as error:
             self.close(str(error))
@@ -231,7 +239,10 @@ class Link(asyncio.BufferedProtocol):
             self.close("a message could not be handled")
             raise
 
-    def _throttle(self, wait_s: float, unread: bytes) -> None:
+    def _pause(self, data: memoryview) -> Callable[[], None]:
+        """Stop reading until the result is called."""
+        unread = bytes(data)
+
         def resume() -> None:
             self._throttled = False
             self._consume(memoryview(unread))
@@ -241,7 +252,7 @@ class Link(asyncio.BufferedProtocol):
         if self._stream:
             self._throttled = True
             self._stream.pause_reading()
-            asyncio.get_running_loop().call_later(max(wait_s, 10 * TIMER_S), resume)
+        return resume
 
     def _read_greeting(self, data: bytes) -> None:
         try:
@@ -255,8 +266,11 @@ class Link(asyncio.BufferedProtocol):
             if not self.dialled:
                 self._hub.greeted(self)
 
-    def _read_record(self, prefix: memoryview, ciphertext: memoryview) -> None:
-        if prefix[0] == BATCH:
+    def _read(self, record: memoryview) -> None:
+        prefix, ciphertext = record[: _PREFIX.size], record[_PREFIX.size :]
+        if self.greeting.needs:
+            self._read_greeting(bytes(record))
+        elif prefix[0] == BATCH:
             frames = self.inbox.read_batch(self._receiving.decrypt(prefix, ciphertext))
             self._frame_pace.spend(frames or 1)
         else:
@@ -265,9 +279,16 @@ class Link(asyncio.BufferedProtocol):
             self._frame_pace.spend(_PIECE_COST)
 
     def _on_message(self, header: bytes, blob: Blob | None) -> None:
+        self._require_up()
+        self._hub.received(self.key, header, blob)
+
+    def _require_up(self) -> None:
         if self.reason or not self.up:
             raise Invalid("a message came before the link was accepted")
-        self._hub.received(self.key, header, blob)
+
+    def _on_open(self) -> None:
+        self._require_up()
+        self._hub.opened(self)
 
     def _on_signal(self, kind: Signal, value: int) -> None:
         if kind is Signal.CLOSE:

@@ -17,6 +17,7 @@ from swarmgrad.node.greeting import Credentials
 from swarmgrad.node.link import FRAME_BURST_S, FRAMES_PER_S, SCRATCH_BYTES, Farewell, Hub, Link
 from swarmgrad.node.memory import uninitialised
 from swarmgrad.node.pacing import Pace, Uplink
+from swarmgrad.node.turnstile import Turnstile
 
 __all__ = ["Handler", "Lane", "Shaper", "Transport"]
 
@@ -29,6 +30,10 @@ MAX_QUEUED_BYTES = 64 * 2**20
 """For each lane of each link, on top of room for four of the largest blobs."""
 MAX_VISITOR_BYTES = 256 * 2**20
 """Queued for all visitors together, on top of room for sixteen of the blob at hand. Their keys are free."""
+MAX_UNASKED_BYTES = 64 * 2**20
+"""Half received on all the links that we do not want, on top of room for four of the largest blobs."""
+CALLER_SHARE, VISITOR_SHARE, DISTANT_MEMBER_SHARE = 0.2, 0.2, 0.4
+"""Of one processor, for each kind of link that we have not asked for."""
 
 _UNWANTED_TICKS = 5
 _DEFERENCE_S = 0.25
@@ -36,6 +41,8 @@ _DEFERENCE_S = 0.25
 _LINK_COST = 500
 """A new link counts as this many frames, so that reconnecting is no way to flood."""
 _LINGER_S = 1.0
+_SERVING_S_PER_BYTE = 2e-9
+"""To read, check, encrypt and send a blob. It happens on other threads, or after the request was metered."""
 
 
 class Handler(Protocol):
@@ -88,7 +95,11 @@ class Transport:
             self._closed,
             lambda key: handler.limits(key),
             self._received,
+            self._turnstile,
+            self._opened,
         )
+        self._caller_turns, self._visitor_turns = Turnstile(CALLER_SHARE), Turnstile(VISITOR_SHARE)
+        self._member_turns = Turnstile(DISTANT_MEMBER_SHARE)
         self._dialer = Dialer(self._hub, self._wrap, handler.dial_failed)
         self._wanted: dict[bytes, str] = {}
         self._links: dict[bytes, Link] = {}
@@ -153,6 +164,8 @@ class Transport:
         megabytes = link.outbox.queued_bytes[lane] >> 20
         link.outbox.put(lane, header, blob, expires)
         self._uplink.request_turn(link)
+        if blob and not link.wanted:
+            self._turnstile(link).charge(blob.size * _SERVING_S_PER_BYTE)
         # Adding up every queue for each small answer would itself be a way to flood.
         if link.outbox.queued_bytes[lane] >> 20 > megabytes and self._is_visitor(key):
             self._shed_visitor(MAX_VISITOR_BYTES + 16 * (blob.size if blob else 0))
@@ -243,6 +256,22 @@ class Transport:
 
     def _is_visitor(self, key: bytes) -> bool:
         return key not in self._wanted and not self._handler.is_member(key)
+
+    def _turnstile(self, link: Link) -> Turnstile:
+        if not link.up:
+            return self._caller_turns
+        return self._member_turns if self._handler.is_member(link.key) else self._visitor_turns
+
+    def _opened(self, link: Link) -> None:
+        if link.wanted:
+            return
+        held = {other: other.inbox.open_bytes for other in self._links.values() if other.inbox.unfinished}
+        unasked = sorted((other for other in held if not other.wanted), key=held.__getitem__)
+        room = MAX_UNASKED_BYTES + 4 * max(self._handler.limits(other.key)[1] for other in (link, *unasked))
+        for other in unasked:
+            room -= held[other]
+            if room < 0:
+                other.dismiss(Farewell.CROWDED)
 
     def _make_room_for_visitor(self) -> None:
         if len(self._links) >= MAX_VISITORS:

@@ -107,7 +107,8 @@ class Inbox:
         if height + decided > mine:
             self._sync.notice(sender, height + decided)
         if height <= mine + 1 and sender >= 0:
-            self._early.keep(sender, height, message, blob)
+            near = sender in self._neighbourhood.wanted
+            self._early.keep(self._ctx.view, sender, height, message, blob, near=near)
 
     def _on_status(self, sender: PeerId, status: wire.Status) -> None:
         mine = self._ctx.view.height

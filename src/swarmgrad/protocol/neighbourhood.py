@@ -30,6 +30,10 @@ class Neighbourhood:
         self.ignored: set[PeerId] = set()
         """Peers that have made me check a forgery since the last heartbeat."""
 
+    @property
+    def wanted(self) -> frozenset[PeerId]:
+        return self._request.peers
+
     def _neighbours(self, grid: Grid) -> set[PeerId]:
         ctx, members = self._ctx, self._ctx.view.state.members
         if ctx.me not in grid.place:
@@ -67,7 +71,7 @@ class Neighbourhood:
         ctx = self._ctx
         ctx.links.discard(peer)
         ctx.heard.pop(peer, None)
-        if peer in self._request.peers:
+        if peer in self.wanted:
             ctx.down.add(peer)
 
     def rejected(self, peer: PeerId, reason: str) -> None:
