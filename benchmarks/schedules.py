@@ -12,6 +12,12 @@ from collections import Counter
 
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import Schedule
+from swarmgrad.protocol import stripes
+
+
+def use_pieces_of(size: int) -> None:
+    """The simulator's models are tiny, so only tiny pieces give their checkpoints several stripes."""
+    stripes.CHUNK_BYTES = size
 
 
 def attempt(schedule: Schedule) -> str:
@@ -48,11 +54,13 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=200)
     parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--show", type=int, metavar="SEED")
+    parser.add_argument("--piece-bytes", type=int, default=stripes.CHUNK_BYTES, help="try 64")
     options = parser.parse_args()
+    use_pieces_of(options.piece_bytes)
     if options.show is not None:
         return show(options.show)
     start, totals, healings = time.monotonic(), Counter[str](), []
-    with multiprocessing.Pool(options.processes) as pool:
+    with multiprocessing.Pool(options.processes, use_pieces_of, [options.piece_bytes]) as pool:
         for failure, counts, healing in pool.imap_unordered(
             run, range(options.first, options.first + options.count)
         ):

@@ -184,6 +184,20 @@ def test_pruned_history_is_no_fault_and_is_named(home, cli):
     assert "step 33 is missing" in cli("verify", home, fails=True)
 
 
+def test_a_checkpoint_taken_over_two_steps_needs_the_second_ones_aggregate(collective, cli, tmp_path):
+    folder, scenario = collective.folder / "swarm", tmp_path / "rules.toml"
+    scenario.write_text("[rules]\ncheckpoint_steps = 8\n")
+    options = ["--task", "synthetic", "--floats", 1_100_000, "--peers", 2, "--steps", 42, "--dir", folder]
+    collective.succeed("local", *options, "--scenario", scenario)
+    home = folder / "peers" / "0"
+    assert len(list(home.glob("packs/checkpoint.8.*"))) == 2
+    remove(home, *(f"aggregate.{step}" for step in range(1, 8)))
+    report = verify(Home(home))
+    assert report.replayed == list(range(9, 43)) and report.checkpoints == [8, 16, 24, 32, 40]
+    remove(home, "aggregate.8")
+    assert "step 8 is missing" in cli("verify", home, fails=True)
+
+
 def test_a_ban_without_its_exhibits_is_said_to_rest_on_the_jury(home, cli):
     remove(home, "evidence")
     assert cli("verify", home).count("resting on the jury's certificate alone") == 2

@@ -12,11 +12,13 @@ import pytest
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.fakes import MemoryStore
 from swarmgrad.lab.promises import Checker
+from swarmgrad.lab.schedules import Schedule
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.protocol import bitmap
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.blocks import Phase, Signed
 from swarmgrad.protocol.fetch import Server
+from swarmgrad.protocol.jobs import Tidy
 from swarmgrad.protocol.messages import Bounce, Give, Want, read_sent
 from swarmgrad.protocol.statements import Certified, Vote
 
@@ -78,7 +80,7 @@ class Swarm(Simulation):
 @pytest.fixture
 def small_chunks(monkeypatch):
     """A checkpoint of many pieces."""
-    monkeypatch.setattr("swarmgrad.node.checkpoints.CHUNK_BYTES", 64)
+    monkeypatch.setattr("swarmgrad.protocol.stripes.CHUNK_BYTES", 64)
 
 
 def test_peers_started_in_two_groups_form_one():
@@ -90,17 +92,10 @@ def test_peers_started_in_two_groups_form_one():
     swarm.advance(3, swarm.hosts)
 
 
-OUTLASTS_HISTORY = pytest.mark.xfail(
-    reason="a limit in docs/faults.md: the checkpoint is pruned before it has downloaded",
-    raises=AssertionError,
-    strict=True,
-)
-
-
 @pytest.mark.usefixtures("small_chunks")
 @pytest.mark.parametrize(
     ("seconds_per_piece", "archive"),
-    [(0.15, False), (0.3, False), (0.7, True), pytest.param(0.7, False, marks=OUTLASTS_HISTORY)],
+    [(0.15, False), (0.3, False), (0.7, True), (0.7, False)],
 )
 def test_a_newcomer_whose_download_spans_many_steps_catches_up(seconds_per_piece, archive):
     """Without an archive, simulated peers keep only the least history."""
@@ -122,6 +117,63 @@ def test_a_newcomer_whose_download_spans_many_steps_catches_up(seconds_per_piece
     assert swarm.step - swarm.step_of(newcomer) >= 10
     swarm.advance(12, [newcomer])
     assert swarm.contributed(newcomer)
+
+
+@pytest.mark.usefixtures("small_chunks")
+def test_a_download_that_outlasts_many_checkpoints_wastes_no_piece_and_no_disk():
+    swarm = Swarm(4, rules={"checkpoint_steps": 8})
+    swarm.advance(42)
+    newcomer, feed, saved = swarm.join(Profile()), swarm.feed, []
+
+    def slow_pieces(host, event):
+        if isinstance(event, fx.Done) and getattr(event.request.job, "kind", "") == "checkpoint":
+            saved.append(event.request.job.number)
+            return swarm.at(5, lambda: feed(host, event))
+        return feed(host, event)
+
+    swarm.feed = slow_pieces
+    assert swarm.run_until(lambda: swarm.step_of(newcomer) > 0, 300)
+    pieces = max(fields["pieces"] for fields in swarm.noted("downloading"))
+    # Each move to a newer checkpoint costs its manifest, and at most two pieces of a half-fetched stripe.
+    assert len(set(saved)) >= 4 and len(saved) <= pieces + 3 * len(set(saved))
+    assert max(len(host.store.packs("checkpoint")) for host in swarm.hosts) <= 7
+    swarm.advance(12, [newcomer])
+    assert swarm.contributed(newcomer)
+
+
+@pytest.mark.usefixtures("small_chunks")
+def test_a_published_checkpoint_that_reached_no_disk_is_computed_again():
+    swarm = Swarm(4, rules={"checkpoint_steps": 16})
+    swarm.advance(34, swarm.hosts)
+    for host in swarm.hosts:
+        swarm.crash(host)
+        del host.store._blobs["checkpoint", 32]
+    swarm.restart(swarm.hosts)
+    swarm.advance(3, swarm.hosts)
+    assert not swarm.noted("downloading") and not swarm.noted("diverged")
+
+
+@pytest.mark.usefixtures("small_chunks")
+def test_no_step_waits_for_a_checkpoint_to_be_written():
+    swarm = Swarm(4, rules={"checkpoint_steps": 16})
+    swarm.advance(3)
+    normal, feed, written = swarm.advance(8) / 8, swarm.feed, []
+
+    def slow_disk(host, event):
+        if isinstance(event, fx.Done) and isinstance(event.request.job, Tidy):
+            written.append(host)
+            return swarm.at(0.8 * normal, lambda: feed(host, event))
+        return feed(host, event)
+
+    swarm.feed = slow_disk
+    assert max(swarm.advance(1) for _ in range(8)) < 1.3 * normal
+    assert Counter(written) == dict.fromkeys(swarm.hosts, 4)
+
+
+@pytest.mark.usefixtures("small_chunks")
+@pytest.mark.parametrize("seed", range(12))
+def test_schedules_pass_with_checkpoints_of_many_stripes(seed):
+    Schedule(seed).run()
 
 
 @pytest.mark.usefixtures("small_chunks")

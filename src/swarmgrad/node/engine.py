@@ -13,9 +13,10 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node import checkpoints
 from swarmgrad.node.history import PROMISES, SNAPSHOT, History, commits
 from swarmgrad.node.store import Store
+from swarmgrad.node.upkeep import Keeper
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol import evidence, jobs, ledger
+from swarmgrad.protocol import evidence, jobs
 from swarmgrad.protocol.blocks import MAX_BLOCK_BYTES, Commit, encode
 from swarmgrad.protocol.messages import MAX_COMMITS
 from swarmgrad.protocol.run import FULL_EFFORT, Run
@@ -37,8 +38,9 @@ class Engine:
     ) -> None:
         """`disk_bytes` is None for an archive. `files` finds blobs that live outside the store."""
         self.run, self.store = run, store
-        self._load_task, self._disk_bytes, self._files = load_task, disk_bytes, files
+        self._load_task, self._files = load_task, files
         self.history = History(store, run, lambda: regenerate(self.task, run))
+        self._keeper = Keeper(store, run, self.history, disk_bytes)
         self.model: Model | None = None
         self.task_cpu_seconds = 0.0
         self._state_hash = b""
@@ -141,28 +143,17 @@ class Engine:
         model = self.model
         if model is None:
             raise RuntimeError("a step cannot be applied before a checkpoint is loaded")
-        # If the disk was full, the step is done already and only its checkpoint is left to write.
-        if model.step < job.step:
-            state_hash = self.history.advance(model, job.work, job.slices)
-            if state_hash is None:
-                return None
-            self._state_hash, self._last = state_hash, None
+        state_hash = self.history.advance(model, job.work, job.slices)
+        if state_hash is None:
+            return None
+        self._state_hash, self._last = state_hash, None
         if self._pinned and self._pinned[0] < job.step - 4:
             self._pinned = None
-        if not ledger.checkpoint_is_due(self.run, job.step):
-            return jobs.ModelState(job.step, self._state_hash, None)
-        self._prune(job.keep_from)
-        blobs = checkpoints.cut(job.step, model.arrays)
-        self.store.write_pack("checkpoint", job.step, blobs)
-        return jobs.ModelState(job.step, self._state_hash, blobs[0].digest)
+        return jobs.ModelState(job.step, state_hash, self._keeper.take(model))
 
-    def _prune(self, keep_from: int) -> None:
-        """Drop the oldest history first, a checkpoint's worth at a time."""
-        for step, _ in self.store.packs("checkpoint"):
-            if self._disk_bytes is None or step > keep_from or self.store.size() <= self._disk_bytes:
-                return
-            self.store.delete_packs("checkpoint", step)
-            self.store.delete_packs("aggregate", step + 1)
+    @perform.register
+    def _tidy(self, job: jobs.Tidy) -> None:
+        self._keeper.tidy(job.keep_from)
 
     @perform.register
     def _restore(self, job: jobs.Restore) -> jobs.ModelState | list[bytes]:
@@ -175,7 +166,7 @@ class Engine:
             self.model = first if job.step == 0 else None
             del first
         if job.step:
-            loaded = checkpoints.load(self.store, self.run, job.manifest)
+            loaded = self._keeper.restore(job.step, job.manifest)
             if not isinstance(loaded, Model):
                 return loaded
             self.model = loaded
@@ -189,7 +180,7 @@ class Engine:
                 self_test(self.task, first.parameters, self.run.calibration, self.run.seed)
             self._tested = True
         if not self.task.bit_reproducible and not self.store.packs("initial"):
-            self.store.write_pack("initial", 0, checkpoints.cut(0, [first.parameters]))
+            self.store.write_pack("initial", 0, checkpoints.initial(first.parameters))
 
     @perform.register
     def _save_promises(self, job: jobs.SavePromises) -> None:

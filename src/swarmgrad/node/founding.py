@@ -39,7 +39,7 @@ def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[R
     _check_memory(len(initial))
     twin = None if charter.task.name == "synthetic" else Twin(charter.task, shards)
     calibration = calibrate(task, charter.precision, charter.seed, initial=initial, twin=twin)
-    blobs = checkpoints.cut(0, [initial])
+    blobs = checkpoints.initial(initial)
     run = Run(
         FORMAT, charter.name, charter.seed, charter.steps, charter.task, calibration, charter.optimizer,
         charter.precision, charter.rules, blobs[0].digest, founders[0].key, tuple(founders),

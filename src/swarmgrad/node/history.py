@@ -3,18 +3,18 @@
 from bisect import bisect_left
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from itertools import zip_longest
+from itertools import takewhile, zip_longest
 
 import msgspec
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node import checkpoints
+from swarmgrad.node.checkpoints import Checkpoint
 from swarmgrad.node.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol import ledger
+from swarmgrad.protocol import ledger, stripes
 from swarmgrad.protocol.blocks import Block, Commit, Work, decode_block, decode_commit, encode, parse
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.peer import Memory
@@ -47,24 +47,37 @@ class History:
             range(1, self._store.height() + 1), step, key=lambda height: self.block(height).step
         )
 
-    def blocks(self, start: int) -> Iterator[Block]:
-        return (decode_block(commit.block) for commit in commits(self._store, start))
+    def blocks(self, start: int, page: int = PAGE) -> Iterator[Block]:
+        return (decode_block(commit.block) for commit in commits(self._store, start, page))
 
     def initial(self) -> Model | list[bytes]:
         if not self._store.has(self._run.checkpoint) and (parameters := self._regenerate()) is not None:
             return Model(self._run.optimizer, self._run.calibration.trainable, parameters)
-        return checkpoints.load(self._store, self._run, self._run.checkpoint)
+        stored = Checkpoint(self._store, self._run, 0, self._run.checkpoint)
+        return stored.load(self.replay) or stored.missing()
+
+    def published(self, step: int) -> Checkpoint | None:
+        manifest: bytes | None = self._run.checkpoint
+        if step:
+            block = next(self.blocks(self.height_of(step) + 1, page=1), None)
+            manifest = block.checkpoint if block else None
+        return Checkpoint(self._store, self._run, step, manifest) if manifest else None
 
     def checkpoint(self, step: int) -> Model | None:
         """The model from my checkpoint of this step, if that is whole and is the one that was published."""
         if step == 0:
-            model = self.initial()
-        else:
-            published = next(self.blocks(self.height_of(step) + 1), None)
-            if published is None or published.checkpoint is None:
-                return None
-            model = checkpoints.load(self._store, self._run, published.checkpoint)
-        return model if isinstance(model, Model) else None
+            return model if isinstance(model := self.initial(), Model) else None
+        return stored.load(self.replay) if (stored := self.published(step)) else None
+
+    def holds(self, first: int, last: int) -> bool:
+        """Whether the store lists the aggregates of these steps."""
+        blocks = takewhile(lambda block: block.step <= last, self.blocks(self.height_of(first)))
+        return all(self._store.has(name) for block in blocks if block.work for name in block.work.digests)
+
+    def replay(self, model: Model) -> bool:
+        """Apply the next step from the store, which must have its block."""
+        work = self.block(self.height_of(model.step + 1)).work
+        return work is not None and self.advance(model, work) is not None
 
     def checkpoint_steps(self) -> list[int]:
         return sorted({0, *(step for step, _ in self._store.packs("checkpoint"))})
@@ -116,7 +129,7 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memor
         store.truncate(damaged)
     try:
         view = latest_view(store, ledger.genesis(run, run_id, verifier))
-        start = History(store, run, lambda: None).height_of(view.state.checkpoint[0])
+        start = History(store, run, lambda: None).height_of(stripes.first_step(run, view.state.checkpoint[0]))
         tail = list(commits(store, start))
     except Invalid as error:
         # Its checksums hold, so the rules have changed. Cutting it back would erase every copy at an upgrade.

@@ -13,6 +13,7 @@ from swarmgrad.node.events import EventLog, parse_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.packs import Packs, check_packs
 from swarmgrad.node.store import Store
+from swarmgrad.protocol import stripes
 from swarmgrad.protocol.blocks import require
 from swarmgrad.protocol.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.run import Run
@@ -56,7 +57,8 @@ def duty_of(log: list[Milestone], step_at: Callable[[int], int]) -> Duty:
     for entry in log:
         if entry.event in ("applied", "replayed"):
             duty.aggregates.add(entry.step)
-            duty.checkpoints.add(entry.step)
+            # A checkpoint is written while the next step is under way.
+            duty.checkpoints.add(entry.step - 1)
             duty.hashes[entry.step] = entry.state_hash
             reached = max(reached, entry.step)
         elif entry.event == "loaded":
@@ -70,12 +72,12 @@ def duty_of(log: list[Milestone], step_at: Callable[[int], int]) -> Duty:
 
 
 def pruned_through(home: Home, run: Run) -> int:
-    """The step of the oldest checkpoint, if pruning explains what is missing before it. Otherwise 0."""
+    """The first step of the oldest checkpoint, if pruning explains what is missing before it. Otherwise 0."""
     with closing(Store(home.path, readonly=True)) as store:
         checkpoints, aggregates, size = store.packs("checkpoint"), store.packs("aggregate"), store.size()
     if not checkpoints or not aggregates or checkpoints[0][0] > aggregates[-1][0] - LIMITATION_BLOCKS:
         return 0
-    oldest, oldest_bytes = checkpoints[0]
+    oldest, oldest_bytes = stripes.first_step(run, checkpoints[0][0]), checkpoints[0][1]
     if aggregates[0][0] > oldest:
         return oldest
     # Older aggregates are left only if pruning was interrupted, and it starts only on a full store.

@@ -7,7 +7,8 @@ from itertools import islice
 import msgspec
 
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node import checkpoints, holdings
+from swarmgrad.node import holdings
+from swarmgrad.node.checkpoints import Checkpoint, Cutter
 from swarmgrad.node.history import PROMISES, SNAPSHOT, commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.offline import Reader
@@ -50,6 +51,7 @@ class _Verification:
         self._hashes = {0: reader.run.calibration.initial_digest}
         self._manifests = {0: reader.run.checkpoint}
         self._duty = holdings.Duty()
+        self._cutter = Cutter(reader.run)
         self._pruned = 0
 
     def run(self) -> Report:
@@ -151,16 +153,17 @@ class _Verification:
         return model
 
     def _checkpoint(self, model: Model | None, step: int) -> Model | None:
+        if model:
+            self._cutter.take(model)
         if not ledger.checkpoint_is_due(self._run, step):
             return model
         if model:
-            names = [blob.digest for blob in checkpoints.cut(step, model.arrays)]
-            published = self._manifests.get(step, names[0])
-            require(names[0] == published, f"replaying step {step} does not give its published checkpoint")
-            held = all(map(self._store.has, names))
+            name = self._cutter.manifest(step).digest
+            published = self._manifests.get(step, name)
+            require(name == published, f"replaying step {step} does not give its published checkpoint")
+            held = not Checkpoint(self._store, self._run, step, name).missing()
         elif step in self._manifests:
-            loaded = checkpoints.load(self._store, self._run, self._manifests[step])
-            model = loaded if isinstance(loaded, Model) else None
+            model = self._reader.history.checkpoint(step)
             held = model is not None
             if model:
                 require(model.state_hash() == self._hashes[step], f"checkpoint {step} has another state hash")

@@ -138,9 +138,10 @@ class Fetcher:
         pull.asked_at = ctx.now
         self.asked.add(source)
         ctx.send([source], Want(pull.digest))
-        seconds_per_byte = ctx.pace.typical("fetch", 1e-6)
-        patience = 0.1 + 3 * seconds_per_byte * (pull.size[-1] + (1 << 18))
-        return self._retry(pull, patience * 1.5 ** min(pull.timeouts, 6))
+        return self._retry(pull, self.patience(pull.size[-1]) * 1.5 ** min(pull.timeouts, 6))
+
+    def patience(self, size: int) -> float:
+        return 0.1 + 3 * self._ctx.pace.typical("fetch", 1e-6) * (size + (1 << 18))
 
 
 class Server:

@@ -25,6 +25,7 @@ class Queue(Enum):
     MATH = auto()
     DISK = auto()
     SERVE = auto()
+    CHORES = auto()
 
 
 class Job(Generic[R]):
@@ -126,13 +127,20 @@ class Apply(Job[ModelState | None]):
     step: int
     work: Work
     slices: list[Blob | None]
+
+
+@dataclass(frozen=True)
+class Tidy(Job[None]):
+    """Prune, and write the stripes that the last `Apply` took. The next one must wait for this."""
+
+    queue = Queue.CHORES
     keep_from: int
     """History from this step on must survive pruning."""
 
 
 @dataclass(frozen=True)
 class Restore(Job[ModelState | list[bytes]]):
-    """Load a checkpoint, or name the blobs that the disk lacks for it."""
+    """Load a checkpoint, or name the pieces that the disk lacks: none, if it lacks only an aggregate."""
 
     queue = Queue.MODEL
     step: int

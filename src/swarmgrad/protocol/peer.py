@@ -43,7 +43,7 @@ class Memory:
 
     view: View
     tail: Sequence[Commit]
-    """The commits since the last published checkpoint, and at least the last one."""
+    """The commits since the first step of the last published checkpoint, and at least the last one."""
     promises: Promises | None
     blank: bool
     """The disk was lost or damaged."""

@@ -2,26 +2,28 @@
 
 from collections.abc import Callable, Iterable
 from itertools import islice
-from math import inf
 
-from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol import bitmap
+from swarmgrad.protocol import bitmap, stripes
 from swarmgrad.protocol.blocks import Block, Work
 from swarmgrad.protocol.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.download import Download
 from swarmgrad.protocol.fetch import Fetcher
-from swarmgrad.protocol.jobs import CHUNK_BYTES, Apply, ModelState, Restore, SaveBlobs
+from swarmgrad.protocol.jobs import CHUNK_BYTES, Apply, ModelState, Restore, Tidy
 from swarmgrad.protocol.state import State
 from swarmgrad.protocol.vault import Vault
 
 STEPS_AHEAD = 4
-CHUNKS_AHEAD = 8
 STALLED_SECONDS = 5
-LEAP_STEPS = 16
-"""A ledger that grows by this much at once is catching up, so its checkpoint may be long outdated."""
 
 
 class Replica:
+    """Others keep only so much history, and owe a downloader nothing. So aggregates come before pieces.
+
+    While I hold every aggregate since a checkpoint, no piece of it is wasted: if the rest has been pruned,
+    the host carries what I have forward to a newer one.
+    """
+
     def __init__(
         self,
         ctx: Context,
@@ -30,7 +32,7 @@ class Replica:
         tail: Iterable[Block],
         on_current: Callable[[], None],
     ) -> None:
-        """`tail` holds the saved blocks since the last published checkpoint."""
+        """`tail` holds the saved blocks since the first step of the last published checkpoint."""
         self._ctx, self._fetcher, self._vault, self._on_current = ctx, fetcher, vault, on_current
         self.model: ModelState | None = None
         self._works: dict[int, Work] = {}
@@ -38,8 +40,11 @@ class Replica:
         self._saved = ctx.view.state
         self._scope = ctx.forever.child()
         self._busy = False
-        self._loading: int | None = None
-        self._progress_at = ctx.now
+        self._tidying = False
+        """The host is writing pieces that are views of the model, so no step may be applied."""
+        self._download: Download | None = None
+        self._held, self._held_at = 0, ctx.now
+        """I have every aggregate that I need up to this step, and have waited for the next since then."""
         self._rebuilt = -1
         for block in tail:
             self.learn(block)
@@ -60,10 +65,8 @@ class Replica:
 
     def saved(self, state: State) -> None:
         """The ledger is durable up to this state."""
-        if self._loading is not None and state.step > self._saved.step + LEAP_STEPS:
-            self._progress_at = -inf
-        elif self.model and self.model.step >= self._saved.step:
-            self._progress_at = self._ctx.now
+        if self._held >= self._saved.step:
+            self._held_at = self._ctx.now
         self._saved = state
         self.advance()
 
@@ -73,110 +76,127 @@ class Replica:
             return False
         self._rebuilt = self.model.step
         self._ctx.note("rebuilding", step=self.model.step)
-        self._load(*self._saved.checkpoint)
+        self._load(self._saved.checkpoint)
+        self.advance()
         return True
 
     def advance(self) -> None:
         if self.model and self._published.get(self.model.step, self.model) != self.model:
             self._ctx.note("diverged", step=self.model.step)
             self.model = None
-        if self._needs_checkpoint():
-            self._load(*self._saved.checkpoint)
-        # Others keep only so much history, so aggregates are collected while a checkpoint downloads.
+        if self.model is None and self._download is None:
+            self._load(self._saved.checkpoint)
+        self._count_held()
+        if not self._busy and (checkpoint := self._better_checkpoint()):
+            self._load(checkpoint)
         self._collect()
-        if (model := self.model) and not self._busy and self._holds(model.step + 1):
-            self._apply(model.step + 1, self._works[model.step + 1])
+        free = not self._busy and not self._tidying
+        if download := self._download:
+            if free and download.idle and self._held >= download.step:
+                self._restore(download)
+            elif self._held + 2 * STEPS_AHEAD >= self._saved.step:
+                download.pump()
+        elif self.model and free and self.model.step < self._held:
+            self._apply(self.model.step + 1)
         elif self.current:
             self._on_current()
-
-    @property
-    def _base(self) -> int:
-        return self.model.step if self.model else self._loading or 0
 
     def _holds(self, step: int) -> bool:
         return step <= self._saved.step and self._vault.saved(step, self._works[step])
 
+    def _count_held(self) -> None:
+        while self._holds(self._held + 1):
+            self._held, self._held_at = self._held + 1, self._ctx.now
+
     def _collect(self) -> None:
-        lacking = (step for step in range(self._base + 1, self._saved.step + 1) if not self._holds(step))
+        lacking = (step for step in range(self._held + 1, self._saved.step + 1) if not self._holds(step))
         for step in list(islice(lacking, STEPS_AHEAD)):
             self._vault.secure(step, self._works[step], self.advance)
 
-    def _needs_checkpoint(self) -> bool:
-        """Work in hand is given up for a newer checkpoint only if it is stuck, or hopelessly far behind."""
-        ctx, state = self._ctx, self._saved
-        if self.model is None and self._loading is None:
-            return True
-        if state.checkpoint[0] <= self._base or self._busy:
-            return False
-        stuck = ctx.now - self._progress_at > max(STALLED_SECONDS, 2 * ctx.step_seconds)
-        if self.model is None:
-            return stuck
-        far = state.step - self._base > max(LIMITATION_BLOCKS, ctx.view.run.rules.checkpoint_steps)
-        return self._base < self._saved.step and not self._holds(self._base + 1) and (stuck or far)
+    def _better_checkpoint(self) -> tuple[int, bytes] | None:
+        """Work in hand is given up only if it is stuck, or hopelessly far behind."""
+        ctx, state, download, run = self._ctx, self._saved, self._download, self._ctx.view.run
+        piece_bytes = min(CHUNK_BYTES, 4 * run.calibration.floats)
+        patience = max(STALLED_SECONDS, 2 * ctx.step_seconds, self._fetcher.patience(piece_bytes))
+        if stripes.first_step(run, state.checkpoint[0]) > self._held:
+            far = state.step - self._held > max(LIMITATION_BLOCKS, run.rules.checkpoint_steps)
+            if far or ctx.now - self._held_at > patience:
+                return state.checkpoint
+        if download and download.stuck_for(patience):
+            reached = range(min(self._held, state.checkpoint[0]), download.step, -1)
+            return next(
+                ((step, name) for step in reached if (name := self._published[step].checkpoint)), None
+            )
+        return None
 
-    def _load(self, step: int, manifest: bytes) -> None:
+    def _load(self, checkpoint: tuple[int, bytes]) -> None:
+        ctx, first = self._ctx, stripes.first_step(self._ctx.view.run, checkpoint[0])
         self._scope.close()
-        scope = self._scope = self._ctx.forever.child()
-        self.model, self._busy, self._loading, self._progress_at = None, False, step, self._ctx.now
-        self._forget_before(step)
-        self._vault.forget(lambda old, _: old <= step)
-        queue: list[bytes] = []
-        pending = 0
+        self._scope = ctx.forever.child()
+        self.model, self._busy = None, False
+        self._download = Download(ctx, self._fetcher, self._scope, checkpoint, self.advance)
+        self._held, self._held_at = first, ctx.now
+        self._forget_before(first)
+        self._vault.forget(lambda old, _: old <= first)
+        self._count_held()
+
+    def _restore(self, download: Download) -> None:
+        ctx, step = self._ctx, download.step
 
         def restored(result: ModelState | list[bytes]) -> None:
             self._busy = False
             if isinstance(result, ModelState):
-                self._progress_at = self._ctx.now
-                self.model, self._loading = result, None
-                self._ctx.note("loaded", step=step)
-                self.advance()
+                self.model, self._download = result, None
+                ctx.note("loaded", step=step)
+            elif result:
+                download.want(result)
+                ctx.note("downloading", step=step, pieces=len(result))
+                self._tidy(step)
             else:
-                queue.extend(result)
-                self._ctx.random.shuffle(queue)
-                self._ctx.note("downloading", step=step, pieces=len(queue))
-                pump()
+                self._distrust(stripes.first_step(ctx.view.run, step), step)
+            self.advance()
 
-        def pump() -> None:
-            nonlocal pending
-            while queue and pending < CHUNKS_AHEAD:
-                pending += 1
-                self._fetcher.get(queue.pop(), range(CHUNK_BYTES + 1), scope, store)
-            if not pending:
-                self._busy = True
-                scope.run(Restore(step, manifest), restored)
+        self._busy = True
+        self._scope.run(Restore(step, download.manifest), restored)
 
-        def store(blob: Blob) -> None:
-            self._progress_at = self._ctx.now
-            scope.run(SaveBlobs("checkpoint", step, [blob]), stored)
-
-        def stored(_: None) -> None:
-            nonlocal pending
-            pending -= 1
-            pump()
-
-        pump()
+    def _distrust(self, after: int, through: int) -> None:
+        """One of these aggregates has been damaged since I saved it."""
+        self._held, self._held_at = after, self._ctx.now
+        self._vault.forget(lambda old, _: old <= through)
 
     def _forget_before(self, step: int) -> None:
         self._works = {old: kept for old, kept in self._works.items() if old > step}
         self._published = {old: kept for old, kept in self._published.items() if old >= step}
 
-    def _apply(self, step: int, work: Work) -> None:
-        ctx, state = self._ctx, self._saved
+    def _apply(self, step: int) -> None:
+        ctx, work = self._ctx, self._works[step]
 
         def applied(model: ModelState | None) -> None:
-            self._busy, self._progress_at = False, ctx.now
-            self._vault.forget(lambda old, _: old <= step)
+            self._busy = False
             if model is None:
+                self._distrust(step - 1, step)
                 return self.advance()
             self.model = model
             used = sum(bitmap.count(result.contributors) for result in work.slices) / len(work.slices)
             ctx.note(
                 "applied", step=step, state_hash=model.state_hash.hex(), gradients=used, radius=work.radius
             )
-            self._forget_before(min(step, self._saved.checkpoint[0]))
+            self._vault.forget(lambda old, _: old <= step)
+            self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
+            if stripes.due(ctx.view.run, step):
+                self._tidy(step)
             return self.advance()
 
         self._busy = True
-        disputed = [case.step - 1 for case in state.cases.values()]
-        keep_from = min([step - LIMITATION_BLOCKS, state.checkpoint[0], *disputed])
-        self._scope.run(Apply(step, work, [ctx.held(digest) for digest in work.digests], keep_from), applied)
+        self._scope.run(Apply(step, work, [ctx.held(digest) for digest in work.digests]), applied)
+
+    def _tidy(self, step: int) -> None:
+        def done(_: None) -> None:
+            self._tidying = False
+            self.advance()
+
+        disputed = [case.step - 1 for case in self._saved.cases.values()]
+        self._tidying = True
+        self._ctx.forever.run(
+            Tidy(min([step - LIMITATION_BLOCKS, self._saved.checkpoint[0], *disputed])), done
+        )
