@@ -71,6 +71,10 @@ class Agreement:
         return tuple(proof for proof in (self.entry, self.lock) if proof)
 
     @property
+    def prevoted(self) -> bool:
+        return self._prevoted == self._stage.round
+
+    @property
     def lacks_block(self) -> bool:
         return any(proof and proof.subject not in self.blocks for proof in (self.lock, self.decided))
 
@@ -124,6 +128,8 @@ class Agreement:
         elif phase is not Phase.WISH:
             self.lock = certified
             stage.mark("prepared")
+            if certified.round == stage.round and certified.origin == stage.deputy:
+                stage.overdue_round = stage.round
         round = certified.round + (phase is Phase.WISH)
         if phase is not Phase.COMMIT and round > stage.round:
             stage.round, self.entry, self.candidate = round, certified, None

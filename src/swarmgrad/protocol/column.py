@@ -30,6 +30,8 @@ from swarmgrad.protocol.statements import (
 )
 
 TILE_SLACK = 0.6
+SMALL_SLICE_BYTES = 32 << 10
+"""A smaller slice arrives as soon as an offer of it would."""
 VERSIONS = 3
 """How many different tiles I keep for one row, besides a planned one."""
 
@@ -209,7 +211,8 @@ class Column:
             stage.tell_leader(Claim(stage.height, key, result))
             audience = [p for row in stage.grid.rows_owned(ctx.me) for p in stage.grid.row_members[row]]
             audience = [peer for peer in audience if stage.grid.place[peer][1] != stage.column]
-            stage.post(audience, Offer(stage.height, stage.column, blob.digest))
+            if blob.size > SMALL_SLICE_BYTES:
+                stage.post(audience, Offer(stage.height, stage.column, blob.digest))
             stage.post(audience, Push(stage.height, stage.column), blob, lasting=True)
             self._on_change()
 

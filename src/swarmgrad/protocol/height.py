@@ -11,7 +11,7 @@ from swarmgrad.protocol.cell import Cell
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantTile
-from swarmgrad.protocol.pacemaker import Pacemaker
+from swarmgrad.protocol.pacemaker import SLICES, Pacemaker
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.stage import Stage
@@ -139,10 +139,10 @@ class Height:
                 self.agreement.on_block(message.block)
             case Offer():
                 self._slices.on_offer(sender, message)
-                if self._plan is None and 2 * len(self._slices.offers) >= stage.grid.columns > 4:
-                    self._ask_once("plan", sender)
             case _:
                 self._cell.on_message(sender, message, blob)
+        if self._plan is None and 2 * len(self._slices.offers) >= stage.grid.columns > 4:
+            self._ask_once("plan", sender)
 
     def _ask_once(self, about: str, peer: PeerId) -> None:
         if about not in self._asked and peer in self.stage.ctx.links:
@@ -200,8 +200,10 @@ class Height:
         stage, agreement = self.stage, self.agreement
         if agreement.lock and agreement.lock.round == stage.round:
             return "commit"
+        if agreement.candidate and agreement.candidate.block.work:
+            return "prepare" if agreement.prevoted else SLICES
         if agreement.candidate:
-            return "prepare" if agreement.candidate.block.work else "empty prepare"
+            return "empty prepare"
         if self._plan and self._plan[1].round == stage.round:
             return "proposal"
         if not stage.training:
@@ -212,7 +214,7 @@ class Height:
         ctx = self.stage.ctx
         self._services.sync.say("ask", ctx.some_links(2))
         if self._leader.starved:
-            self.agreement.wish(lambda wish: ctx.send([ctx.me], ctx.sign(wish)))
+            self._leader.resign()
         self._leader.give_up()
 
     def _enter_round(self) -> None:

@@ -30,7 +30,8 @@ from swarmgrad.protocol.tally import Tally
 ENTRIES_PER_PEER = 8
 DOCKETS_PER_PEER, DOCKET_BYTES_PER_PEER = 32, 1 << 19
 IDLE_SECONDS = 0.25
-AUDIT_SLACK = 0.4
+AUDIT_SLACK = 0.2
+"""Short enough that followers do not take this wait for a failure."""
 
 
 class Leader:
@@ -52,7 +53,7 @@ class Leader:
         """The digest and size of each docket taken from a peer."""
         self._ballots: dict[tuple[bytes, Finding], Tally] = {}
         self._tallies: dict[tuple[int, Phase], Tally] = {}
-        self._planned = self._proposed = -1
+        self._planned = self._proposed = self._resigned = -1
         self._keys: list[bytes] = []
         self._audits_due: float | None = None
         self._rest = (-1, 0.0)
@@ -133,9 +134,13 @@ class Leader:
 
     def review(self) -> None:
         stage, lock = self._stage, self._agreement.lock
-        if stage.leader != stage.ctx.me or self._proposed >= stage.round:
+        if stage.leader != stage.ctx.me:
             return
-        if lock:
+        if self._proposed >= stage.round:
+            # An earlier round's certificate has come after my proposal, so others will not vote for that.
+            if lock and (candidate := self._agreement.candidate) and candidate.subject != lock.subject:
+                self.resign()
+        elif lock:
             if lock.round < stage.round and (block := self._agreement.blocks.get(lock.subject)):
                 self._publish(block, lock)
         elif not stage.training:
@@ -198,6 +203,12 @@ class Leader:
         """Only audits are lacking, and none has come. If nobody was drawn, the next round draws more."""
         leading = self._proposed < self._planned == self._stage.round
         return leading and not self._notes and self.planner.slices(self._keys) is not None
+
+    def resign(self) -> None:
+        ctx = self._stage.ctx
+        if self._resigned < self._stage.round:
+            self._resigned = self._stage.round
+            self._agreement.wish(lambda wish: ctx.send([ctx.me], ctx.sign(wish)))
 
     def give_up(self) -> None:
         """Two leaders have failed and I am failing too, so the layout is at fault."""

@@ -14,6 +14,10 @@ from swarmgrad.protocol.statements import Vote
 MIN_PATIENCE_SECONDS = 0.12
 MAX_REPEAT_SECONDS = 1.5
 BACKOFF = 1.5
+GRACE = 0.5
+"""After a reminder, the leader or its deputy has this share of my patience to answer it."""
+SLICES = "slices"
+"""The wait for a proposal's slices. It is rarely the leader's fault, and a new round would not shorten it."""
 COLLECTORS = 8
 OUTLIER = 4
 """A wait counts for at most this many times my patience, so that a pause does not set the next timeout."""
@@ -60,15 +64,14 @@ class Pacemaker:
             if self._own_seconds is None:
                 self._own_seconds = min(worked, OUTLIER * ctx.step_seconds)
             usual = ctx.pace.typical(what, max(0.5, self._own_seconds))
-            self._patience = max(MIN_PATIENCE_SECONDS, 2 * usual, self._own_seconds / 4) * backoff(
-                stage, self._timeouts
-            )
+            least = self._own_seconds / (1.5 if what == SLICES else 4)
+            self._patience = max(MIN_PATIENCE_SECONDS, 2 * usual, least) * backoff(stage, self._timeouts)
             self._timer.after(self._patience + (0 if stage.training else IDLE_SECONDS), self._remind)
 
     def _remind(self) -> None:
-        self._timed_out = True
+        self._timed_out, self._stage.overdue_round = True, self._round
         self._nudge()
-        self._timer.after(self._patience, lambda: self._give_up(self._patience))
+        self._timer.after(GRACE * self._patience, lambda: self._give_up(self._patience))
 
     def _nudge(self) -> None:
         self._stage.retell_leader(detour=True)

@@ -31,7 +31,7 @@ class Slices:
             self._pushes[push.column] += 1
             if self._pushes[push.column] <= PUSHES_PER_COLUMN:
                 stage.ctx.hold(blob, stage.height)
-            if self.offers.get(push.column) == blob.digest:
+            if self.offers.setdefault(push.column, blob.digest) == blob.digest:
                 stage.ctx.strikes.pop(("push", sender), None)
 
     def hint(self, column: int, digest: bytes) -> tuple[list[PeerId], float]:

@@ -36,6 +36,8 @@ class Stage:
         self.marks: dict[str, float] = {}
         """When each part of the step ended, in seconds from the start."""
         self.round = 0
+        self.overdue_round = -1
+        """The last round whose leader has kept me waiting."""
         few = view.state.step == 0 and len(self.grid.voters) < view.run.rules.min_peers
         finished = view.state.step >= ctx.options.stop_at
         self.training = not (few or finished)
@@ -48,6 +50,11 @@ class Stage:
     @property
     def leader(self) -> PeerId:
         return self.view.leader(self.round)
+
+    @property
+    def deputy(self) -> PeerId:
+        """The next leader. Votes speak for themselves, so it can certify them for a leader that does not."""
+        return self.view.leader(self.round + 1)
 
     @property
     def elapsed(self) -> float:
@@ -92,11 +99,16 @@ class Stage:
     def tell_leader(self, statement: Statement) -> None:
         """The latest statement of each type is repeated to a leader that is slow or new."""
         signed = self._for_leader[type(statement)] = self.ctx.sign(statement)
-        self.router.to(self.leader, signed)
+        self._report(signed, detour=False)
 
     def retell_leader(self, *, detour: bool) -> None:
         for signed in self._for_leader.values():
-            self.router.to(self.leader, signed, detour=detour)
+            self._report(signed, detour=detour)
+
+    def _report(self, signed: Signed, *, detour: bool) -> None:
+        self.router.to(self.leader, signed, detour=detour)
+        if self.overdue_round == self.round and self.deputy != self.leader:
+            self.router.to(self.deputy, signed)
 
     def verify(self, signed: Signed, statement: Statement) -> None:
         """Check a signature, and report a second version of anything that may be signed only once."""
