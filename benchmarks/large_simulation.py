@@ -7,7 +7,6 @@ simulated. Downlinks are unlimited, and clipping, signatures and the optimizer t
 """
 
 import argparse
-import gc
 import json
 import random
 import resource
@@ -16,7 +15,6 @@ import sys
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from functools import lru_cache
 
 import numpy as np
 from home_links import DELAY_MS, RATE_MBIT
@@ -24,7 +22,7 @@ from home_links import DELAY_MS, RATE_MBIT
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol import messages, peer, tiles
+from swarmgrad.protocol import peer, tiles
 from swarmgrad.protocol.context import Pace
 from swarmgrad.protocol.effects import Effect, Note
 from swarmgrad.protocol.grid import column_count
@@ -140,14 +138,9 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     peer.HEARTBEAT_SECONDS = options.heartbeat_seconds
-    # A column's members then share one decoded copy of each tile's list of inputs.
-    messages.read_sent = lru_cache(4 * options.peers)(messages.read_sent)
-    # Full collections would walk every peer's objects again and again, so collect once a step.
-    gc.disable()
     steps = Steps(build(options))
     for step in range(1, options.steps + 1):
         print(json.dumps({"peers": options.peers} | steps.run(step)), flush=True)
-        gc.collect()
 
 
 if __name__ == "__main__":

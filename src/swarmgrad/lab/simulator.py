@@ -1,11 +1,14 @@
 """A seeded simulator of clock, network and disk that runs the real protocol and the real arithmetic."""
 
+import gc
 import random
 import tempfile
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.lab.fakes import FakeIdentity, FakeVerifier
@@ -16,7 +19,7 @@ from swarmgrad.node.history import remember
 from swarmgrad.node.shelf import Shelf
 from swarmgrad.node.workers import RETRY_SECONDS
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import jobs, ledger
+from swarmgrad.protocol import jobs, ledger, messages
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.peer import Memory
 from swarmgrad.protocol.run import FULL_EFFORT, Rules
@@ -25,6 +28,8 @@ from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
 
 __all__ = ["Host", "Profile", "Rules", "Simulation"]
+
+STATEMENTS_PER_HOST = 4
 
 
 class Simulation:
@@ -43,6 +48,7 @@ class Simulation:
         """`scale` makes each blob take as long to send as one that many times larger."""
         self.random, self.seed, self.archive = random.Random(seed), seed, archive
         self._clock = Clock()
+        self._read_sent = lru_cache(STATEMENTS_PER_HOST * len(profiles))(messages.read_sent)
         self._wires = Wires(self._clock, self.random, self.feed, len(profiles), scale)
         self.hosts = self._wires.hosts
         self.notes: list[tuple[float, int, fx.Note]] = []
@@ -60,7 +66,7 @@ class Simulation:
         )
         self.run, _ = found(charter, shards, [member_of(host.identity, host.address) for host in self.hosts])
         self.run_id = digest(self.run.encode())
-        self.task = load_task(spec, Machine(Shelf(shards).path))
+        self.task = load_task(self.run.task, Machine(Shelf(shards).path))
         if not spec.shards:
             # Otherwise it goes at exit, which a pool's worker or a killed process never reaches.
             self._shards.cleanup()
@@ -86,13 +92,25 @@ class Simulation:
     def run_until(self, done: Callable[[], bool], seconds: float) -> bool:
         """Run for at most `seconds`. `done` is asked after each event that leaves a note."""
         end, seen = self.now + seconds, -1
-        while True:
-            if seen != len(self.notes):
-                seen = len(self.notes)
-                if done():
-                    return True
-            if not self._clock.step(end):
-                return done()
+        with self._thrifty():
+            while True:
+                if seen != len(self.notes):
+                    seen = len(self.notes)
+                    if done():
+                        return True
+                if not self._clock.step(end):
+                    return done()
+
+    @contextmanager
+    def _thrifty(self) -> Iterator[None]:
+        """Decode a statement once for all its readers, and collect garbage as seldom as a lone peer does."""
+        usual = gc.get_threshold()
+        gc.set_threshold(usual[0] * len(self.hosts), *usual[1:])
+        try:
+            with patch.object(messages, "read_sent", self._read_sent):
+                yield
+        finally:
+            gc.set_threshold(*usual)
 
     def step_of(self, host: Host) -> int:
         return host.engine.model.step if host.engine and host.engine.model else -1
