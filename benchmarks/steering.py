@@ -24,8 +24,9 @@ ATTACKS = [None, "withhold", "sift", "cherry-pick", "censor", "drop-inputs"]
 
 
 def measure(options: argparse.Namespace, attack: str | None) -> str:
+    settings = {"foresight": options.foresight} if attack == "cherry-pick" else {}
     task = {"task": "text", "task_options": SMALL_TEXT} if options.task == "text" else {}
-    skirmish = Skirmish(attack, options.peers, options.steps, **task)
+    skirmish = Skirmish(attack, options.peers, options.steps, settings=settings, **task)
     run, witness = skirmish.simulation.run, skirmish.simulation.hosts[0]
     direction, shifts, variances = drift_direction(run), [], []
 
@@ -52,10 +53,12 @@ def main() -> None:
     parser.add_argument("--peers", type=int, default=20)
     parser.add_argument("--steps", type=int, default=600)
     parser.add_argument("--task", choices=["text", "synthetic"], default="text")
+    parser.add_argument("--attacks", nargs="+", default=ATTACKS)
+    parser.add_argument("--foresight", type=int, default=16, help="the steps that cherry-pick studies")
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
     with ProcessPoolExecutor(options.jobs) as pool:
-        for line in pool.map(partial(measure, options), ATTACKS):
+        for line in pool.map(partial(measure, options), options.attacks):
             print(line, flush=True)
 
 

@@ -19,7 +19,7 @@ from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import evidence, jobs
 from swarmgrad.protocol.blocks import MAX_BLOCK_BYTES, Commit, encode
 from swarmgrad.protocol.messages import MAX_COMMITS
-from swarmgrad.protocol.run import FULL_EFFORT, Run
+from swarmgrad.protocol.run import Run
 from swarmgrad.protocol.statements import tile_seed
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.calibrate import self_test
@@ -60,7 +60,7 @@ class Engine:
 
     def gradient(self, parameters: Vector, step: int, peer: int, effort: int) -> Vector:
         with self._in_task():
-            return self.task.gradient(parameters, self.run.batch_seed(step, peer), effort / FULL_EFFORT)
+            return self.task.contribution(parameters, self.run.batch_seed(step, peer), effort)
 
     def loss(self) -> tuple[int, float] | None:
         with self._in_task():

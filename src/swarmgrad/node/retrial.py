@@ -7,7 +7,6 @@ from swarmgrad.node.offline import Reader
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import cases, evidence
 from swarmgrad.protocol.blocks import Finding, require
-from swarmgrad.protocol.run import FULL_EFFORT
 from swarmgrad.protocol.state import News
 from swarmgrad.protocol.statements import Charge, Input, read_as
 from swarmgrad.protocol.view import View
@@ -59,7 +58,7 @@ def retry(ban: Ban, reader: Reader, view: View, model: Model | None) -> None:
             if first := reader.history.checkpoint(0):
                 self_test(reader.task, first.parameters, run.calibration, run.seed)
             seed = run.batch_seed(given.step, accusation.statement.signer)
-            whole = reader.task.gradient(model.parameters, seed, given.effort / FULL_EFFORT)
+            whole = reader.task.contribution(model.parameters, seed, given.effort)
             gradient = view.codec(given.columns).take(given.column, whole)
         except UserError as error:
             ban.obstacle = str(error)

@@ -46,7 +46,9 @@ class Auditor:
         self._volunteering = watching and draws.fraction(derive("volunteer", self._secret)) < VOLUNTEER_SHARE
         self._audits: list[_Audit] = []
         self._followed: set[Recipe] = set()
-        self._thrifty = not idle and not stage.view.alert and len(stage.grid.voters) >= MIN_THRIFTY_VOTERS
+        self._slow = stage.view.effort(stage.ctx.me) < FULL_EFFORT
+        large = len(stage.grid.voters) >= MIN_THRIFTY_VOTERS
+        self._thrifty = self._slow or (not idle and not stage.view.alert and large)
         """A gradient takes most of a step, so one more than my share would make me late for the next."""
         self._called_up: bool | None = None
 
@@ -58,7 +60,7 @@ class Auditor:
     @property
     def replaces_gradient(self) -> bool:
         """I audit instead of contributing. Other drawn peers that are short of time stand in reserve."""
-        return self._thrifty and self.drawn and self._draw < MAX_REPLACING_SHARE
+        return self._thrifty and not self._slow and self.drawn and self._draw < MAX_REPLACING_SHARE
 
     @property
     def active(self) -> bool:
@@ -159,7 +161,7 @@ class _Audit:
         self.withheld = False
         self._input: tuple[Signed, Blob] | None = None
         self._gradient: Floats | None = None
-        self._recompute(FULL_EFFORT)
+        self._recompute(self._stage.view.effort(target))
 
     def _recompute(self, effort: int) -> None:
         def recomputed(gradient: Floats | None) -> None:
@@ -183,9 +185,6 @@ class _Audit:
         except Invalid:
             # The owner has listed an input that nobody signed, and its bundle will prove the tile wrong.
             return self._second_audit(held)
-        if given.effort != FULL_EFFORT:
-            self.abandon()
-            self._recompute(given.effort)
 
         def obtained(blob: Blob) -> None:
             self._input = tile.inputs[self.index], blob

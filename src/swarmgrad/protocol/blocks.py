@@ -137,7 +137,7 @@ class Application(Record, tag="application", frozen=True):
 
 
 Entry = Signed | Verdict | Equivocation | Application
-"""A signed entry is an accusation or a presence."""
+"""A signed entry is an accusation, a presence or an effort."""
 
 
 class Block(Record, frozen=True):

@@ -9,7 +9,6 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.blocks import Signed, SliceResult, require
 from swarmgrad.protocol.court import Court
-from swarmgrad.protocol.evidence import MAX_INPUT_BYTES
 from swarmgrad.protocol.gather import JITTER_SECONDS, Gather
 from swarmgrad.protocol.jobs import Clipping, ClipSlice
 from swarmgrad.protocol.messages import Offer, Push, WantTile
@@ -75,8 +74,7 @@ class Column:
             return False
         if tile.row >= grid.rows or signed.signer != grid.owner(tile.row, stage.column):
             return False
-        # An input that is too large would make the tile too large to accuse.
-        senders = {given.signer for given in tile.inputs if len(given.body) <= MAX_INPUT_BYTES}
+        senders = {given.signer for given in tile.inputs if stage.admits(given)}
         allowed = set(grid.row_members[tile.row]) - stage.view.benched
         return len(senders) == len(tile.inputs) and senders <= allowed
 

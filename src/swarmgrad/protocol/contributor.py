@@ -2,28 +2,28 @@
 
 from collections.abc import Callable
 
-from swarmgrad.protocol import bitmap
+from swarmgrad.protocol import bitmap, efforts
 from swarmgrad.protocol.blocks import Work
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.jobs import Contribute, Contribution
-from swarmgrad.protocol.messages import Abstain
-from swarmgrad.protocol.run import FULL_EFFORT
+from swarmgrad.protocol.messages import Abstain, Submit
 from swarmgrad.protocol.stage import Stage
-from swarmgrad.protocol.statements import Input
+from swarmgrad.protocol.statements import Effort, Input
 
 COMPUTE_BOUND_SHARE = 0.35
 """Above this share of a step, a second gradient no longer hides behind the exchange."""
+TIMELY_SHARE = 0.5
+"""A gradient that takes at most this share of a step is not what makes its peer late."""
 
 
 class Contributor:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
-        self._effort = FULL_EFFORT
         self._misses = 0
 
     @property
     def _seconds(self) -> float:
-        return self._effort * self._ctx.pace.typical("gradient", 0)
+        return self._ctx.view.effort(self._ctx.me) * self._ctx.pace.typical("gradient", 0)
 
     @property
     def compute_bound(self) -> bool:
@@ -55,14 +55,20 @@ class Contributor:
                     stage.post([owner], ctx.sign(given), blob)
                 then()
 
-        return stage.scope.run(Contribute(view, ctx.me, self._effort), computed, even_if_closed=True)
+        return stage.scope.run(Contribute(view, ctx.me, view.effort(ctx.me)), computed, even_if_closed=True)
 
     def learn(self, work: Work) -> None:
         """Shrink my batch while computing it is what makes me late, and grow it when there is room."""
-        used = sum(bitmap.contains(result.contributors, self._ctx.me) for result in work.slices)
+        ctx = self._ctx
+        used = sum(bitmap.contains(result.contributors, ctx.me) for result in work.slices)
         self._misses = 0 if 2 * used >= len(work.slices) else self._misses + 1
-        share = self._seconds / self._ctx.step_seconds
-        if self._misses >= 2 and share > 0.5 and self._effort > 1:
-            self._effort, self._misses = self._effort // 2, 0
-        elif used and share < 0.25 and self._effort < FULL_EFFORT:
-            self._effort *= 2
+        room = TIMELY_SHARE * ctx.step_seconds
+        fitting = max(
+            (e for e in efforts.LEVELS if e * ctx.pace.typical("gradient", room) <= room), default=1
+        )
+        effort = ctx.view.effort(ctx.me)
+        wanted = self._misses >= 2 and self._seconds > room if fitting < effort else used > 0
+        if wanted and ctx.seated and efforts.may_change(ctx.view.state, ctx.me, fitting):
+            self._misses = 0
+            # A slow peer is often still computing when the leader proposes, so others carry the entry too.
+            ctx.send([ctx.me, *ctx.some_links(2)], Submit(ctx.sign(Effort(ctx.view.height, fitting))))

@@ -6,7 +6,7 @@ from math import sqrt
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import bitmap, cases, membership
+from swarmgrad.protocol import bitmap, cases, efforts, membership
 from swarmgrad.protocol.blocks import (
     MAX_BLOCK_BYTES,
     MAX_ENTRIES,
@@ -26,7 +26,7 @@ from swarmgrad.protocol.grid import draw_layout
 from swarmgrad.protocol.run import PeerId, Run
 from swarmgrad.protocol.signing import Domain
 from swarmgrad.protocol.state import News, State
-from swarmgrad.protocol.statements import Accusation, Presence, read
+from swarmgrad.protocol.statements import Accusation, Effort, Presence, read
 from swarmgrad.protocol.view import View
 
 REDRAW_ROUND = 2
@@ -77,6 +77,8 @@ def _enter(view: View, state: State, entry: Entry) -> list[News]:
         return cases.accuse(view, state, entry, statement)
     if isinstance(statement, Presence):
         return membership.announce(view, state, entry, statement)
+    if isinstance(statement, Effort):
+        return efforts.announce(view, state, entry, statement)
     raise Invalid("a statement that is not an entry")
 
 
@@ -90,7 +92,7 @@ def _priority(view: View, entry: Entry) -> tuple[int, int]:
         return 0, 0
     if isinstance(entry, Application):
         return 2, 0
-    if isinstance(read(entry), Presence):
+    if isinstance(read(entry), Presence | Effort):
         return 2, view.state.announced.get(entry.signer, 0)
     return 1, len(entry.body)
 

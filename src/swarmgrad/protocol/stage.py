@@ -4,14 +4,14 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.blocks import Block, Entry, Equivocation, Signed
+from swarmgrad.protocol.blocks import Block, Entry, Equivocation, Signed, encode
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Expire
 from swarmgrad.protocol.jobs import ModelState
 from swarmgrad.protocol.messages import Message
 from swarmgrad.protocol.routing import Router
 from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.statements import Statement
+from swarmgrad.protocol.statements import Input, Statement
 
 REMEMBERED_PER_SIGNER = 64
 
@@ -45,6 +45,7 @@ class Stage:
         self._outbox: defaultdict[PeerId, list[tuple[Message, Blob | None, int]]] = defaultdict(list)
         self._for_leader: dict[type[Statement], Signed] = {}
         self._signed: dict[tuple[object, ...], tuple[Signed, Statement]] = {}
+        self._input_heads: dict[int, bytes] = {}
         self._remembered: Counter[PeerId] = Counter()
 
     @property
@@ -76,6 +77,18 @@ class Stage:
 
     def model_matches(self, block: Block) -> bool:
         return (block.state_hash, block.checkpoint) == (self.model.state_hash, self.model.checkpoint)
+
+    def admits(self, given: Signed) -> bool:
+        """Whether this is an input to my column at this step, with its signer's announced effort.
+
+        Only the digest at its end is the signer's to choose, so it needs no decoding.
+        """
+        effort = self.view.effort(given.signer)
+        if effort not in self._input_heads:
+            model = self.model.state_hash
+            blank = Input(self.height, self.step, self.column, self.grid.columns, effort, model, bytes(32))
+            self._input_heads[effort] = encode(blank)[:-32]
+        return given.body[:-32] == self._input_heads[effort]
 
     def mark(self, name: str) -> None:
         self.marks.setdefault(name, self.elapsed)

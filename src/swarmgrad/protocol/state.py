@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.grid import Layout
-from swarmgrad.protocol.run import Member, PeerId
+from swarmgrad.protocol.run import FULL_EFFORT, Member, PeerId
 from swarmgrad.protocol.statements import Charge
 
 Role = Literal["contributor", "owner", "accuser", "challenger"]
@@ -77,6 +77,7 @@ class State(Struct, kw_only=True):
     probation: dict[PeerId, int] = {}
     """How many more audits each probationer must pass."""
     invitations: set[bytes] = set()
+    efforts: dict[PeerId, tuple[int, int]] = {}
 
     layout: Layout
     layout_since: int = 0
@@ -107,6 +108,10 @@ class State(Struct, kw_only=True):
             if isinstance(value := getattr(self, name), list | dict | set):
                 setattr(twin, name, value.copy())
         return twin
+
+    def effort_of(self, peer: PeerId) -> tuple[int, int]:
+        """The eighths of a batch that a peer computes, and the block that last changed that."""
+        return self.efforts.get(peer, (FULL_EFFORT, 0))
 
     def suspended(self, role: Role) -> set[PeerId]:
         return {peer for peer, term in self.suspensions.get(role, {}).items() if term.until > self.height}

@@ -30,6 +30,7 @@ from swarmgrad.protocol.blocks import (
 from swarmgrad.protocol.run import FULL_EFFORT, Address, PeerId
 
 Columns = Annotated[int, Meta(ge=1, le=MAX_COLUMNS)]
+Eighths = Annotated[int, Meta(ge=1, le=FULL_EFFORT)]
 FINGERPRINT_BYTES = 16
 Fingerprint = Annotated[bytes, Meta(min_length=FINGERPRINT_BYTES, max_length=FINGERPRINT_BYTES)]
 TileList = Annotated[tuple[tuple[Count, Fingerprint], ...], Meta(max_length=1 << 14)]
@@ -87,7 +88,7 @@ class Input(Statement, frozen=True):
     step: Count
     column: Count
     columns: Columns
-    effort: Annotated[int, Meta(ge=1, le=FULL_EFFORT)]
+    effort: Eighths
     state_hash: Digest
     digest: Digest
 
@@ -205,6 +206,12 @@ class Presence(Statement, frozen=True):
     leaving: bool = False
 
 
+class Effort(Statement, frozen=True):
+    """From the next block on, I compute this many eighths of my batch."""
+
+    effort: Eighths
+
+
 class Ballot(Record, frozen=True):
     case: Digest
     finding: Finding
@@ -230,6 +237,7 @@ AnyStatement = (
     | Vote
     | Accusation
     | Presence
+    | Effort
     | Docket
 )
 _STATEMENT: msgspec.msgpack.Decoder[AnyStatement] = msgspec.msgpack.Decoder(AnyStatement)

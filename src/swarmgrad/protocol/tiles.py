@@ -30,9 +30,8 @@ class TileOwner:
 
     def on_input(self, signed: Signed, given: Input, blob: Blob) -> None:
         stage = self._stage
-        wanted = stage.step, stage.column, stage.grid.columns, stage.model.state_hash, blob.digest
-        found = given.step, given.column, given.columns, given.state_hash, given.digest
-        if signed.signer not in self._senders or found != wanted or blob.size != stage.codec.size("input"):
+        fits = given.digest == blob.digest and blob.size == stage.codec.size("input")
+        if signed.signer not in self._senders or not (fits and stage.admits(signed)):
             return
         stage.verify(signed, given)
         if not self.gather.closed:

@@ -104,6 +104,9 @@ class View:
         }
         return frozenset(accused | self.state.suspended("contributor"))
 
+    def effort(self, peer: PeerId) -> int:
+        return self.state.effort_of(peer)[0]
+
     @cached_property
     def min_contributors(self) -> int:
         """More than twice the hostile share, so that fast attackers are never most of a slice."""

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmgrad.errors import UserError
+from swarmgrad.protocol.run import FULL_EFFORT
 
 Vector = NDArray[np.float32]
 
@@ -39,6 +40,12 @@ class Task(ABC):
 
         The result may be a buffer that the next call overwrites.
         """
+
+    def contribution(self, parameters: Vector, seed: bytes, effort: int) -> Vector:
+        """What a peer sends: a part of a batch counts for that part, or its noise would outweigh its use."""
+        share = effort / FULL_EFFORT
+        gradient = self.gradient(parameters, seed, share)
+        return gradient if share == 1 else gradient * np.float32(share)
 
     @abstractmethod
     def loss(self, parameters: Vector) -> float:

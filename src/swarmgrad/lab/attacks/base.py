@@ -48,7 +48,7 @@ class Scene:
         effort = self.effort if peer == self.me else FULL_EFFORT
         # Straight from the task, so that a scenario's slow machines do not make a studious attacker late.
         seed = self.view.run.batch_seed(self.step, peer)
-        return np.array(self.engine.task.gradient(point, seed, effort / FULL_EFFORT))
+        return np.array(self.engine.task.contribution(point, seed, effort))
 
     def noise(self, honest: Vector) -> float:
         """How far one batch's gradient lies from the mean of all, judged from mine and one other."""

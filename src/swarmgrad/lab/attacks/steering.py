@@ -7,17 +7,17 @@ from statistics import median
 from typing import Annotated, ClassVar
 
 import numpy as np
-from msgspec import Meta, structs
+from msgspec import Meta
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.lab.attacks.gradients import drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.protocol import efforts
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.messages import Abstain
-from swarmgrad.protocol.run import FULL_EFFORT
-from swarmgrad.protocol.statements import Input, Statement
+from swarmgrad.protocol.statements import Docket, Effort, Input, Statement
 from swarmgrad.tasks.base import Vector
 
 STUDIED_PEERS = 6
@@ -46,23 +46,37 @@ class Withhold(Attack):
 
 
 class CherryPick(Attack):
-    """Of the true gradients of all the batch sizes that it may declare, sends the one that leans most."""
+    """Computes its coming batches in every size, and announces the size that leans most whenever it may."""
 
     punishable: ClassVar[bool] = False
+    foresight: Annotated[int, Meta(ge=1, le=256)] = 16
+    """How many steps it studies, with today's parameters."""
 
     def start(self) -> None:
-        self._efforts: dict[int, int] = {}
+        self._choice: int | None = None
+        self._wish: Effort | None = None
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        direction = drift_direction(scene.view.run)
-        choices = {e: replace(scene, effort=e).gradient_of(scene.me) for e in range(1, FULL_EFFORT + 1)}
-        best = max(choices, key=lambda effort: float(choices[effort] @ direction))
-        self._efforts = {scene.step: best}
-        return choices[best]
+        run, direction = scene.view.run, drift_direction(scene.view.run)
+
+        def leaning(effort: int) -> float:
+            seeds = (run.batch_seed(scene.step + 1 + ahead, scene.me) for ahead in range(self.foresight))
+            return sum(
+                float(scene.engine.task.contribution(scene.parameters, s, effort) @ direction) for s in seeds
+            )
+
+        allowed = [e for e in efforts.LEVELS if efforts.may_change(scene.view.state, scene.me, e)]
+        due = allowed and scene.step % self.foresight == 0
+        self._choice = max([scene.effort, *allowed], key=leaning) if due else None
+        return honest
 
     def statement(self, statement: Statement) -> Statement:
-        if isinstance(statement, Input):
-            return structs.replace(statement, effort=self._efforts.get(statement.step, statement.effort))
+        if isinstance(statement, Effort):
+            # The honest code's own wish for a full batch is made stale.
+            return statement if statement is self._wish else Effort(0, statement.effort)
+        if isinstance(statement, Input) and self._choice:
+            self._wish, self._choice = Effort(statement.height, self._choice), None
+            self.tell_leaders(Docket(statement.height, (self.ctx.sign(self._wish),), ()))
         return statement
 
 

@@ -1,0 +1,74 @@
+"""A batch's size is announced in the ledger, so that nobody can choose it for one step's gradient."""
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.attacks import Attack
+from swarmgrad.lab.attacks.harness import Workshop
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.node.history import commits
+from swarmgrad.node.shell import Parts
+from swarmgrad.protocol import bitmap, efforts, ledger
+from swarmgrad.protocol.blocks import decode_block
+from swarmgrad.protocol.stage import Stage
+from swarmgrad.protocol.statements import Effort, Input
+
+
+def wish(court, effort, peer=1, **signing):
+    return court.sign(peer, Effort(court.view.height, effort), **signing)
+
+
+def refuse(court, entry):
+    with pytest.raises(Invalid):
+        ledger.check_entry(court.view, entry)
+
+
+def test_a_batch_shrinks_at_once_and_grows_only_after_a_while(court):
+    court.commit(halved := wish(court, 4))
+    court.commit(wish(court, 1))
+    assert court.view.effort(1) == 1
+    court.wait(efforts.SETTLING_BLOCKS - 2)
+    refuse(court, wish(court, 8))
+    court.wait(1)
+    court.commit(wish(court, 8))
+    assert court.view.effort(1) == 8
+    refuse(court, halved)
+
+
+def test_only_a_peer_itself_sets_its_effort_and_only_to_a_level(court):
+    refuse(court, wish(court, 4, by=2))
+    refuse(court, wish(court, 7))
+    refuse(court, wish(court, 8))
+
+
+def slices_with(peer, simulation, steps):
+    """For each step, how many slices used the peer's gradient."""
+    witness = simulation.hosts[1]
+    assert simulation.run_until(lambda: simulation.step_of(witness) >= steps, 600)
+    works = [work for commit in commits(witness.store) if (work := decode_block(commit.block).work)]
+    return [sum(bitmap.contains(result.contributors, peer) for result in work.slices) for work in works]
+
+
+def test_a_slow_machine_contributes_a_smaller_batch_and_a_full_one_once_it_can():
+    simulation = Simulation([slow := Profile(2.0), *(Profile(0.4) for _ in range(8))], steps=200)
+    assert sum(map(bool, slices_with(0, simulation, 40)[20:])) >= 14
+    view = simulation.hosts[1].peer.ctx.view
+    assert view.effort(0) == 1 and not view.state.banned
+    slow.gradient_seconds = 0.1
+    slices_with(0, simulation, 40 + efforts.SETTLING_BLOCKS)
+    assert simulation.hosts[1].peer.ctx.view.effort(0) == 8
+
+
+class Unannounced(Attack):
+    def statement(self, statement):
+        return replace(statement, effort=4) if isinstance(statement, Input) else statement
+
+
+def test_an_unannounced_size_gets_into_no_slice_even_through_its_own_tile(monkeypatch):
+    admits = Stage.admits
+    monkeypatch.setattr(Stage, "admits", lambda stage, given: stage.ctx.me == 0 or admits(stage, given))
+    workshop = Workshop(Unannounced, 1, frozenset({0}))
+    hostile = Profile(parts=Parts(peer=workshop.peer, engine=workshop.engine))
+    simulation = Simulation([hostile, *(Profile() for _ in range(8))])
+    assert not any(slices_with(0, simulation, 6))
