@@ -67,7 +67,7 @@ class Unannounced(Attack):
 
 def test_an_unannounced_size_gets_into_no_slice_even_through_its_own_tile(monkeypatch):
     admits = Stage.admits
-    monkeypatch.setattr(Stage, "admits", lambda stage, given: stage.ctx.me == 0 or admits(stage, given))
+    monkeypatch.setattr(Stage, "admits", lambda stage, *given: stage.ctx.me == 0 or admits(stage, *given))
     workshop = Workshop(Unannounced, 1, frozenset({0}))
     hostile = Profile(parts=Parts(peer=workshop.peer, engine=workshop.engine))
     simulation = Simulation([hostile, *(Profile() for _ in range(8))])

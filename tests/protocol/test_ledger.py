@@ -88,7 +88,9 @@ def audit(chain, block, by=None, **changes):
 
 def undrawn(chain, block):
     tickets = [identity.bls_sign(chain.view.ticket_message) for identity in chain.identities]
-    peer = next(peer for peer, ticket in enumerate(tickets) if not chain.view.is_drawn(ticket, block.round))
+    peer = next(
+        peer for peer, ticket in enumerate(tickets) if not chain.view.is_drawn(peer, ticket, block.round)
+    )
     return work(block, audits=(chain.sign(peer, AuditNote(block.height, tickets[peer], (peer + 1) % 8)),))
 
 

@@ -115,7 +115,10 @@ class Engine:
         if state_hash != job.state_hash:
             return None
         codec = Codec(len(parameters), job.columns, self.run.precision)
-        return codec.take(job.column, self.gradient(parameters, job.step, job.peer, job.effort))
+        gradient = self.gradient(parameters, job.step, job.peer, job.effort)
+        if job.column is None:
+            return np.stack([codec.take(column, gradient) for column in range(job.columns)])
+        return codec.take(job.column, gradient)
 
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:

@@ -1,32 +1,26 @@
-"""The secret audit of one gradient. Nobody learns its target until the target's tile is attested."""
+"""Whether I audit a gradient, and whose. Nobody learns the target until its tile is attested."""
 
-from collections.abc import Callable, Iterable
-from functools import partial
+from collections.abc import Iterable
 
 from swarmgrad.crypto import draws
-from swarmgrad.crypto.hashing import Blob, derive
-from swarmgrad.errors import Invalid
-from swarmgrad.numeric.codec import Floats
-from swarmgrad.protocol import evidence
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.audit import Audit
 from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.column import Column, HeldTile
-from swarmgrad.protocol.context import Scope
-from swarmgrad.protocol.court import Court
-from swarmgrad.protocol.fetch import Fetcher
-from swarmgrad.protocol.jobs import Recompute
+from swarmgrad.protocol.messages import WantHeader
 from swarmgrad.protocol.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.stage import Stage
-from swarmgrad.protocol.statements import Accusation, AuditNote, Charge, Recipe
+from swarmgrad.protocol.statements import FINGERPRINT_BYTES, AuditNote, Plan, Tile
 from swarmgrad.protocol.view import ticket_lot
 
-SECOND_AUDIT_SHARE = 0.5
-"""How often an auditor also recomputes the whole tile, in case its first auditor was friendly."""
-MAX_REPLACING_SHARE = 0.125
+IDLE_SHARE, WATCHFUL_IDLE_SHARE = 0.3, 0.6
+"""So many peers with an idle processor audit, drawn or not. Nobody waits for the undrawn."""
 MIN_THRIFTY_VOTERS = 32
-"""A smaller swarm draws too large a share to spare, so there an audit follows the auditor's own gradient."""
-RESERVE_SECONDS = 0.15
-VOLUNTEER_SHARE = 0.35
-"""Once a cheat has been found, this share of idle peers audit without being drawn. Nobody waits for them."""
+"""A smaller swarm draws a large share, so it gives up gradients only where they are nearly all of a step."""
+MAX_WIDE_SHARE = 0.125
+SMALL_MODEL_FLOATS = 2_000_000
+"""Holding a second gradient of this size costs nothing that matters."""
 
 
 def _senders(tiles: Iterable[HeldTile]) -> set[PeerId]:
@@ -36,189 +30,170 @@ def _senders(tiles: Iterable[HeldTile]) -> set[PeerId]:
 class Auditor:
     """It outlives its height by one block, so that a hasty commit does not cancel an audit."""
 
-    def __init__(self, stage: Stage, column: Column, court: Court, fetcher: Fetcher, *, idle: bool) -> None:
-        self.stage, self.column, self.court, self.fetcher = stage, column, court, fetcher
-        self.scope = stage.ctx.forever.child()
-        self.ticket = stage.ctx.options.identity.bls_sign(stage.view.ticket_message)
-        self._draw = ticket_lot(self.ticket)
-        self._secret = derive("audit", stage.ctx.options.secret, stage.height)
-        watching = idle and stage.view.watching
-        self._volunteering = watching and draws.fraction(derive("volunteer", self._secret)) < VOLUNTEER_SHARE
-        self._audits: list[_Audit] = []
-        self._followed: set[Recipe] = set()
-        self._slow = stage.view.effort(stage.ctx.me) < FULL_EFFORT
+    def __init__(self, stage: Stage, column: Column, services: Services) -> None:
+        self._stage, self._column, self._services = stage, column, services
+        ctx, view, contributor = stage.ctx, stage.view, services.contributor
+        self._scope = ctx.forever.child()
+        self._ticket = ctx.options.identity.bls_sign(view.ticket_message)
+        self._lot = ticket_lot(self._ticket)
+        self._secret = derive("audit", ctx.options.secret, stage.height)
+        self._audits: list[Audit] = []
+        self._followed: set[object] = set()
+        self._wanted: dict[bytes, list[Audit]] = {}
+        """Planned tiles of other columns that may hold a target's input, by fingerprint."""
+
+        slow = view.effort(ctx.me) < FULL_EFFORT
         large = len(stage.grid.voters) >= MIN_THRIFTY_VOTERS
-        self._thrifty = self._slow or (not idle and not stage.view.alert and large)
-        """A gradient takes most of a step, so one more than my share would make me late for the next."""
-        self._called_up: bool | None = None
+        pressed = contributor.compute_bound if large and view.audit_share(0) < 0.5 else contributor.dominant
+        self._thrifty = slow or (pressed and not view.alert)
+        """One gradient more than my share would hold up this step, or make me late for the next."""
+        idle_share = WATCHFUL_IDLE_SHARE if view.watching else IDLE_SHARE
+        self._volunteering = not (slow or contributor.compute_bound) and self._lot < idle_share
+        first_in_line = ctx.me in view.on_duty if view.meshed else self._drawn
+        self.replaces_gradient = self._thrifty and first_in_line and not slow and len(stage.grid.voters) > 3
+        """I audit instead of contributing."""
+        self._needed = first_in_line and not slow
 
     @property
-    def drawn(self) -> bool:
-        stage = self.stage
-        return stage.ctx.me in stage.grid.voters and self._draw < stage.view.audit_share(stage.round)
+    def _drawn(self) -> bool:
+        stage, me = self._stage, self._stage.ctx.me
+        return me in stage.grid.voters and stage.view.is_drawn(me, self._ticket, stage.round)
 
     @property
-    def replaces_gradient(self) -> bool:
-        """I audit instead of contributing. Other drawn peers that are short of time stand in reserve."""
-        return self._thrifty and not self._slow and self.drawn and self._draw < MAX_REPLACING_SHARE
+    def _free(self) -> bool:
+        """I may compute more than one gradient. A failed round may have lacked nothing but audits."""
+        return not self._thrifty or self._stage.round > 0
 
     @property
     def active(self) -> bool:
-        return self._volunteering or self.drawn
+        return self._volunteering or self._needed or (self._free and self._drawn)
+
+    @property
+    def _wide(self) -> bool:
+        """Whether I check every slice of my first target, which takes memory for its whole gradient."""
+        stage, view = self._stage, self._stage.view
+        roomy = self.replaces_gradient or view.watching or stage.codec.floats <= SMALL_MODEL_FLOATS
+        if view.meshed:
+            return roomy and stage.ctx.me in view.on_duty
+        return roomy and self._lot < min(view.audit_share(0) / 3, MAX_WIDE_SHARE)
 
     def review(self) -> None:
         """Call at the start, and whenever tiles arrive or the round changes."""
         if not self.active:
             return
-        if not any(audit.held for audit in self._audits):
-            self._find_input()
-        for recipe, _ in filter(None, self.column.results.values()):
+        column = self._column
+        ready = [column.tiles[fingerprint] for fingerprint in column.ready.values()]
+        if not self._audits:
+            self._open()
+        if not any(audit.found for audit in self._audits):
+            present = _senders(ready) if column.reported else set()
+            hopeful = self._audits and self._audits[-1].target in present
+            if self._free and not hopeful and (target := self._choose(present)) is not None:
+                self._begin(target)
+            for audit in self._audits[-1:]:
+                self._inspect(audit, ready)
+        for recipe, _ in filter(None, column.results.values()):
             if recipe not in self._followed:
                 self._followed.add(recipe)
-                self._follow_plan(recipe)
+                self._follow_recipe(recipe.tiles)
 
-    def _find_input(self) -> None:
-        stage, column = self.stage, self.column
-        ready = [column.tiles[fingerprint] for fingerprint in column.ready.values()]
-        free = not self._thrifty or self._is_called_up()
-        if not self._audits and (free or self.replaces_gradient):
-            self._begin(set(stage.grid.place) - stage.view.benched)
-        present = _senders(ready) if column.reported else set()
-        if free and present and not (self._audits and self._audits[-1].target in present):
-            self._begin(present)
-        if self._audits:
-            self._inspect(self._audits[-1], ready)
+    def _open(self) -> None:
+        """Choose before any input is in, so that the gradient is ready when the tiles are."""
+        stage, wide = self._stage, self._wide
+        # Beyond a mesh, I have links to all the owners of my own row only.
+        reachable = stage.grid.row_members[stage.row] if wide and not stage.view.meshed else stage.grid.place
+        peers = set(reachable) - stage.view.benched
+        unlikely = stage.ctx.down | (
+            stage.view.on_duty | stage.view.quiet if self.replaces_gradient else set()
+        )
+        target = self._choose(peers)
+        if target is not None and target in unlikely:
+            # It must not be safe for that peer to contribute after all, so it is audited if it does.
+            self._begin(target, wide=wide, eager=False)
+            target = self._choose(peers - unlikely)
+        if target is not None:
+            self._begin(target, wide=wide)
 
-    def _is_called_up(self) -> bool:
-        """Whether the step seems to be waiting for audits: its slices are done, and no block has followed."""
-        stage = self.stage
-
-        def call_up() -> None:
-            self._called_up = "proposal" not in stage.marks
-            self.review()
-
-        if self._called_up is None and "slice" in stage.marks:
-            self._called_up = False
-            exchange = stage.elapsed - stage.marks.get("inputs", 0)
-            stage.scope.after(RESERVE_SECONDS + 2 * exchange, call_up)
-        return bool(self._called_up) or stage.round > 0
-
-    def _follow_plan(self, recipe: Recipe) -> None:
-        """An owner could dodge me with a late tile, or show me one version and have another planned."""
-        column, seen = self.column, [audit.held for audit in self._audits]
-        planned = {
-            fingerprint: held
-            for fingerprint, held in column.tiles.items()
-            if held.tile.outcome.digest in recipe.tiles and held not in seen
-        }
-        swapped = [held for name, held in planned.items() if column.ready.get(held.tile.row) != name]
-        first = {audit.target for audit in self._audits[:1]}
-        if audit := self._begin(first & _senders(planned.values()) or _senders(swapped)):
-            self._inspect(audit, planned.values())
-
-    def _begin(self, peers: set[PeerId]) -> "_Audit | None":
-        """Choose a target, and start on its gradient in place of any whose input has not turned up."""
-        stage, me = self.stage, self.stage.ctx.me
+    def _choose(self, peers: set[PeerId]) -> PeerId | None:
+        stage, me = self._stage, self._stage.ctx.me
         choices = sorted(peers if stage.view.allows_self_audit and peers == {me} else peers - {me})
-        if not choices:
-            return None
         secret = derive("target", self._secret, len(self._audits))
         newcomers = [peer for peer in choices if peer not in stage.grid.voters]
         if newcomers and draws.below(2, derive("newcomer", secret)):
             choices = newcomers
-        if self._audits and not self._audits[-1].held:
-            self._audits[-1].abandon()
-        self._audits.append(_Audit(self, choices[draws.below(len(choices), secret)]))
-        return self._audits[-1]
+        return choices[draws.below(len(choices), secret)] if choices else None
 
-    def _inspect(self, audit: "_Audit", tiles: Iterable[HeldTile]) -> None:
-        view = self.stage.view
-        # When many audit, each checks fewer tiles, since a tile's bundle is a large download.
-        share = SECOND_AUDIT_SHARE * (0.5 if view.alert or not self.drawn else 2 if view.watching else 1)
-        for held in tiles:
-            if audit.target in _senders([held]):
-                return audit.inspect(held, thorough=draws.fraction(derive("second", self._secret)) < share)
-        return None
-
-    def retire(self) -> None:
-        """An owner that has kept its inputs from me is challenged to show them to others."""
-        self.scope.after(4 * self.stage.ctx.step_seconds, self.scope.close)
-        for audit in self._audits:
-            if audit.held and audit.withheld:
-                challenge = Accusation(
-                    self.stage.height, Charge.WITHHOLDING, audit.held.signed, suspect=audit.index
-                )
-                self.court.file(challenge)
-
-
-class _Audit:
-    """One target's gradient, recomputed while the exchange runs and compared with the input in its tile."""
-
-    def __init__(self, auditor: Auditor, target: PeerId) -> None:
-        self._auditor, self._stage, self.target = auditor, auditor.stage, target
-        self.held: HeldTile | None = None
-        self.index = 0
-        self.withheld = False
-        self._input: tuple[Signed, Blob] | None = None
-        self._gradient: Floats | None = None
-        self._recompute(self._stage.view.effort(target))
-
-    def _recompute(self, effort: int) -> None:
-        def recomputed(gradient: Floats | None) -> None:
-            self._gradient = gradient
-            self._compare()
-
+    def _begin(self, target: PeerId, *, wide: bool = False, eager: bool = True) -> Audit:
+        """An earlier target whose input has not turned up gives way, until it does."""
         stage = self._stage
-        self._attempt: Scope = self._auditor.scope.child()
-        subject = stage.step, self.target, effort, stage.model.state_hash
-        self._attempt.run(Recompute(*subject, stage.column, stage.grid.columns), recomputed)
-
-    def abandon(self) -> None:
-        self._attempt.close()
-        self._gradient = None
-
-    def inspect(self, held: HeldTile, *, thorough: bool) -> None:
-        stage, tile = self._stage, held.tile
-        self.held, self.index = held, [given.signer for given in tile.inputs].index(self.target)
-        try:
-            given = evidence.check_input(stage.view, tile.inputs[self.index], tile)
-        except Invalid:
-            # The owner has listed an input that nobody signed, and its bundle will prove the tile wrong.
-            return self._second_audit(held)
-
-        def obtained(blob: Blob) -> None:
-            self._input = tile.inputs[self.index], blob
-            self._compare()
-            if thorough:
-                self._second_audit(held)
-
-        return self._demand(held, given.digest, 1, obtained)
-
-    def _second_audit(self, held: HeldTile) -> None:
-        auditor = self._auditor
-        attestation = auditor.column.attestation_of(held)
-        reaudit = partial(auditor.court.reaudit, held.signed, attestation)
-        self._demand(held, held.tile.bundle, len(held.tile.inputs), reaudit)
-
-    def _demand(self, held: HeldTile, name: bytes, inputs: int, then: Callable[[Blob], None]) -> None:
-        def obtained(blob: Blob) -> None:
-            self.withheld = False
-            then(blob)
-
-        auditor, size = self._auditor, inputs * self._stage.codec.size("input")
-        self.withheld = True
-        auditor.fetcher.get(name, size, auditor.scope, obtained, [held.signed.signer], exclusive=True)
-
-    def _compare(self) -> None:
-        if self._input is None or self._gradient is None:
-            return
-        stage, (signed, blob), gradient = self._stage, self._input, self._gradient
-        self._input = self._gradient = None
 
         def passed() -> None:
-            if stage.scope.open and self._auditor.drawn:
-                stage.tell_leader(AuditNote(stage.height, self._auditor.ticket, self.target))
+            if stage.scope.open and self._drawn:
+                stage.tell_leader(AuditNote(stage.height, self._ticket, target))
 
-        self._auditor.court.examine(
-            Accusation(stage.height, Charge.GRADIENT, signed), [blob], passed, gradient
-        )
+        for audit in self._audits:
+            if not audit.found:
+                audit.postpone()
+        self._audits.append(audit := Audit(stage, self._services, self._scope, target, passed, wide=wide))
+        if eager:
+            audit.recompute()
+        return audit
+
+    def _inspect(self, audit: Audit, tiles: Iterable[HeldTile]) -> None:
+        thorough = draws.fraction(derive("second", self._secret)) < self._second_audit_share
+        if held := next((held for held in tiles if audit.target in _senders([held])), None):
+            audit.inspect(held, self._column.attestation_of(held), thorough=thorough)
+
+    @property
+    def _second_audit_share(self) -> float:
+        """How often I also recompute the tile, in case its first auditor was friendly."""
+        view = self._stage.view
+        if view.alert:
+            return 0.25
+        if self._lot < view.audit_share(0):
+            return 0.75 if view.watching else 0.5
+        return 0.1 if view.watching else 0
+
+    def _follow_recipe(self, digests: tuple[bytes, ...]) -> None:
+        """An owner could dodge me with a late tile, or show me one version and have another planned."""
+        column, seen = self._column, [held for audit in self._audits for held in audit.found]
+        planned = {
+            fingerprint: held
+            for fingerprint, held in column.tiles.items()
+            if held.tile.outcome.digest in digests and held not in seen
+        }
+        swapped = [held for name, held in planned.items() if column.ready.get(held.tile.row) != name]
+        if self._audits and self._audits[0].target in _senders(planned.values()):
+            self._inspect(self._audits[0], planned.values())
+        elif (target := self._choose(_senders(swapped))) is not None:
+            self._inspect(self._begin(target), planned.values())
+
+    def on_plan(self, plan: Plan) -> None:
+        """Only now may other columns learn my target: until the plan, it could still lie to them unseen."""
+        stage, ctx = self._stage, self._stage.ctx
+        for audit in (audit for audit in self._audits if audit.wide):
+            row = stage.grid.place[audit.target][0]
+            for column, tiles in enumerate(plan.columns):
+                fingerprint = dict(tiles).get(row)
+                if column != stage.column and fingerprint and (audit, fingerprint) not in self._followed:
+                    self._followed.add((audit, fingerprint))
+                    self._wanted.setdefault(fingerprint, []).append(audit)
+                    # Not the owner alone, which may be the target's ally.
+                    holders = [peer for peer in stage.grid.column_members[column] if ctx.is_lively(peer)]
+                    asked = ctx.random.sample(holders, min(2, len(holders)))
+                    ctx.send(asked, WantHeader(stage.height, fingerprint))
+
+    def on_header(self, signed: Signed, tile: Tile) -> None:
+        """Another column's tile, without its bytes."""
+        stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
+        if fingerprint in self._wanted and self._column.well_formed(signed, tile):
+            stage.view.check_signed(signed)
+            held = HeldTile(signed, tile)
+            for audit in self._wanted.pop(fingerprint):
+                if audit.target in _senders([held]):
+                    audit.inspect(held, None, thorough=False)
+
+    def retire(self) -> None:
+        self._scope.after(4 * self._stage.ctx.step_seconds, self._scope.close)
+        for audit in self._audits:
+            audit.challenge()

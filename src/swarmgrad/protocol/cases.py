@@ -27,7 +27,7 @@ OVERDUE_BLOCKS = 4
 ALERT_BLOCKS = 8
 WARY_BLOCKS = 64
 WATCH_BLOCKS = 8192
-"""A cheat rarely comes alone, so idle peers audit more for this long after one is found."""
+"""A cheat rarely comes alone, so peers audit more for this long after one is found."""
 MAX_VETOES = 6
 
 EQUIVOCATION = "two versions of one message"
@@ -174,7 +174,7 @@ def _doubt(state: State, case: Case) -> None:
     if case.heeded:
         if state.height >= state.wary_until:
             state.alert_until = 0
-        state.wary_until, state.watch_until = state.height + WARY_BLOCKS, state.height + WATCH_BLOCKS
+        state.wary_until = state.height + WARY_BLOCKS
 
 
 def _expire(state: State, case: Case) -> list[News]:

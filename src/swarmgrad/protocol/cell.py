@@ -5,7 +5,7 @@ from collections.abc import Callable
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.auditor import Auditor
 from swarmgrad.protocol.column import Column
-from swarmgrad.protocol.messages import Abstain, Inspect, Push, WantTile
+from swarmgrad.protocol.messages import Abstain, Inspect, Push, WantHeader, WantTile
 from swarmgrad.protocol.pacemaker import backoff
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.services import Services
@@ -24,14 +24,17 @@ class Cell:
         rows = stage.grid.rows_owned(stage.ctx.me) if stage.training else []
         self.owned = {row: TileOwner(stage, row) for row in rows}
         """The tiles that I make: my own row's, and those of members that I stand in for."""
-        idle = not services.contributor.compute_bound
-        self.auditor = Auditor(stage, self.column, services.court, services.fetcher, idle=idle)
+        self.auditor = Auditor(stage, self.column, services)
         self._hurried = self._timed = False
 
     @property
     def worked(self) -> float:
         """Seconds spent on this step. Waiting out the fallback says nothing of how fast the swarm is."""
         return self._stage.elapsed if self._timed else self._stage.marks.get("gradient", 0)
+
+    @property
+    def _deserted(self) -> bool:
+        return all(owner.gather.hopeless for owner in self.owned.values())
 
     def begin(self) -> None:
         if self._stage.training:
@@ -55,13 +58,18 @@ class Cell:
         stage.scope.after(patience, close_tiles)
 
     def on_message(
-        self, sender: PeerId, message: Abstain | Inspect | Push | WantTile, blob: Blob | None
+        self, sender: PeerId, message: Abstain | Inspect | Push | WantTile | WantHeader, blob: Blob | None
     ) -> None:
         stage = self._stage
         match message:
+            case Abstain(tiles=True):
+                self.column.gather.excuse(sender)
             case Abstain():
+                deserted = self._deserted
                 for owner in self.owned.values():
                     owner.gather.excuse(sender)
+                if self._deserted and not deserted:
+                    stage.post(stage.grid.column_members[stage.column], Abstain(stage.height, tiles=True))
             case Inspect() if blob and stage.training and sender == message.tile.signer:
                 self.column.on_inspect(message.tile, blob)
             case Push() if blob:
@@ -70,6 +78,9 @@ class Cell:
                 in_column = sender in stage.grid.column_members[stage.column]
                 if in_column and self._services.server.allow(sender, message.fingerprint):
                     self.column.serve(sender, message.fingerprint)
+            case WantHeader() if held := self.column.tiles.get(message.fingerprint):
+                if sender in stage.grid.voters and self._services.server.allow(sender, message.fingerprint):
+                    stage.ctx.send([sender], held.signed)
 
     def on_link_down(self, peer: PeerId) -> None:
         for gather in (self.column.gather, *(owner.gather for owner in self.owned.values())):

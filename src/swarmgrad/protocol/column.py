@@ -60,21 +60,16 @@ class Column:
         owners = {grid.owner(row, stage.column) for row in range(grid.rows)}
         self.gather = Gather(stage.ctx, stage.scope, "tile", sorted(owners), TILE_SLACK, self.report)
 
-    def _well_formed(self, signed: Signed, tile: Tile) -> bool:
+    def well_formed(self, signed: Signed, tile: Tile) -> bool:
+        """Whether a tile, of whichever column, belongs to this step."""
         stage, grid = self._stage, self._stage.grid
-        wanted = (
-            stage.height,
-            stage.step,
-            stage.column,
-            grid.columns,
-            stage.view.radius,
-            stage.model.state_hash,
-        )
-        if (tile.height, tile.step, tile.column, tile.columns, tile.radius, tile.state_hash) != wanted:
+        wanted = stage.height, stage.step, grid.columns, stage.view.radius, stage.model.state_hash
+        if (tile.height, tile.step, tile.columns, tile.radius, tile.state_hash) != wanted:
             return False
-        if tile.row >= grid.rows or signed.signer != grid.owner(tile.row, stage.column):
+        on_grid = tile.row < grid.rows and tile.column < grid.columns
+        if not on_grid or signed.signer != grid.owner(tile.row, tile.column):
             return False
-        senders = {given.signer for given in tile.inputs if stage.admits(given)}
+        senders = {given.signer for given in tile.inputs if stage.admits(given, tile.column)}
         allowed = set(grid.row_members[tile.row]) - stage.view.benched
         return len(senders) == len(tile.inputs) and senders <= allowed
 
@@ -84,7 +79,8 @@ class Column:
 
     def on_inspect(self, signed: Signed, bundle: Blob) -> None:
         stage, ctx, tile = self._stage, self._stage.ctx, read_as(signed, Tile)
-        if not self._well_formed(signed, tile) or ctx.me not in self._auditors(tile.row):
+        mine = tile.column == stage.column and self.well_formed(signed, tile)
+        if not mine or ctx.me not in self._auditors(tile.row):
             return
         stage.verify(signed, tile)
         require(bundle.digest == tile.bundle, "not the bundle of this tile")
@@ -101,7 +97,7 @@ class Column:
 
     def on_tile(self, signed: Signed, tile: Tile, blob: Blob) -> None:
         stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
-        if fingerprint in self.tiles or not self._well_formed(signed, tile):
+        if fingerprint in self.tiles or tile.column != stage.column or not self.well_formed(signed, tile):
             return
         stage.verify(signed, tile)
         fits = blob.digest == tile.outcome.digest and blob.size == stage.codec.size("tile")

@@ -1,6 +1,7 @@
 """Computing my gradient, and sending each slice of it to my row's owner."""
 
 from collections.abc import Callable
+from math import inf
 
 from swarmgrad.protocol import bitmap, efforts
 from swarmgrad.protocol.blocks import Work
@@ -12,8 +13,11 @@ from swarmgrad.protocol.statements import Effort, Input
 
 COMPUTE_BOUND_SHARE = 0.35
 """Above this share of a step, a second gradient no longer hides behind the exchange."""
+DOMINANCE = 4
 TIMELY_SHARE = 0.5
 """A gradient that takes at most this share of a step is not what makes its peer late."""
+HOPEFUL_SHARE = 0.9
+"""Where all gradients take most of a step, a full batch could never come back under the share above."""
 
 
 class Contributor:
@@ -28,6 +32,13 @@ class Contributor:
     @property
     def compute_bound(self) -> bool:
         return self._seconds > COMPUTE_BOUND_SHARE * self._ctx.step_seconds
+
+    @property
+    def dominant(self) -> bool:
+        """My gradient far outlasts the exchange, which I judge by waits that no audit lengthens."""
+        pace = self._ctx.pace
+        half_exchange = pace.typical("attest", 0) + pace.typical("prepare", inf) + pace.typical("commit", 0)
+        return self._seconds > DOMINANCE * 2 * half_exchange
 
     def begin(self, stage: Stage, auditing: bool, then: Callable[[], None]) -> None:
         """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
@@ -62,12 +73,10 @@ class Contributor:
         ctx = self._ctx
         used = sum(bitmap.contains(result.contributors, ctx.me) for result in work.slices)
         self._misses = 0 if 2 * used >= len(work.slices) else self._misses + 1
-        room = TIMELY_SHARE * ctx.step_seconds
-        fitting = max(
-            (e for e in efforts.LEVELS if e * ctx.pace.typical("gradient", room) <= room), default=1
-        )
-        effort = ctx.view.effort(ctx.me)
-        wanted = self._misses >= 2 and self._seconds > room if fitting < effort else used > 0
+        late, effort = self._misses >= 2, ctx.view.effort(ctx.me)
+        room = (TIMELY_SHARE if late else HOPEFUL_SHARE) * ctx.step_seconds
+        fitting = max((e for e in efforts.LEVELS if e * ctx.pace.typical("gradient", 0) <= room), default=1)
+        wanted = fitting < effort if late else fitting > effort and used and self._seconds
         if wanted and ctx.seated and efforts.may_change(ctx.view.state, ctx.me, fitting):
             self._misses = 0
             # A slow peer is often still computing when the leader proposes, so others carry the entry too.

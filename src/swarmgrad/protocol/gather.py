@@ -41,6 +41,10 @@ class Gather:
         self._others = len(self._missing - {ctx.me})
         scope.after(0, self._review)
 
+    @property
+    def hopeless(self) -> bool:
+        return not (self._missing or self._arrived)
+
     def _strikes(self, peer: PeerId) -> int:
         return self._ctx.strikes[self._duty, peer]
 

@@ -10,7 +10,7 @@ from swarmgrad.protocol.blocks import Certificate, Phase, Signed
 from swarmgrad.protocol.cell import Cell
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.leader import Leader
-from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantTile
+from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantHeader, WantTile
 from swarmgrad.protocol.pacemaker import SLICES, Pacemaker
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.services import Services
@@ -31,7 +31,7 @@ from swarmgrad.protocol.statements import (
     plan_digest,
 )
 
-StepMessage = Certified | Abstain | Inspect | Locked | Offer | Push | WantTile
+StepMessage = Certified | Abstain | Inspect | Locked | Offer | Push | WantTile | WantHeader
 ROUNDS_AHEAD = 2
 """How far ahead of my round I keep a leader's messages."""
 
@@ -77,6 +77,8 @@ class Height:
             case Tile() if blob and stage.training:
                 self._column.on_tile(signed, statement, blob)
                 self.dirty |= self.auditor.active
+            case Tile():
+                self.auditor.on_header(signed, statement)
             case Attestation() if stage.training:
                 if statement.row in self._cell.owned:
                     self._cell.owned[statement.row].on_attestation(signed, statement)
@@ -169,6 +171,7 @@ class Height:
             stage.router.spread(signed.signer, signed)
             if stage.training:
                 self._column.on_plan(plan.columns[stage.column])
+                self.auditor.on_plan(plan)
             self.dirty = True
 
     def _flowing_plan(self) -> Plan | None:

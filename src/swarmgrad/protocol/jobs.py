@@ -53,7 +53,7 @@ class Contribute(Job[Contribution | None]):
 
 @dataclass(frozen=True)
 class Recompute(Job[NDArray[np.float32] | None]):
-    """Compute another peer's gradient, and keep one column of it.
+    """Compute another peer's gradient, and keep one column of it, or else all as the rows of a matrix.
 
     None if I do not hold the parameters that it started from.
     """
@@ -64,7 +64,7 @@ class Recompute(Job[NDArray[np.float32] | None]):
     peer: PeerId
     effort: int
     state_hash: bytes
-    column: int
+    column: int | None
     columns: int
 
 

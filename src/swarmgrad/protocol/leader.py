@@ -61,7 +61,8 @@ class Leader:
 
     def on_note(self, signed: Signed, note: AuditNote) -> None:
         stage = self._stage
-        if signed.signer not in self._notes and stage.view.is_drawn(note.ticket, stage.round + 1):
+        drawn = stage.view.is_drawn(signed.signer, note.ticket, stage.round + 1)
+        if drawn and signed.signer not in self._notes:
             stage.verify(signed, note)
             self._notes[signed.signer] = signed, note
 

@@ -42,6 +42,8 @@ class Abstain(Record, tag="abstain", frozen=True):
     """Do not wait for my input."""
 
     height: Count
+    tiles: bool = False
+    """Nor will anybody else in the rows that I own, so do not wait for my tiles."""
 
 
 class Inspect(Record, tag="inspect", frozen=True):
@@ -67,6 +69,13 @@ class Push(Record, tag="push", frozen=True):
 
 
 class WantTile(Record, tag="want-tile", frozen=True):
+    height: Count
+    fingerprint: Fingerprint
+
+
+class WantHeader(Record, tag="want-header", frozen=True):
+    """From an auditor in another column: the signed tile, without its bytes."""
+
     height: Count
     fingerprint: Fingerprint
 
@@ -134,7 +143,7 @@ class Commits(Record, tag="commits", frozen=True):
 
 Message = (
     Signed | Certified | Routed | Bounce | Abstain | Inspect | Offer | Push | WantTile | Want | Give | Lack
-    | Submit | Status | Locked | Commits
+    | WantHeader | Submit | Status | Locked | Commits
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | Standing] = msgspec.msgpack.Decoder(

@@ -65,6 +65,9 @@ class Pacemaker:
                 self._own_seconds = min(worked, OUTLIER * ctx.step_seconds)
             usual = ctx.pace.typical(what, max(0.5, self._own_seconds))
             least = self._own_seconds / (1.5 if what == SLICES else 4)
+            if what == "proposal" and (stage.round or stage.view.alert):
+                # Audits that follow their auditors' own gradients take as long again.
+                least = self._own_seconds
             self._patience = max(MIN_PATIENCE_SECONDS, 2 * usual, least) * backoff(stage, self._timeouts)
             self._timer.after(self._patience + (0 if stage.training else IDLE_SECONDS), self._remind)
 

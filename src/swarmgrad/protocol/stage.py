@@ -45,7 +45,7 @@ class Stage:
         self._outbox: defaultdict[PeerId, list[tuple[Message, Blob | None, int]]] = defaultdict(list)
         self._for_leader: dict[type[Statement], Signed] = {}
         self._signed: dict[tuple[object, ...], tuple[Signed, Statement]] = {}
-        self._input_heads: dict[int, bytes] = {}
+        self._input_heads: dict[tuple[int, int], bytes] = {}
         self._remembered: Counter[PeerId] = Counter()
 
     @property
@@ -78,17 +78,17 @@ class Stage:
     def model_matches(self, block: Block) -> bool:
         return (block.state_hash, block.checkpoint) == (self.model.state_hash, self.model.checkpoint)
 
-    def admits(self, given: Signed) -> bool:
-        """Whether this is an input to my column at this step, with its signer's announced effort.
+    def admits(self, given: Signed, column: int) -> bool:
+        """Whether this is an input to a column at this step, with its signer's announced effort.
 
         Only the digest at its end is the signer's to choose, so it needs no decoding.
         """
         effort = self.view.effort(given.signer)
-        if effort not in self._input_heads:
+        if (column, effort) not in self._input_heads:
             model = self.model.state_hash
-            blank = Input(self.height, self.step, self.column, self.grid.columns, effort, model, bytes(32))
-            self._input_heads[effort] = encode(blank)[:-32]
-        return given.body[:-32] == self._input_heads[effort]
+            blank = Input(self.height, self.step, column, self.grid.columns, effort, model, bytes(32))
+            self._input_heads[column, effort] = encode(blank)[:-32]
+        return given.body[:-32] == self._input_heads[column, effort]
 
     def mark(self, name: str) -> None:
         self.marks.setdefault(name, self.elapsed)

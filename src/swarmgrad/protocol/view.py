@@ -12,14 +12,17 @@ from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.blocks import Certificate, Phase, Signed, require
-from swarmgrad.protocol.grid import Grid, Layout, grid_of, majority, quorum
-from swarmgrad.protocol.run import PeerId, Run
+from swarmgrad.protocol.grid import HOSTILE_PERCENT, Grid, Layout, grid_of, majority, quorum
+from swarmgrad.protocol.run import FULL_EFFORT, PeerId, Run
 from swarmgrad.protocol.signing import NO_SUBJECT, Domain
 from swarmgrad.protocol.state import News, State
 from swarmgrad.protocol.statements import AuditNote, Certified, Charge, read_as
 
 MIN_EXPECTED_AUDITS = 4
 MAX_REQUIRED_AUDITS = 4
+SAFE_DUTY = 6
+WATCH_FACTOR = 1.75
+"""A cheat rarely comes alone, so this many times as many are drawn once one has been convicted."""
 FAVOURED_ROUNDS = 4
 LIVELY_BLOCKS = 12
 """Peers seen this lately lead first. To bar honest ones, the hostile must lead as many blocks in a row."""
@@ -145,9 +148,35 @@ class View:
         """With so few contributors, an auditor may find no input but its own."""
         return len(self.grid.place) - len(self.benched) < 3
 
+    @property
+    def _audit_rate(self) -> float:
+        return min(1.0, self.run.rules.audit_rate * (WATCH_FACTOR if self.watching else 1))
+
+    @cached_property
+    def quiet(self) -> frozenset[PeerId]:
+        """Voters that have left, or have signed no certificate lately."""
+        state, oldest = self.state, self.state.height - LIVELY_BLOCKS
+        return frozenset(p for p in self.grid.voters if p in state.away or state.seen[p] <= oldest)
+
+    @cached_property
+    def on_duty(self) -> frozenset[PeerId]:
+        """Auditors that a mesh draws in public, since secret draws among so few give too many or none.
+
+        They outnumber the hostile, or are so many that all of them being hostile is out of reach.
+        """
+        if not self.meshed:
+            return frozenset()
+        voters, seed = self.grid.voters, derive("duty", self.state.beacon)
+
+        def rank(peer: PeerId) -> tuple[bool, bytes]:
+            return peer in self.quiet or self.effort(peer) < FULL_EFFORT, digest(seed + peer.to_bytes(8))
+
+        enough = min(len(voters) * HOSTILE_PERCENT // 100 + 1, SAFE_DUTY)
+        return frozenset(sorted(voters, key=rank)[: max(enough, round(self._audit_rate * len(voters)))])
+
     def audit_share(self, round: int) -> float:
         """The share of voters drawn to audit a gradient. Each failed round doubles it."""
-        calm = max(self.run.rules.audit_rate, MIN_EXPECTED_AUDITS / len(self.grid.voters))
+        calm = max(self._audit_rate, MIN_EXPECTED_AUDITS / len(self.grid.voters))
         return 1.0 if self.alert else min(1.0, calm * (1 << min(round, 32)))
 
     @property
@@ -158,14 +187,14 @@ class View:
     def ticket_message(self) -> bytes:
         return self.domain.ticket(self.height, self.state.beacon)
 
-    def is_drawn(self, ticket: bytes, round: int) -> bool:
-        return ticket_lot(ticket) < self.audit_share(round)
+    def is_drawn(self, peer: PeerId, ticket: bytes, round: int) -> bool:
+        return peer in self.on_duty or ticket_lot(ticket) < self.audit_share(round)
 
     def check_audit(self, signed: Signed, round: int) -> AuditNote:
         note = read_as(signed, AuditNote)
         require(note.height == self.height and signed.signer in self.grid.voters, "an audit from elsewhere")
         require(note.target != signed.signer or self.allows_self_audit, "a self-audit")
-        require(self.is_drawn(note.ticket, round), "an audit by a peer that was not drawn")
+        require(self.is_drawn(signed.signer, note.ticket, round), "an audit by a peer that was not drawn")
         self.check_signed(signed)
         self.check_bls([signed.signer], self.ticket_message, note.ticket)
         return note

@@ -1,0 +1,106 @@
+"""One peer's gradient, recomputed while the exchange runs and compared with its inputs in the tiles."""
+
+from collections.abc import Callable
+from functools import partial
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid
+from swarmgrad.numeric.codec import Floats
+from swarmgrad.protocol import evidence
+from swarmgrad.protocol.blocks import Signed
+from swarmgrad.protocol.column import HeldTile
+from swarmgrad.protocol.context import Scope
+from swarmgrad.protocol.jobs import Recompute
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.services import Services
+from swarmgrad.protocol.stage import Stage
+from swarmgrad.protocol.statements import Accusation, Charge
+
+
+class Audit:
+    def __init__(
+        self,
+        stage: Stage,
+        services: Services,
+        scope: Scope,
+        target: PeerId,
+        passed: Callable[[], None],
+        *,
+        wide: bool,
+    ) -> None:
+        """A `wide` audit can check any column. `passed` runs once the input to my own is found right."""
+        self._stage, self._court, self._fetcher = stage, services.court, services.fetcher
+        self._scope, self._passed = scope, passed
+        self.target, self.wide = target, wide
+        self.found: list[HeldTile] = []
+        """The tiles of my own column in which I have found the target."""
+        self._attempt: Scope | None = None
+        self._gradient: Floats | None = None
+        self._inputs: list[tuple[int, Signed, Blob]] = []
+        self._withheld: dict[bytes, Accusation] = {}
+
+    def recompute(self) -> None:
+        def recomputed(gradient: Floats | None) -> None:
+            self._gradient = gradient
+            self._compare()
+
+        stage = self._stage
+        if self._attempt is None:
+            self._attempt = self._scope.child()
+            subject = stage.step, self.target, stage.view.effort(self.target), stage.model.state_hash
+            column = None if self.wide else stage.column
+            self._attempt.run(Recompute(*subject, column, stage.grid.columns), recomputed)
+
+    def postpone(self) -> None:
+        """Drop a recomputation that has not ended. An input that turns up will start it again."""
+        if self._attempt and self._gradient is None and not (self._inputs or self._withheld):
+            self._attempt.close()
+            self._attempt = None
+
+    def inspect(self, held: HeldTile, attestation: Signed | None, *, thorough: bool) -> None:
+        """Check the target's input to a tile and, if `thorough`, the tile as well."""
+        stage, tile = self._stage, held.tile
+        index = [given.signer for given in tile.inputs].index(self.target)
+        if tile.column == stage.column:
+            self.found.append(held)
+
+        def demand(name: bytes, inputs: int, then: Callable[[Blob], None]) -> None:
+            def obtained(blob: Blob) -> None:
+                self._withheld.pop(name, None)
+                then(blob)
+
+            self._withheld[name] = Accusation(stage.height, Charge.WITHHOLDING, held.signed, suspect=index)
+            size = inputs * stage.codec.size("input")
+            self._fetcher.get(name, size, self._scope, obtained, [held.signed.signer], exclusive=True)
+
+        def second_audit() -> None:
+            demand(tile.bundle, len(tile.inputs), partial(self._court.reaudit, held.signed, attestation))
+
+        def compare(blob: Blob) -> None:
+            self._inputs.append((tile.column, tile.inputs[index], blob))
+            self._compare()
+            if thorough:
+                second_audit()
+
+        try:
+            given = evidence.check_input(stage.view, tile.inputs[index], tile)
+        except Invalid:
+            # The owner has listed an input that nobody signed, and its bundle will prove the tile wrong.
+            return second_audit()
+        self.recompute()
+        return demand(given.digest, 1, compare)
+
+    def _compare(self) -> None:
+        while self._gradient is not None and self._inputs:
+            column, signed, blob = self._inputs.pop()
+            self._court.examine(
+                Accusation(self._stage.height, Charge.GRADIENT, signed),
+                [blob],
+                self._passed if column == self._stage.column else None,
+                self._gradient[column] if self.wide else self._gradient,
+            )
+
+    def challenge(self) -> None:
+        """An owner that has kept its inputs from me must show them to others. I may have one such case."""
+        for challenge in list(self._withheld.values())[:1]:
+            self._court.file(challenge)
