@@ -42,7 +42,7 @@ class Auditor:
         self._wanted: dict[bytes, list[Audit]] = {}
         """Planned tiles of other columns that may hold a target's input, by fingerprint."""
 
-        slow = view.effort(ctx.me) < FULL_EFFORT
+        self._slow = slow = view.effort(ctx.me) < FULL_EFFORT
         large = len(stage.grid.voters) >= MIN_THRIFTY_VOTERS
         pressed = contributor.compute_bound if large and view.audit_share(0) < 0.5 else contributor.dominant
         self._thrifty = slow or (pressed and not view.alert)
@@ -60,13 +60,13 @@ class Auditor:
         return me in stage.grid.voters and stage.view.is_drawn(me, self._ticket, stage.round)
 
     @property
-    def _free(self) -> bool:
+    def may_overrun(self) -> bool:
         """I may compute more than one gradient. A failed round may have lacked nothing but audits."""
-        return not self._thrifty or self._stage.round > 0
+        return not self._thrifty or self._stage.round > self._slow
 
     @property
     def active(self) -> bool:
-        return self._volunteering or self._needed or (self._free and self._drawn)
+        return self._volunteering or self._needed or (self.may_overrun and self._drawn)
 
     @property
     def _wide(self) -> bool:
@@ -88,7 +88,7 @@ class Auditor:
         if not any(audit.found for audit in self._audits):
             present = _senders(ready) if column.reported else set()
             hopeful = self._audits and self._audits[-1].target in present
-            if self._free and not hopeful and (target := self._choose(present)) is not None:
+            if self.may_overrun and not hopeful and (target := self._choose(present)) is not None:
                 self._begin(target)
             for audit in self._audits[-1:]:
                 self._inspect(audit, ready)

@@ -14,6 +14,8 @@ from swarmgrad.protocol.statements import Effort, Input
 COMPUTE_BOUND_SHARE = 0.35
 """Above this share of a step, a second gradient no longer hides behind the exchange."""
 DOMINANCE = 4
+MIN_DOMINANT_SECONDS = 0.5
+"""Shorter steps jitter by as much as an audit takes, and are not worth giving up gradients for."""
 TIMELY_SHARE = 0.5
 """A gradient that takes at most this share of a step is not what makes its peer late."""
 HOPEFUL_SHARE = 0.9
@@ -37,8 +39,8 @@ class Contributor:
     def dominant(self) -> bool:
         """My gradient far outlasts the exchange, which I judge by waits that no audit lengthens."""
         pace = self._ctx.pace
-        half_exchange = pace.typical("attest", 0) + pace.typical("prepare", inf) + pace.typical("commit", 0)
-        return self._seconds > DOMINANCE * 2 * half_exchange
+        half_exchange = pace.typical("attest", 0) + pace.typical("agreement", inf)
+        return self._seconds > max(DOMINANCE * 2 * half_exchange, MIN_DOMINANT_SECONDS)
 
     def begin(self, stage: Stage, auditing: bool, then: Callable[[], None]) -> None:
         """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""

@@ -7,7 +7,7 @@ from swarmgrad.protocol.agreement import Agreement
 from swarmgrad.protocol.grid import quorum
 from swarmgrad.protocol.leader import IDLE_SECONDS
 from swarmgrad.protocol.ledger import REDRAW_ROUND
-from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import Vote
 
@@ -18,6 +18,8 @@ GRACE = 0.5
 """After a reminder, the leader or its deputy has this share of my patience to answer it."""
 SLICES = "slices"
 """The wait for a proposal's slices. It is rarely the leader's fault, and a new round would not shorten it."""
+AUDITS = "audits"
+"""The wait for a proposal, where audits follow their auditors' own gradients and so take as long again."""
 COLLECTORS = 8
 OUTLIER = 4
 """A wait counts for at most this many times my patience, so that a pause does not set the next timeout."""
@@ -65,9 +67,8 @@ class Pacemaker:
                 self._own_seconds = min(worked, OUTLIER * ctx.step_seconds)
             usual = ctx.pace.typical(what, max(0.5, self._own_seconds))
             least = self._own_seconds / (1.5 if what == SLICES else 4)
-            if what == "proposal" and (stage.round or stage.view.alert):
-                # Audits that follow their auditors' own gradients take as long again.
-                least = self._own_seconds
+            if what == AUDITS:
+                least = max(least, min(self._own_seconds, FULL_EFFORT * ctx.pace.typical("gradient", 0)))
             self._patience = max(MIN_PATIENCE_SECONDS, 2 * usual, least) * backoff(stage, self._timeouts)
             self._timer.after(self._patience + (0 if stage.training else IDLE_SECONDS), self._remind)
 

@@ -207,6 +207,8 @@ class Peer:
             if block.work and marks["commit"] and (self._committed_at is not None or block.step == 1):
                 seconds = ctx.now - (self._committed_at or height.stage.started)
                 ctx.pace.record("step", min(seconds, OUTLIER * ctx.step_seconds))
+            if block.work and "proposal" in marks:
+                ctx.pace.record("agreement", marks["commit"] - marks["proposal"])
             height.stage.close()
         self._auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         self._height = None
