@@ -11,7 +11,7 @@ from swarmgrad.protocol.cell import Cell
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantHeader, WantTile
-from swarmgrad.protocol.pacemaker import AUDITS, SLICES, Pacemaker
+from swarmgrad.protocol.pacemaker import AUDITS, EMPTY_PREPARE, SLICES, Pacemaker
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.stage import Stage
@@ -206,7 +206,7 @@ class Height:
         if agreement.candidate and agreement.candidate.block.work:
             return "prepare" if agreement.prevoted else SLICES
         if agreement.candidate:
-            return "empty prepare"
+            return EMPTY_PREPARE
         if self._plan and self._plan[1].round == stage.round:
             return AUDITS if self.auditor.may_overrun else "proposal"
         if not stage.training:

@@ -20,6 +20,7 @@ SLICES = "slices"
 """The wait for a proposal's slices. It is rarely the leader's fault, and a new round would not shorten it."""
 AUDITS = "audits"
 """The wait for a proposal, where audits follow their auditors' own gradients and so take as long again."""
+EMPTY_PREPARE = "empty prepare"
 COLLECTORS = 8
 OUTLIER = 4
 """A wait counts for at most this many times my patience, so that a pause does not set the next timeout."""
@@ -57,7 +58,8 @@ class Pacemaker:
             self._round, self._wishes, self._collector = stage.round, 0, None
         elif what == self._waiting:
             return
-        elif self._waiting:
+        elif self._waiting and not (what == EMPTY_PREPARE and stage.training):
+            # A redraw ends a wait only when it has timed out, so that time would compound.
             ctx.pace.record(self._waiting, min(ctx.now - self._since, OUTLIER * self._patience))
         self._waiting, self._since = what, ctx.now
         self._timer.close()

@@ -61,7 +61,9 @@ class Planner:
         return tuple(self._tiles(column) for column in range(grid.columns))
 
     def _viable(self, column: int) -> bool:
-        enough_rows = len(self._tiles(column)) >= MIN_ROW_SHARE * self._stage.grid.rows
+        tiles, rows = len(self._tiles(column)), self._stage.grid.rows
+        # Once a round has failed, no more tiles are likely, and a third may have enough contributors.
+        enough_rows = 3 * tiles > rows if self._stage.round else tiles >= MIN_ROW_SHARE * rows
         return enough_rows and self._reports[column] >= self._needed(column)
 
     def on_claim(self, signed: Signed, claim: Claim) -> None:
