@@ -12,7 +12,6 @@ The exit status is 1 if a cell is faulty, and otherwise 2 if a liar is free.
 """
 
 import argparse
-import gc
 import json
 import resource
 import subprocess
@@ -84,8 +83,6 @@ def parse_attack(text: str) -> tuple[str, dict[str, Any]]:
 
 def in_simulator(cell: Cell, folder: Path) -> Outcome:
     name, settings = parse_attack(cell.attack)
-    # A full collection walks every peer's objects, so with many peers it must be rare.
-    gc.set_threshold(1000 * cell.peers, 10, 5)
     skirmish = Skirmish(
         None if name == CALM else name, cell.peers, cell.max_steps, cell.seed, settings,
         gradient_seconds=cell.gradient_seconds, task_options={"floats": cell.floats}, archive=True,

@@ -58,6 +58,14 @@ def test_an_old_false_accusation_is_refuted_by_replaying_the_steps_since():
     assert skirmish.banned == {7: "false accusation"}
 
 
+@pytest.mark.parametrize("age", [0, 10])
+def test_a_false_accuser_that_hides_its_exhibit_is_refuted_by_the_accused(age):
+    settings = {"exhibits": False, "age": age}
+    skirmish = Skirmish("cry-wolf", PEERS, steps=60, settings=settings, rules=RELAYED).run_until_caught()
+    assert_unharmed(skirmish)
+    assert skirmish.banned == dict.fromkeys(skirmish.attackers, "false accusation")
+
+
 def test_a_liar_that_hides_its_inputs_loses_its_tile():
     skirmish = Skirmish("hoard", 8, steps=40).run()
     assert_unharmed(skirmish)

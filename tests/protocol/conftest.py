@@ -1,5 +1,8 @@
 """A ledger without a network, whose tests sign whatever they like in anybody's name."""
 
+from functools import partial
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -7,7 +10,7 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.fakes import FakeVerifier
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.protocol import bitmap, cases, evidence, ledger
+from swarmgrad.protocol import bitmap, cases, evidence, juries, ledger
 from swarmgrad.protocol.blocks import Block, Certificate, Phase, SliceResult, Verdict, encode
 from swarmgrad.protocol.statements import Accusation, Charge, Claim, Input, Recipe, Tile, tile_seed
 
@@ -33,20 +36,22 @@ class Courtroom:
         signatures = [self.identities[peer].bls_sign(message) for peer in signers]
         return Certificate(0, bitmap.pack(signers), self.view.verifier.bls_combine(signatures))
 
-    def commit(self, *entries):
-        """Add a block without a step, and return what it did."""
+    def commit(self, *entries, idle=False, redraw=False):
+        """Add a block, and return what it did. It holds no work, but the courts take it for a step."""
         view, state = self.view, self.state
         beacon = self.identities[view.leader(0)].bls_sign(view.domain.beacon(view.height, state.beacon))
         block = Block(
             view.height, 0, state.tip, self._parent, beacon, state.step, HASH, None, None, False, entries
         )
-        self.view = ledger.extend(view, encode(block))
+        summon = partial(cases.summon, idle=idle, redraw=redraw)
+        with patch.object(cases, "summon", lambda view, state, **_: summon(view, state)):
+            self.view = ledger.extend(view, encode(block))
         vote = view.domain.vote(view.height, 0, Phase.COMMIT, self.state.tip)
         self._parent = self.certify(view.grid.voters, vote)
         return [(news.event, news.peer) for news in self.view.news]
 
-    def wait(self, blocks):
-        return [news for _ in range(blocks) for news in self.commit()]
+    def wait(self, blocks, **kind):
+        return [news for _ in range(blocks) for news in self.commit(**kind)]
 
     def gradient(self, peer):
         return np.random.default_rng(peer).normal(size=self.view.run.calibration.floats).astype(np.float32)
@@ -94,9 +99,13 @@ class Courtroom:
     def verdict(self, accusation, finding, jurors=None):
         case = self.state.cases[accusation.digest]
         if jurors is None:
-            jurors = case.panels[-1][: cases.votes_needed(case, case.panels[-1])]
+            jurors = (
+                case.panels[-1][: juries.votes_needed(case, case.panels[-1])]
+                if case.panels
+                else case.examiners
+            )
         ballot = self.view.domain.ballot(accusation.digest, finding)
-        return Verdict(accusation.digest, finding, self.certify(jurors, ballot))
+        return Verdict(accusation.digest, finding, self.certify(jurors, ballot), final=bool(case.panels))
 
 
 @pytest.fixture

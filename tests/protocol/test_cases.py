@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import bitmap, cases
+from swarmgrad.protocol import bitmap, cases, juries
 from swarmgrad.protocol.blocks import Equivocation, Finding
 from swarmgrad.protocol.grid import hostile_odds
 from swarmgrad.protocol.state import FIRST_SUSPENSION_BLOCKS
@@ -44,7 +44,7 @@ def equivocation(court, peer):
 
 def test_accusations_alone_ban_nobody(court):
     court.commit(*(court.accusation(accuser, court.input(1)[0]) for accuser in range(2, 20)))
-    court.wait(LIFE + 10)
+    court.wait(LIFE + 18 * juries.BENCH_SIZE)
     assert not court.state.banned and not court.state.cases and not court.view.benched
 
 
@@ -142,10 +142,26 @@ def test_a_verdict_needs_enough_drawn_jurors(large_court):
     accusation = accuse(court)
     (jury,) = court.state.cases[accusation.digest].panels
     outsiders = [peer for peer in range(200) if peer not in jury]
-    assert len(set(jury)) == cases.JURY_SIZE
-    for jurors in jury[:35], outsiders, [*jury[:35], outsiders[0]], [*jury[:36], outsiders[0]]:
+    assert len(set(jury)) == juries.JURY_SIZE
+    spread = [*jury[:24], *jury[-12:]]
+    for jurors in jury[:24], spread[:35], outsiders, [*spread[:35], outsiders[0]], [*jury[:36], outsiders[0]]:
         refused(court, "enough jurors", court.verdict(accusation, Finding.GUILTY, jurors))
-    assert court.commit(court.verdict(accusation, Finding.GUILTY, jury[:36])) == [("banned", 1)]
+    assert court.commit(court.verdict(accusation, Finding.GUILTY, spread)) == [("banned", 1)]
+
+
+def test_the_first_jurors_decide_alone_if_nearly_all_agree(large_court):
+    court = large_court
+    accusation = accuse(court)
+    called = juries.called(court.state.cases[accusation.digest])
+    assert len(called) == juries.BENCH_SIZE
+    assert court.commit(court.verdict(accusation, Finding.GUILTY, called[-25:])) == [("banned", 1)]
+
+
+def test_the_whole_jury_is_called_if_the_first_cannot_decide(large_court):
+    court = large_court
+    accusation = accuse(court)
+    court.wait(juries.URGENT_WIDENING_BLOCKS)
+    assert len(juries.called(court.state.cases[accusation.digest])) == juries.JURY_SIZE
 
 
 def test_votes_from_two_juries_do_not_add_up(large_court):
@@ -166,6 +182,7 @@ def test_a_small_swarm_convicts_with_over_a_third(court):
 
 def test_ballots_count_only_for_their_case_their_finding_and_their_signers(court):
     accusation, other = accuse(court), accuse(court, 2, 3)
+    court.wait(juries.WIDENING_BLOCKS, idle=True)
     acquittal = court.verdict(accusation, Finding.INNOCENT)
     few = court.verdict(accusation, Finding.GUILTY, [2, 3, 4])
     for forged in [
@@ -179,29 +196,90 @@ def test_ballots_count_only_for_their_case_their_finding_and_their_signers(court
 
 
 def test_a_leader_cannot_try_accusations_until_it_likes_the_jury(large_court):
-    court, juries = large_court, set()
+    court, drawn = large_court, set()
     start = court.view
     for accused in 1, 2, 3:
         court.view, court._parent = start, None
         accusation = accuse(court, accused=accused)
-        juries.add(court.state.cases[accusation.digest].panels)
-    assert len(juries) == 1
+        drawn.add(court.state.cases[accusation.digest].panels)
+    assert len(drawn) == 1
 
 
 @pytest.mark.parametrize("peers", [60, 240, 1000, 100_000])
 def test_a_hostile_jury_is_out_of_reach(peers):
-    assert hostile_odds(peers, cases.JURY_SIZE, cases.JURY_VOTES) < 1e-14
+    first = hostile_odds(peers, juries.BENCH_SIZE, juries.BENCH_VOTES)
+    assert first + hostile_odds(peers, juries.JURY_SIZE, juries.JURY_VOTES) < 1e-14
 
 
 def test_sham_cases_neither_shield_a_liar_nor_delay_its_trial_for_long(large_court):
     court, allies = large_court, range(170, 200)
     shams = [court.accusation(ally, court.input(1, effort=1)[0]) for ally in allies]
     court.commit(*shams, real := court.accusation(0, court.input(1)[0]))
-    assert sum(bool(case.panels) for case in court.state.cases.values()) == 3
+    assert sum(bool(case.panels) for case in court.state.cases.values()) == 1
     refused(court, "enough jurors", court.verdict(real, Finding.GUILTY, range(200)))
-    court.wait(10)
+    court.wait(juries.WIDENING_BLOCKS)
+    assert decide(court, real, Finding.GUILTY) == []
+    assert 1 in court.view.benched
+    court.wait(4)
     assert decide(court, real, Finding.GUILTY) == [("banned", 1)]
     assert not court.state.cases
+
+
+def storm(court):
+    """Fills the line with small charges against thirty peers."""
+    made = [court.accusation(ally, court.input(ally - 100)[0], gross=False) for ally in range(170, 200)]
+    court.commit(*made)
+    return made
+
+
+def test_a_storm_calls_a_bounded_share_of_the_swarm_and_every_case_is_tried_in_the_end(large_court):
+    court, blocks, jurors = large_court, 0, 0
+    storm(court)
+    while court.state.cases:
+        sitting = [case for case in court.state.cases.values() if case.panels]
+        blocks, jurors = blocks + 1, jurors + sum(case.sitting for case in sitting)
+        assert jurors <= juries.BENCH_SIZE + blocks * 200 / juries.VOTERS_PER_JUROR
+        court.commit(*(court.verdict(case.accusation, Finding.INNOCENT) for case in sitting))
+    assert blocks < 170
+
+
+def test_a_case_that_examiners_uphold_passes_the_line(large_court):
+    court = large_court
+    storm(court)
+    real = accuse(court, gross=False)
+    examiners = court.state.cases[real.digest].examiners
+    refused(court, "enough jurors", court.verdict(real, Finding.GUILTY, examiners[:1]))
+    refused(court, "another stage", replace(court.verdict(real, Finding.GUILTY), final=True))
+    assert decide(court, real, Finding.GUILTY) == []
+    assert court.view.benched == {1}
+    assert decide(court, real, Finding.GUILTY) == [("banned", 1)]
+
+
+def test_examiners_punish_nobody_and_acquit_nobody(large_court):
+    court = large_court
+    storm(court)
+    real = accuse(court, gross=False)
+    dismissal = court.verdict(real, Finding.INNOCENT)
+    assert court.commit(dismissal) == []
+    refused(court, "enough jurors", dismissal)
+    court.wait(1)
+    while not court.state.cases[real.digest].panels:
+        court.wait(1)
+    assert court.state.height < 170
+    assert ("banned", 1) in decide(court, real, Finding.GUILTY)
+
+
+def test_an_owner_whose_tile_examiners_find_wrong_loses_it_until_the_trial(large_court):
+    court = large_court
+    owner = next(peer for peer in range(1, 60) if court.view.grid.rows_owned(peer))
+    storm(court)
+    court.commit(accusation := court.accusation(0, court.tile(owner)[0], Charge.TILE))
+    court.commit(second := court.accusation(60, court.tile(owner)[0], Charge.TILE))
+    court.wait(juries.WIDENING_BLOCKS)
+    waiting = next(made for made in (accusation, second) if court.state.cases[made.digest].examiners)
+    assert court.view.grid.rows_owned(owner)
+    decide(court, waiting, Finding.GUILTY)
+    assert not court.view.grid.rows_owned(owner)
 
 
 def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(court):
@@ -272,6 +350,12 @@ def test_an_unanswered_challenge_suspends_once_and_never_bans(court):
     assert court.wait(cases.TERMS * cases.CHALLENGE_TERM_BLOCKS) == [("suspended", 1)]
     assert not court.view.grid.rows_owned(1) and 1 in court.view.grid.voters
     refused(court, "suspended already", challenge(court, 5))
+
+
+def test_quick_empty_blocks_cost_nobody_its_role(court):
+    court.commit(challenge(court), court.accusation(2, court.input(3)[0]))
+    assert court.wait(2 * LIFE, redraw=True) == [] and len(court.state.cases) == 2
+    assert court.wait(LIFE, idle=True) == [] and not court.state.cases
 
 
 @pytest.mark.parametrize("finding", list(Finding))

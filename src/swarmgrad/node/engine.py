@@ -121,6 +121,18 @@ class Engine:
         return codec.take(job.column, gradient)
 
     @perform.register
+    def _reproduce(self, job: jobs.Reproduce) -> Blob | None:
+        given, floats = job.given, self.run.calibration.floats
+        whole = self._recompute(jobs.Recompute(given.step, job.peer, given.effort, given.state_hash, 0, 1))
+        if whole is None:
+            return None
+        codec, seed = (
+            Codec(floats, given.columns, self.run.precision),
+            self.run.batch_seed(given.step, job.peer),
+        )
+        return Blob.of(codec.encode(whole[:floats], seed)[given.column])
+
+    @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
         view, bundle = job.view, Blob.of(b"".join(blob.data for blob in job.inputs))
         parts = evidence.split(bundle.data, len(job.inputs))

@@ -115,6 +115,8 @@ class Verdict(Record, tag="verdict", frozen=True):
     case: Digest
     finding: Finding
     certificate: Certificate
+    final: bool = True
+    """It is a jury's, and not that of the examiners of a waiting case."""
 
 
 class Equivocation(Record, tag="equivocation", frozen=True):

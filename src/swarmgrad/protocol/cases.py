@@ -1,13 +1,11 @@
-"""Ledger rules for accusations, juries and punishments."""
+"""Ledger rules for accusations, verdicts and punishments."""
 
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from swarmgrad.crypto import draws
-from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import bitmap, evidence
+from swarmgrad.protocol import bitmap, evidence, juries
 from swarmgrad.protocol.blocks import Equivocation, Finding, Signed, Verdict, require
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.state import Case, News, State
@@ -18,10 +16,9 @@ LIMITATION_BLOCKS = 32
 """How long after a statement it may be accused. Peers keep at least this many steps of history."""
 CHALLENGE_BLOCKS = 4
 """A tile's owner keeps its inputs this long, so a challenge must be in an earlier block."""
-JURY_SIZE, JURY_VOTES = 60, 36
-EXAMINERS, EXAMINER_VOTES = 3, 2
 TERM_BLOCKS, CHALLENGE_TERM_BLOCKS = 8, 4
 TERMS = 4
+"""A case gets so many panels. Blocks that only redraw the grid are not counted in a term."""
 OVERDUE_BLOCKS = 4
 """A sound case takes one or two blocks, so a jury that has sat this long suggests a sham."""
 ALERT_BLOCKS = 8
@@ -32,17 +29,6 @@ MAX_VETOES = 6
 
 EQUIVOCATION = "two versions of one message"
 _NAMES = {Charge.GRADIENT: "wrong gradient", Charge.TILE: "wrong tile", Charge.SLICE: "wrong slice"}
-
-
-def votes_needed(case: Case, panel: tuple[PeerId, ...]) -> int:
-    if case.charge is Charge.WITHHOLDING:
-        return min(EXAMINER_VOTES, len(panel))
-    # A panel smaller than a full jury is the whole swarm, in which more than a third cannot all be hostile.
-    return JURY_VOTES if len(panel) == JURY_SIZE else max(2, len(panel) // 3 + 1)
-
-
-def decides(case: Case, signers: set[PeerId]) -> bool:
-    return any(len(signers.intersection(panel)) >= votes_needed(case, panel) for panel in case.panels)
 
 
 def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> list[News]:
@@ -67,7 +53,8 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     # A charge of poison acts before its trial, if it comes from a peer that has never lost a case.
     poison = accusation.gross and accusation.charge in (Charge.GRADIENT, Charge.TILE)
     credible = poison and term is None
-    heeded = credible and view.trusting
+    moot = accusation.charge is Charge.GRADIENT and target in view.benched
+    heeded = credible and view.trusting and not moot
     case = Case(
         signed, accusation.charge, accusation.gross, accused, step, state.height,
         credible=credible, heeded=heeded,
@@ -77,8 +64,14 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
         state.suspend(accuser, "challenger", doubling=False)
         return []
     if heeded:
-        state.alert_until = state.height + ALERT_BLOCKS
+        _raise_alert(state, subject)
     return [News("accused", target, _NAMES[accusation.charge], case)]
+
+
+def _raise_alert(state: State, lie: Input | Tile | Recipe) -> None:
+    """An old lie counts for less, or a line of trials would keep everybody auditing while it drains."""
+    since = min(state.height, lie.height + OVERDUE_BLOCKS)
+    state.alert_until = max(state.alert_until, since + ALERT_BLOCKS)
 
 
 def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> None:
@@ -130,18 +123,25 @@ def rule(view: View, state: State, verdict: Verdict) -> list[News]:
     if case is None:
         raise Invalid("a verdict without an open case")
     signers = set(bitmap.unpack(verdict.certificate.signers))
+    require(verdict.final == bool(case.panels), "a verdict for another stage of the case")
     require(
-        signers <= set().union(*case.panels) and decides(case, signers), "a verdict without enough jurors"
+        signers <= juries.judges(case) and juries.decides(case, signers), "a verdict without enough jurors"
     )
     view.check_bls(signers, view.domain.ballot(verdict.case, verdict.finding), verdict.certificate.signature)
 
+    if not verdict.final:
+        state.cases[verdict.case] = replace(case, hearing=verdict.finding, examiners=())
+        return []
     del state.cases[verdict.case]
     if case.charge is Charge.WITHHOLDING:
         return []
+    if verdict.finding is not Finding.INNOCENT:
+        state.juror_debt -= case.sitting
     grounds = grounds_for_ban(case.charge, verdict.finding, gross=case.gross)
     if verdict.finding is Finding.GUILTY:
         if case.charge is not Charge.SLICE:
-            state.alert_until, state.watch_until = state.height + ALERT_BLOCKS, state.height + WATCH_BLOCKS
+            _raise_alert(state, evidence.subject_of(accusation_of(case)))
+            state.watch_until = state.height + WATCH_BLOCKS
         return [news for peer in case.accused for news in _ban(state, peer, grounds, case)]
     _doubt(state, case)
     if verdict.finding is Finding.SLOPPY:
@@ -187,36 +187,33 @@ def _expire(state: State, case: Case) -> list[News]:
     return [News("suspended", case.accused[0], "owner: it did not answer a challenge", case)]
 
 
-def summon(view: View, state: State) -> list[News]:
-    """Start the oldest waiting trials, redraw hung juries, and expire what four juries could not decide."""
+def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[News]:
+    """Widen and redraw hung juries, expire what four could not decide, and start the trials that are due.
+
+    An `idle` block is made while the swarm does not train. It can be far quicker than a step, and so a case
+    that expires in one punishes nobody.
+    """
     news: list[News] = []
     voters = sorted(view.grid.voters - state.banned) if state.cases else []
-    starts = dict.fromkeys((False, True), max(2, len(voters) // 64))
     for key, case in list(state.cases.items()):
-        challenge = case.charge is Charge.WITHHOLDING
         if case.accused[0] in state.banned:
             del state.cases[key]
-        elif case.redraw_at > state.height:
-            if len(case.panels) == 1 and case.redraw_at - state.height == TERM_BLOCKS - OVERDUE_BLOCKS:
+        elif case.panels and not redraw:
+            aged = replace(case, age=case.age + 1)
+            if len(case.panels) == 1 and aged.age == OVERDUE_BLOCKS and not case.upheld:
                 _doubt(state, case)
-        elif len(case.panels) == TERMS:
-            del state.cases[key]
-            news += _expire(state, case)
-        elif case.panels or starts[challenge]:
-            starts[challenge] -= not case.panels
-            state.cases[key] = _with_new_panel(state, case, voters)
+            if aged.age < (CHALLENGE_TERM_BLOCKS if case.charge is Charge.WITHHOLDING else TERM_BLOCKS):
+                widened = replace(aged, sitting=len(case.panels[-1]))
+                state.cases[key] = widened if juries.is_hung(state, aged) else aged
+            elif len(case.panels) < TERMS:
+                state.cases[key] = juries.with_new_panel(state, case, voters)
+            else:
+                del state.cases[key]
+                news += [] if idle else _expire(state, case)
+    juries.start_challenges(state, voters)
+    juries.start_trials(state, voters, idle=idle)
+    juries.call_examiners(state, voters)
     return news
-
-
-def _with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
-    # A leader knows its beacon early, so the seed holds nothing that its allies could try many values of.
-    seed = derive("jury", state.beacon, case.accuser)
-    if case.charge is Charge.WITHHOLDING:
-        others = [peer for peer in voters if peer not in (case.accuser, *case.accused)] or voters
-        panel, term = draws.sample(others, EXAMINERS, seed), CHALLENGE_TERM_BLOCKS
-    else:
-        panel, term = draws.sample(voters, JURY_SIZE, seed), TERM_BLOCKS
-    return replace(case, panels=(*case.panels, tuple(panel)), redraw_at=state.height + term)
 
 
 def accusation_of(case: Case) -> Accusation:

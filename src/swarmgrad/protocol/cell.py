@@ -37,9 +37,13 @@ class Cell:
         return all(owner.gather.hopeless for owner in self.owned.values())
 
     def begin(self) -> None:
-        if self._stage.training:
+        stage, contributor, juror = self._stage, self._services.contributor, self._services.court.juror
+        auditing = self.auditor.replaces_gradient
+        judging = juror.plan(pressed=stage.training and contributor.compute_bound, auditing=auditing)
+        if stage.training:
             self._excuse_unauditable()
-            self._services.contributor.begin(self._stage, self.auditor.replaces_gradient, self._contributed)
+            contributor.begin(stage, auditing or judging, self._contributed)
+        juror.work()
 
     def _contributed(self) -> None:
         """Every wait has a denominator. This is the fallback for when even that is never reached.

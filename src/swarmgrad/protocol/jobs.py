@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.blocks import Commit, Outcome, Record, Signed, Work
 from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.statements import Accusation, Certified, Recipe
+from swarmgrad.protocol.statements import Accusation, Certified, Input, Recipe
 from swarmgrad.protocol.view import View
 
 R = TypeVar("R")
@@ -66,6 +66,16 @@ class Recompute(Job[NDArray[np.float32] | None]):
     state_hash: bytes
     column: int | None
     columns: int
+
+
+@dataclass(frozen=True)
+class Reproduce(Job[Blob | None]):
+    """Make an input of mine again, for a jury to which nobody shows it. None as for `Recompute`."""
+
+    queue = Queue.MODEL
+    deferrable = True
+    peer: PeerId
+    given: Input
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import cases, ledger
+from swarmgrad.protocol import cases, juries, ledger
 from swarmgrad.protocol.agreement import Agreement, prevote_phase
 from swarmgrad.protocol.blocks import Block, Certificate, Entry, Finding, Phase, Signed, Verdict, Work, encode
 from swarmgrad.protocol.gather import JITTER_SECONDS
@@ -32,6 +32,11 @@ DOCKETS_PER_PEER, DOCKET_BYTES_PER_PEER = 32, 1 << 19
 IDLE_SECONDS = 0.25
 AUDIT_SLACK = 0.2
 """Short enough that followers do not take this wait for a failure."""
+
+
+def idle_seconds(stage: Stage) -> float:
+    """A leader's rest before a block without a step. Terms count blocks, and jurors need time to compute."""
+    return max(IDLE_SECONDS, stage.ctx.step_seconds / 2 if stage.view.state.cases else 0)
 
 
 class Leader:
@@ -90,13 +95,13 @@ class Leader:
     def _on_ballot(self, juror: PeerId, ballot: Ballot) -> None:
         stage, key = self._stage, (ballot.case, ballot.finding)
         case = stage.view.state.cases.get(ballot.case)
-        if case and any(juror in panel for panel in case.panels):
+        if case and juror in juries.judges(case):
             if key not in self._ballots:
                 self._ballots[key] = Tally(
-                    stage.ctx, stage.view.domain.ballot(*key), 0, partial(cases.decides, case)
+                    stage.ctx, stage.view.domain.ballot(*key), 0, partial(juries.decides, case)
                 )
             if certificate := self._ballots[key].add(juror, ballot.signature):
-                self._entries[Verdict(*key, certificate)] = None
+                self._entries[Verdict(*key, certificate, final=bool(case.panels))] = None
 
     def on_vote(self, signed: Signed, vote: Vote) -> None:
         stage, agreement = self._stage, self._agreement
@@ -191,8 +196,8 @@ class Leader:
         stage, state = self._stage, self._stage.view.state
         if self._rest[0] < stage.round:
             # Dockets are sent anew to each round's leader, and need time to come.
-            self._rest = stage.round, stage.ctx.now + IDLE_SECONDS
-            stage.scope.after(IDLE_SECONDS, self.review)
+            self._rest = stage.round, stage.ctx.now + idle_seconds(stage)
+            stage.scope.after(idle_seconds(stage), self.review)
         if state.hashed_step == state.step and stage.ctx.now < self._rest[1]:
             return
         entries, _ = ledger.select_entries(stage.view, self._entries)

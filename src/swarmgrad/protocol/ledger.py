@@ -173,11 +173,11 @@ def extend(view: View, data: bytes) -> View:
     if block.parent_certificate:
         membership.note_signers(state, block.parent_certificate.signers)
     news = [news for entry in block.entries for news in _enter(view, state, entry)]
+    veto = not block.work and cases.justifies_veto(view, news)
+    state.vetoes += veto
     if block.work:
         news += _do_work(view, state, block, block.work)
-    elif cases.justifies_veto(view, news):
-        state.vetoes += 1
-    news += cases.summon(view, state)
+    news += cases.summon(view, state, redraw=block.redraw, idle=not (block.work or block.redraw or veto))
     news += membership.reseat(view, state, block)
     after = View(view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.proven)
     view.successors[tip] = after

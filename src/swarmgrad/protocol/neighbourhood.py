@@ -46,7 +46,7 @@ class Neighbourhood:
     def update(self) -> None:
         ctx, view = self._ctx, self._ctx.view
         self.seated = self._neighbours(view.grid)
-        wanted = self.seated | self._court.links()
+        wanted = self.seated | self._court.exhibits.links()
         if view.state.next_layout:
             wanted |= self._neighbours(view.grid_for(view.state.next_layout))
         if not self._in_place():

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from swarmgrad.protocol.agreement import Agreement
 from swarmgrad.protocol.grid import quorum
-from swarmgrad.protocol.leader import IDLE_SECONDS
+from swarmgrad.protocol.leader import idle_seconds
 from swarmgrad.protocol.ledger import REDRAW_ROUND
 from swarmgrad.protocol.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.stage import Stage
@@ -72,7 +72,7 @@ class Pacemaker:
             if what == AUDITS:
                 least = max(least, min(self._own_seconds, FULL_EFFORT * ctx.pace.typical("gradient", 0)))
             self._patience = max(MIN_PATIENCE_SECONDS, 2 * usual, least) * backoff(stage, self._timeouts)
-            self._timer.after(self._patience + (0 if stage.training else IDLE_SECONDS), self._remind)
+            self._timer.after(self._patience + (0 if stage.training else idle_seconds(stage)), self._remind)
 
     def _remind(self) -> None:
         self._timed_out, self._stage.overdue_round = True, self._round

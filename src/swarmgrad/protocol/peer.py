@@ -213,7 +213,7 @@ class Peer:
         self._auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         self._height = None
         self._recovery.end()
-        self._court.record(ctx.view.news)
+        self._court.exhibits.record(ctx.view.news)
         self._sync.committed(commit)
         self.replica.learn(block)
         if block.work:
@@ -262,7 +262,7 @@ class Peer:
         self._docket_due = False
         if self._height:
             entries = self._court.accusations()[:2] + self._petitions.entries()
-            ballots = self._court.ballots()
+            ballots = self._court.juror.ballots()
             if entries or ballots:
                 self._height.stage.tell_leader(
                     Docket(self.ctx.view.height, tuple(entries), tuple(ballots[:MAX_ENTRIES]))

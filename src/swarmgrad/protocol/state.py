@@ -5,7 +5,7 @@ from typing import Literal, Self
 
 from msgspec import Struct
 
-from swarmgrad.protocol.blocks import Signed
+from swarmgrad.protocol.blocks import Finding, Signed
 from swarmgrad.protocol.grid import Layout
 from swarmgrad.protocol.run import FULL_EFFORT, Member, PeerId
 from swarmgrad.protocol.statements import Charge
@@ -24,7 +24,14 @@ class Case(Struct, frozen=True):
     opened: int
     panels: tuple[tuple[PeerId, ...], ...] = ()
     """Every jury drawn so far. The case waits in line while there is none."""
-    redraw_at: int = 0
+    sitting: int = 0
+    """How many of the last jury have been called."""
+    age: int = 0
+    """In blocks, of the last jury."""
+    examiners: tuple[PeerId, ...] = ()
+    """They look at a case that waits, until they have made their finding."""
+    hearing: Finding | None = None
+    """That finding. It decides how soon the jury sits, and punishes nobody."""
     credible: bool = False
     """A gross charge of poison, by an accuser with a clean record."""
     heeded: bool = False
@@ -33,6 +40,10 @@ class Case(Struct, frozen=True):
     @property
     def accuser(self) -> PeerId:
         return self.accusation.signer
+
+    @property
+    def upheld(self) -> bool:
+        return self.hearing in (Finding.SLOPPY, Finding.GUILTY)
 
 
 class Suspension(Struct, frozen=True):
@@ -96,6 +107,8 @@ class State(Struct, kw_only=True):
     cases: dict[bytes, Case] = {}
     judged: dict[PeerId, int] = {}
     """For each peer, the height up to which its statements have been punished."""
+    juror_debt: int = 0
+    """Jurors called beyond the allowance. Those who find against the accused are taken off again."""
     alert_until: int = 0
     watch_until: int = 0
     wary_until: int = 0

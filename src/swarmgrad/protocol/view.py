@@ -68,6 +68,7 @@ class View:
         state = self.state
         hidden = {peer for peer in layout.seats if not state.members[peer].address}
         unfit = hidden | state.suspended("owner") | state.away | state.resting.keys()
+        unfit |= self._upheld(Charge.TILE)
         return grid_of(layout, frozenset(state.banned), frozenset(unfit))
 
     @property
@@ -98,14 +99,21 @@ class View:
     @cached_property
     def benched(self) -> frozenset[PeerId]:
         """Seated peers whose gradients are not wanted."""
-        accused = {
+        presumed = {
             case.accused[0]
             for case in self.state.cases.values()
             if case.charge is Charge.GRADIENT
             and case.credible
+            and case.hearing is None
             and ((case.heeded and self.trusting) or self.height <= case.opened + BRIEF_BENCH_BLOCKS)
         }
-        return frozenset(accused | self.state.suspended("contributor"))
+        return frozenset(presumed | self._upheld(Charge.GRADIENT) | self.state.suspended("contributor"))
+
+    def _upheld(self, charge: Charge) -> set[PeerId]:
+        """Those whom examiners have found against. They lose the role until their trial."""
+        return {
+            case.accused[0] for case in self.state.cases.values() if case.upheld and case.charge is charge
+        }
 
     def effort(self, peer: PeerId) -> int:
         return self.state.effort_of(peer)[0]

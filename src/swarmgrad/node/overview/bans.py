@@ -89,7 +89,7 @@ def _sentences(store: Store, view: View, block: Block, verdict: Verdict) -> Iter
 
 def _bans_in(store: Store, view: View, block: Block) -> Iterator[Ban]:
     for entry in block.entries:
-        if isinstance(entry, Verdict):
+        if isinstance(entry, Verdict) and entry.final:
             yield from _sentences(store, view, block, entry)
         elif isinstance(entry, Equivocation):
             yield Ban(

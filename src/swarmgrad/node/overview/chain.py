@@ -14,7 +14,7 @@ from swarmgrad.node.overview.report import Audits, OpenCase, PeerRow, Radius, St
 from swarmgrad.node.store import Store
 from swarmgrad.protocol import bitmap, ledger
 from swarmgrad.protocol.blocks import Block, Work, decode_block
-from swarmgrad.protocol.cases import votes_needed
+from swarmgrad.protocol.juries import votes_needed
 from swarmgrad.protocol.run import PeerId, Run
 from swarmgrad.protocol.statements import AuditNote, read_as
 from swarmgrad.protocol.view import View

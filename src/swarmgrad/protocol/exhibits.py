@@ -1,0 +1,84 @@
+"""Getting the bytes behind a case from their holder to its jurors, and onto the disks that keep a ban."""
+
+from collections.abc import Callable, Iterable, Sequence
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol import cases, evidence, juries
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.fetch import Fetcher
+from swarmgrad.protocol.jobs import ReadBlobs, SaveBlobs
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.state import Case, News
+from swarmgrad.protocol.statements import Charge
+
+SMALL_EVIDENCE_BYTES = 1 << 20
+"""Every peer keeps a ban's exhibits up to this size. Larger ones stay with jurors and archives."""
+SHARING_JURORS = 6
+
+
+def _parties(case: Case) -> list[PeerId]:
+    """Who should have the exhibits: first the one that loses the case without them."""
+    return [case.accused[0]] if case.charge is Charge.WITHHOLDING else [case.accuser, case.accused[0]]
+
+
+class Exhibits:
+    def __init__(self, ctx: Context, fetcher: Fetcher) -> None:
+        self._ctx, self._fetcher = ctx, fetcher
+        self._recorded = 0
+
+    def links(self) -> set[PeerId]:
+        """Either a holder or a juror may be unable to take calls, and jurors pass exhibits on."""
+        state, me, peers = self._ctx.view.state, self._ctx.me, set[PeerId]()
+        for case in state.cases.values():
+            jurors = juries.called(case)
+            for holder in _parties(case)[: 1 + juries.is_hung(state, case)]:
+                hidden = not state.members[holder].address
+                if me == holder:
+                    peers.update(juror for juror in jurors if hidden or not state.members[juror].address)
+                elif me in jurors:
+                    peers.update([holder, *(jurors[:SHARING_JURORS] if hidden else ())])
+        return peers
+
+    def keep(self) -> None:
+        """An accused owner has its inputs only in memory, and the case may wait in line."""
+        ctx = self._ctx
+        for case in ctx.view.state.cases.values():
+            if ctx.me in (case.accuser, *case.accused):
+                for digest, _ in evidence.exhibits(ctx.view, cases.accusation_of(case)):
+                    if blob := ctx.held(digest):
+                        ctx.hold(blob, ctx.view.height + cases.CHALLENGE_BLOCKS)
+
+    def record(self, news: Iterable[News]) -> None:
+        """Collect the exhibits behind the last block's bans, for `swarmgrad verify`."""
+        ctx = self._ctx
+        if self._recorded == ctx.view.height:
+            return
+        self._recorded = ctx.view.height
+        for case in {
+            item.case.accusation: item.case for item in news if item.event == "banned" and item.case
+        }.values():
+            wanted = evidence.exhibits(ctx.view, cases.accusation_of(case))
+            if ctx.options.archive or sum(size for _, size in wanted) <= SMALL_EVIDENCE_BYTES:
+                scope = ctx.forever.child()
+                scope.after(8 * ctx.step_seconds + 10, scope.close)
+                self.collect(case, scope, lambda _: None, juries.called(case))
+
+    def collect(
+        self, case: Case, scope: Scope, then: Callable[[list[Blob]], None], sources: Sequence[PeerId] = ()
+    ) -> None:
+        ctx, wanted = self._ctx, evidence.exhibits(self._ctx.view, cases.accusation_of(case))
+
+        def fetched(blobs: list[Blob]) -> None:
+            if case.charge is not Charge.WITHHOLDING:
+                ctx.forever.run(SaveBlobs("evidence", case.opened, blobs))
+            then(blobs)
+
+        def looked(found: list[Blob | None]) -> None:
+            pairs = zip(found, wanted, strict=True)
+            blobs = [blob for blob, (_, size) in pairs if blob and blob.size == size]
+            if len(blobs) == len(wanted):
+                then(blobs)
+            else:
+                self._fetcher.get_all(wanted, scope, fetched, sources or _parties(case))
+
+        scope.run(ReadBlobs([digest for digest, _ in wanted]), looked)
