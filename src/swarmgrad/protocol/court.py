@@ -51,7 +51,11 @@ class Court:
         ctx.forever.run(Measure(ctx.view, accusation, blobs, gradient), measured)
 
     def file(self, accusation: Accusation) -> None:
-        self._pending = [*self._pending[1 - MAX_PENDING :], self._ctx.sign(accusation)]
+        self.carry(self._ctx.sign(accusation))
+
+    def carry(self, signed: Signed) -> None:
+        """Offer an accusation to every leader until one takes it."""
+        self._pending = [*self._pending[1 - MAX_PENDING :], signed]
         self._on_change()
 
     def accusations(self) -> list[Signed]:

@@ -45,7 +45,7 @@ class Height:
             stage, promises, services.recovery.doubt, self._acceptable, self.touch, services.commit
         )
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
-        self._leader = Leader(stage, self.agreement, parent, self._flowing_plan)
+        self._leader = Leader(stage, self.agreement, parent, self._flowing_plan, services.court.carry)
         self._cell = cell = Cell(stage, services, self.touch)
         self._column, self._slices, self.auditor = cell.column, cell.slices, cell.auditor
         self._plan: tuple[Signed, Plan] | None = None

@@ -48,8 +48,12 @@ class Leader:
         agreement: Agreement,
         parent: Certificate | None,
         flowing: Callable[[], Plan | None],
+        carry: Callable[[Signed], None],
     ) -> None:
-        """`flowing` gives an earlier leader's plan if its slices are under way."""
+        """`flowing` gives an earlier leader's plan if its slices are under way.
+
+        `carry` keeps offering an accusation to later leaders.
+        """
         self._stage, self._agreement, self._parent, self._flowing = stage, agreement, parent, flowing
         self.planner = Planner(stage)
         self._notes: dict[PeerId, tuple[Signed, AuditNote]] = {}
@@ -61,6 +65,7 @@ class Leader:
         self._planned = self._proposed = self._resigned = -1
         self._keys: list[bytes] = []
         self._audits_due: float | None = None
+        self._carry, self._considered, self._withdrawn = carry, 0, False
         self._rest = (-1, 0.0)
         """The last round that I led idly, and when its wait for dockets ends."""
 
@@ -117,6 +122,8 @@ class Leader:
             return
         if vote.phase is Phase.WISH:
             subject, audit = NO_SUBJECT, None
+        elif self._withdrawn and vote.round == 0:
+            return
         elif candidate and vote.phase in (Phase.COMMIT, prevote_phase(candidate)):
             proof = agreement.lock if vote.phase is Phase.COMMIT else candidate.proposal.justification
             subject, audit = candidate.subject, proof.proof_of_audit if proof else None
@@ -146,6 +153,8 @@ class Leader:
             # An earlier round's certificate has come after my proposal, so others will not vote for that.
             if lock and (candidate := self._agreement.candidate) and candidate.subject != lock.subject:
                 self.resign()
+            elif not lock and stage.round == 0:
+                self._reconsider()
         elif lock:
             if lock.round < stage.round and (block := self._agreement.blocks.get(lock.subject)):
                 self._publish(block, lock)
@@ -160,6 +169,23 @@ class Leader:
             elif audits := self._audits():
                 self._propose(Work(stage.view.radius, slices, audits), entries)
 
+    def _reconsider(self) -> None:
+        """An accusation often comes just after the proposal. I then leave the step to a successor's veto."""
+        view, candidate = self._stage.view, self._agreement.candidate
+        if (
+            self._resigned >= 0
+            or len(self._entries) == self._considered
+            or not (candidate and candidate.block.work)
+        ):
+            return
+        self._considered = len(self._entries)
+        _, news = ledger.select_entries(view, self._entries)
+        if grounds := [item.case for item in news if item.case and cases.justifies_veto(view, [item])]:
+            # Or an accuser could tell me alone, and end my round at no risk.
+            self._carry(grounds[0].accusation)
+            self._withdrawn = True
+            self.resign()
+
     def _plan(self) -> None:
         stage, kept = self._stage, self._flowing()
         columns: tuple[TileList, ...] | None = kept.columns if kept else self.planner.plan()
@@ -171,6 +197,8 @@ class Leader:
         """The notes that the block needs. I give more audits than that a moment, as one may stop the step."""
         stage, view = self._stage, self._stage.view
         hoped = view.audit_share(0) * len(stage.grid.voters) * (0.7 if view.alert else 0.5)
+        if view.on_duty and not view.alert:
+            hoped = min(hoped, len(view.on_duty))
         if len(self._notes) < hoped:
             if self._audits_due is None:
                 delay = JITTER_SECONDS + AUDIT_SLACK * (stage.elapsed - stage.marks.get("inputs", 0))

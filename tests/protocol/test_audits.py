@@ -1,0 +1,54 @@
+"""Who audits a gradient, what an audit covers, and what an accusation stops."""
+
+import pytest
+
+from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.protocol import bitmap
+from swarmgrad.protocol.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.run import Rules
+from swarmgrad.protocol.statements import Accusation, Input, read, read_as
+
+
+def test_those_on_duty_outnumber_the_hostile_and_change_with_every_block(court):
+    rotas = set()
+    for _ in range(8):
+        court.commit()
+        assert len(court.view.on_duty) > 20 * HOSTILE_PERCENT // 100
+        rotas.add(court.view.on_duty)
+    assert len(rotas) == 8
+
+
+def test_a_swarm_beyond_a_mesh_has_nobody_on_duty(large_court):
+    assert not large_court.view.on_duty
+
+
+@pytest.mark.parametrize(("peers", "auditors"), [(4, 1), (8, 2), (16, 3), (32, 5)])
+def test_where_gradients_dominate_nobody_computes_two(peers, auditors):
+    skirmish = Skirmish(None, peers, steps=24, gradient_seconds=3).run()
+    for block in skirmish.checker.blocks[3:24]:
+        assert block.round == 0 and block.work.audits
+        assert {bitmap.count(result.contributors) for result in block.work.slices} == {peers - auditors}
+        assert skirmish.applied_at[block.step] - skirmish.applied_at[block.step - 1] < 1.25 * 3
+
+
+@pytest.mark.parametrize("rules", [Rules(), Rules(mesh_peers=8)], ids=["meshed", "relayed"])
+def test_a_liar_in_one_slice_is_accused_from_other_columns(rules):
+    skirmish = Skirmish("drift", 40, 300, settings={"slices": 1}, rules=rules, gradient_seconds=3)
+    view = skirmish.simulation.hosts[0].peer.ctx.view
+    skirmish.run_until_caught()
+    assert skirmish.banned.keys() == skirmish.attackers
+    early = skirmish.checker.blocks[: rules.layout_blocks // 2]
+    charges = [e for block in early for e in block.entries if isinstance(getattr(e, "body", None), bytes)]
+    accusers = [entry for entry in charges if isinstance(read(entry), Accusation)]
+    assert all(read_as(read(entry).statement, Input).column == 0 for entry in accusers)
+    assert any(view.grid.place[entry.signer][1] != 0 for entry in accusers)
+
+
+def test_a_leader_withdraws_a_step_that_is_accused_before_its_votes_are_in():
+    vetoes = [
+        block.round
+        for seed in range(4)
+        for block in Skirmish("drift", 20, steps=8, seed=seed).run().checker.blocks
+        if block.work is None and block.entries and not block.redraw
+    ]
+    assert 1 in vetoes and max(vetoes) == 1
