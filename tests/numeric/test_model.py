@@ -109,3 +109,30 @@ def test_hostile_slices_leave_the_state_finite(spec, byte):
     for _ in range(20):
         model.apply(CODEC, [bytes([byte]) * CODEC.size("slice")] * 3, 1e300)
     assert all(np.isfinite(array).all() for array in model.arrays)
+
+
+@pytest.mark.parametrize("spec", SPECS)
+@pytest.mark.parametrize("floats", [100, 300_001])
+def test_previews_lead_to_the_same_bytes_as_steps_in_place(spec, floats):
+    """Layouts change from step to step, some previews are dropped, and two buffers take turns."""
+    chance = np.random.default_rng(0)
+    start, spare = chance.standard_normal((2, floats), np.float32)
+    plain, ahead = (Model(spec, floats - 7, start.copy()) for _ in range(2))
+    for way in ["adopt", "adopt", "retry", "drop", "adopt", "apply", "adopt", "read", "adopt"]:
+        codec = Codec(floats, int(chance.choice([1, 3, 3000])), Precision(4, 4, 4))
+        right, wrong = (codec.encode(chance.standard_normal(floats, np.float32), b"") for _ in range(2))
+        if way in ("retry", "drop"):
+            ahead.preview(codec, wrong, RADIUS, spare)
+        if way == "read":
+            assert np.array_equal(ahead.arrays[1], plain.arrays[1])
+        state_hash = plain.apply(codec, right, RADIUS)
+        if way in ("drop", "apply"):
+            ahead.apply(codec, right, RADIUS)
+        else:
+            preview, spare = ahead.preview(codec, right, RADIUS, spare), ahead.parameters
+            assert preview.state_hash == state_hash != ahead.state_hash()
+            ahead.adopt(preview)
+        assert ahead.state_hash() == plain.state_hash() == state_hash
+    assert [array.tobytes() for array in ahead.arrays] == [array.tobytes() for array in plain.arrays]
+    with pytest.raises(ValueError):
+        ahead.adopt(preview)

@@ -14,6 +14,7 @@ from swarmgrad.node import checkpoints
 from swarmgrad.node.history import PROMISES, SNAPSHOT, History, commits
 from swarmgrad.node.store import Store
 from swarmgrad.node.upkeep import Keeper
+from swarmgrad.node.versions import Versions
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import evidence, jobs
@@ -41,12 +42,14 @@ class Engine:
         self._load_task, self._files = load_task, files
         self.history = History(store, run, lambda: regenerate(self.task, run))
         self._keeper = Keeper(store, run, self.history, disk_bytes)
-        self.model: Model | None = None
+        self._versions: Versions | None = None
         self.task_cpu_seconds = 0.0
-        self._state_hash = b""
         self._tested = False
         self._last: tuple[tuple[object, ...], list[Blob]] | None = None
-        self._pinned: tuple[int, bytes, Vector] | None = None
+
+    @property
+    def model(self) -> Model | None:
+        return self._versions.model if self._versions else None
 
     @cached_property
     def task(self) -> Task:
@@ -72,15 +75,15 @@ class Engine:
 
     @perform.register
     def _contribute(self, job: jobs.Contribute) -> jobs.Contribution | None:
-        model, step = self.model, job.view.state.step + 1
-        if model is None or model.step != step - 1:
+        versions, step = self._versions, job.view.state.step + 1
+        if versions is None or step <= versions.model.step or not (version := versions.held(step - 1)):
             return None
-        # A step that is tried again, after a veto or a redraw, needs no new gradient.
-        key = self._state_hash, step, job.effort, job.view.grid.columns
+        # A step that was prepared from a preview, or is tried again after a veto, needs no new gradient.
+        key = version.state_hash, step, job.effort, job.view.grid.columns
         if self._last and self._last[0] == key:
             return jobs.Contribution(self._last[1], job.effort, 0)
         start = time.monotonic()
-        gradient = self.own_gradient(job, model.parameters)
+        gradient = self.own_gradient(job, version.parameters)
         seconds = time.monotonic() - start
         inputs = job.view.codec().encode(gradient, self.run.batch_seed(step, job.peer))
         self._last = key, [Blob.of(data) for data in inputs]
@@ -91,46 +94,32 @@ class Engine:
 
     @perform.register
     def _pin(self, job: jobs.Pin) -> None:
-        if (
-            self.model
-            and self.model.step == job.step - 1
-            and (not self._pinned or self._pinned[0] != job.step)
-        ):
-            self._pinned = job.step, self._state_hash, self.model.parameters.copy()
+        if self._versions:
+            self._versions.pin(job.step - 1)
 
     @perform.register
     def _recompute(self, job: jobs.Recompute) -> Vector | None:
-        if self.model is None or self.model.step < job.step - 1:
+        gradient = self._gradient_of(job.peer, job.step, job.effort, job.state_hash)
+        if gradient is None:
             return None
-        if self.model.step == job.step - 1:
-            state_hash, parameters = self._state_hash, self.model.parameters
-        else:
-            if not self._pinned or self._pinned[0] != job.step:
-                self._pinned = None  # Or it would stay in memory beside the whole replayed model.
-                past = self.history.model_at(job.step - 1)
-                if past is None:
-                    return None
-                self._pinned = job.step, past.state_hash(), past.parameters
-            _, state_hash, parameters = self._pinned
-        if state_hash != job.state_hash:
-            return None
-        codec = Codec(len(parameters), job.columns, self.run.precision)
-        gradient = self.gradient(parameters, job.step, job.peer, job.effort)
-        if job.column is None:
-            return np.stack([codec.take(column, gradient) for column in range(job.columns)])
-        return codec.take(job.column, gradient)
+        codec = Codec(len(gradient), job.columns, self.run.precision)
+        return codec.take_all(gradient) if job.column is None else codec.take(job.column, gradient)
 
     @perform.register
     def _reproduce(self, job: jobs.Reproduce) -> Blob | None:
-        given, floats = job.given, self.run.calibration.floats
-        whole = self._recompute(jobs.Recompute(given.step, job.peer, given.effort, given.state_hash, 0, 1))
-        if whole is None:
+        given = job.given
+        gradient = self._gradient_of(job.peer, given.step, given.effort, given.state_hash)
+        if gradient is None:
             return None
-        codec, seed = (
-            Codec(floats, given.columns, self.run.precision),
-            self.run.batch_seed(given.step, job.peer),
-        )
-        return Blob.of(codec.encode(whole[:floats], seed)[given.column])
+        codec = Codec(len(gradient), given.columns, self.run.precision)
+        return Blob.of(codec.encode(gradient, self.run.batch_seed(given.step, job.peer))[given.column])
+
+    def _gradient_of(self, peer: int, step: int, effort: int, state_hash: bytes) -> Vector | None:
+        """In the task's own buffer, which its next call overwrites."""
+        version = self._versions.recall(step - 1) if self._versions else None
+        if version is None or version.state_hash != state_hash:
+            return None
+        return self.gradient(version.parameters, step, peer, effort)
 
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
@@ -154,17 +143,20 @@ class Engine:
         return evidence.measure(job.view, job.accusation, job.blobs, job.gradient)
 
     @perform.register
+    def _preview(self, job: jobs.Preview) -> None:
+        if self._versions and self._versions.model.step == job.step - 1:
+            self._versions.preview(job.work, job.slices)
+
+    @perform.register
     def _apply(self, job: jobs.Apply) -> jobs.ModelState | None:
-        model = self.model
-        if model is None:
+        versions = self._versions
+        if versions is None:
             raise RuntimeError("a step cannot be applied before a checkpoint is loaded")
-        state_hash = self.history.advance(model, job.work, job.slices)
-        if state_hash is None:
+        if not versions.apply(job.work, job.slices):
             return None
-        self._state_hash, self._last = state_hash, None
-        if self._pinned and self._pinned[0] < job.step - 4:
-            self._pinned = None
-        return jobs.ModelState(job.step, state_hash, self._keeper.take(model))
+        if self._last and self._last[0][0] != versions.current.state_hash:
+            self._last = None
+        return jobs.ModelState(job.step, versions.current.state_hash, self._keeper.take(versions.model))
 
     @perform.register
     def _tidy(self, job: jobs.Tidy) -> None:
@@ -172,21 +164,22 @@ class Engine:
 
     @perform.register
     def _restore(self, job: jobs.Restore) -> jobs.ModelState | list[bytes]:
-        self.model = self._last = None
-        if job.step == 0 or not self._tested:
-            first = self.history.initial()
-            if not isinstance(first, Model):
+        self._versions = self._last = None
+        if job.step and not self._tested:
+            if not isinstance(first := self._initial(), Model):
                 return first
-            self._admit(first)
-            self.model = first if job.step == 0 else None
             del first
-        if job.step:
-            loaded = self._keeper.restore(job.step, job.manifest)
-            if not isinstance(loaded, Model):
-                return loaded
-            self.model = loaded
-        self._state_hash = self.model.state_hash() if self.model else b""
-        return jobs.ModelState(job.step, self._state_hash, job.manifest if job.step else None)
+        model = self._keeper.restore(job.step, job.manifest) if job.step else self._initial()
+        if not isinstance(model, Model):
+            return model
+        self._versions = Versions(model, self.history, self.run.precision)
+        state_hash = self._versions.current.state_hash
+        return jobs.ModelState(job.step, state_hash, job.manifest if job.step else None)
+
+    def _initial(self) -> Model | list[bytes]:
+        if isinstance(first := self.history.initial(), Model):
+            self._admit(first)
+        return first
 
     def _admit(self, first: Model) -> None:
         """Test this machine, and keep the initial parameters for newcomers who cannot compute them."""

@@ -1,7 +1,10 @@
 """The native kernels, whose source is in native/. A size or setting that does not fit raises ValueError."""
 
+from collections.abc import Callable
+
 from swarmgrad.crypto.hashing import Buffer
-from swarmgrad.numeric.codec import Floats
+from swarmgrad.numeric.codec import Aggregate, Floats
+from swarmgrad.numeric.model import Update
 
 _Shape = tuple[int, int]
 """Floats and columns."""
@@ -27,22 +30,12 @@ def gap(shape: _Shape, column: int, bits: int, packed: Buffer, values: Floats, /
     """The distance of one column's values from the packed intervals, and their length."""
 
 def decode(shape: _Shape, column: int, bits: int, packed: Buffer, out: Floats, /) -> None: ...
-def aggregate(
-    shape: _Shape, bits: int, slices: tuple[Buffer, ...], longest: float, out: Floats, /
-) -> None: ...
-def apply(
-    shape: _Shape,
-    bits: int,
-    slices: tuple[Buffer, ...],
-    longest: float,
-    settings: tuple[bool, float, float, float, float, float],
-    step: int,
-    trainable: int,
-    parameters: Floats,
-    moments: Floats,
-    /,
-) -> None:
-    """Settings are whether this is AdamW or SGD, then rate, weight decay, momentum, beta2 and epsilon."""
+def project(shape: _Shape, bits: int, slices: tuple[Buffer, ...], longest: float, /) -> bytes:
+    """For each slice, as a double, the factor that shortens it to at most `longest`."""
+
+def aggregate(aggregate: Aggregate, out: Floats, /) -> None: ...
+def update(updates: tuple[Update, ...], on_piece: Callable[[int, int], object], /) -> None:
+    """Make all the updates to one piece of the vector after another, and report each one's start and stop."""
 
 def builds() -> list[str]:
     """The builds that this processor can run. The last is the fastest, and the default."""

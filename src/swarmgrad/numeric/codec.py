@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +25,15 @@ class Clipped:
     """The weighted median distance of the inputs from the result."""
     norm: float
     """The length of the result."""
+
+
+class Aggregate(NamedTuple):
+    """A step's slices, as the kernels take them."""
+
+    shape: tuple[int, int]
+    bits: int
+    slices: tuple[Buffer, ...]
+    factors: bytes
 
 
 class Codec:
@@ -82,20 +91,36 @@ class Codec:
 
     def take(self, column: int, vector: Floats) -> Floats:
         """A column's share of a whole vector, laid out as `decode` returns it."""
-        if vector.shape != (self.floats,) or not 0 <= column < self.columns:
-            raise ValueError(f"expected a flat vector of {self.floats} floats and one of its columns")
-        values = np.zeros((self._blocks, self._width), np.float32)
-        stride = self.columns * self._width
-        rounds = self.floats // stride
-        values[:rounds] = vector[: rounds * stride].reshape(rounds, self.columns, self._width)[:, column]
-        last = vector[rounds * stride + column * self._width :][: self._width]
-        values[rounds:, : len(last)] = last
-        return values.ravel()
+        if not 0 <= column < self.columns:
+            raise ValueError("there is no such column")
+        values: Floats = self._take(range(column, column + 1), vector)[0]
+        return values
+
+    def take_all(self, vector: Floats) -> Floats:
+        """One row for each column."""
+        return self._take(range(self.columns), vector)
+
+    def _take(self, columns: range, vector: Floats) -> Floats:
+        if vector.shape != (self.floats,):
+            raise ValueError(f"expected a flat vector of {self.floats} floats")
+        values = np.zeros((len(columns), self._blocks, self._width), np.float32)
+        rounds = self.floats // (self.columns * self._width)
+        whole, rest = np.split(vector, [rounds * self.columns * self._width])
+        for blocks, column in zip(values, columns, strict=True):
+            blocks[:rounds] = whole.reshape(rounds, self.columns, self._width)[:, column]
+            last = rest[column * self._width :][: self._width]
+            blocks[rounds:, : len(last)] = last
+        return values.reshape(len(columns), -1)
+
+    def project(self, slices: Sequence[Buffer], radius: float) -> Aggregate:
+        """Shorten each slice to fit the ball of half the radius around zero."""
+        packed = self.shape, self.bits["slice"], tuple(slices)
+        return Aggregate(*packed, _kernels.project(*packed, radius / 2))
 
     def aggregate(self, slices: Sequence[Buffer], radius: float) -> Floats:
-        """The whole vector, with each slice projected into the ball of half the radius around zero."""
+        """The whole vector, after `project`."""
         vector = np.empty(self.floats, np.float32)
-        _kernels.aggregate(self.shape, self.bits["slice"], tuple(slices), radius / 2, vector)
+        _kernels.aggregate(self.project(slices, radius), vector)
         return vector
 
     def _clip(

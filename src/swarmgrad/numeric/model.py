@@ -1,13 +1,35 @@
 """The state that all peers share, and the optimizer that advances it to the same bytes everywhere."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
+from blake3 import blake3
 
 from swarmgrad.crypto.hashing import Buffer, digest
 from swarmgrad.numeric import _kernels
-from swarmgrad.numeric.codec import Codec, Floats
+from swarmgrad.numeric.codec import Aggregate, Codec, Floats
 from swarmgrad.numeric.specs import OptimizerSpec
+
+
+class Update(NamedTuple):
+    """One step of the optimizer, as the kernels take it."""
+
+    aggregate: Aggregate
+    settings: tuple[bool, float, float, float, float, float]
+    """Whether this is AdamW, then rate, weight decay, momentum, beta2 and epsilon."""
+    step: int
+    trainable: int
+    before: Floats
+    moments: Floats
+    after: Floats | None
+    moves_moments: bool
+
+
+class Preview(NamedTuple):
+    update: Update
+    parameters: Floats
+    state_hash: bytes
 
 
 class Model:
@@ -24,24 +46,54 @@ class Model:
         # `np.zeros` would leave the system to find these pages during the first step, while others wait.
         self._moments = np.full(trainable, 0, np.float32)
         """SGD's momentum, or both of AdamW's moments in 16 bits each."""
+        self._owed: tuple[Update, ...] = ()
+        """An adopted step that the moments have yet to take. They take it in the next pass over them."""
 
     @property
     def arrays(self) -> list[Floats]:
         """The complete state, writable: the parameters, then the optimizer's moments."""
+        self.settle()
         return [self.parameters, self._moments]
 
     def apply(self, codec: Codec, slices: Sequence[Buffer], radius: float) -> bytes:
-        """Take one step with the committed aggregate, and return the new state hash."""
-        spec = self.spec
-        aggregate = codec.shape, codec.bits["slice"], tuple(slices), radius / 2
-        rate = learning_rate(spec, self.step)
-        settings = spec.name == "adamw", rate, spec.weight_decay, spec.momentum, spec.beta2, spec.epsilon
-        _kernels.apply(*aggregate, settings, self.step + 1, self.trainable, self.parameters, self._moments)
+        """Take one step with the committed aggregate, in place, and return the new state hash."""
+        state_hash = self._update(codec.project(slices, radius), self.parameters, moves_moments=True)[1]
         self.step += 1
-        return self.state_hash()
+        return state_hash
+
+    def preview(self, codec: Codec, slices: Sequence[Buffer], radius: float, out: Floats) -> Preview:
+        """Write into `out` the parameters that `apply` would give, and leave the model as it is."""
+        update, state_hash = self._update(codec.project(slices, radius), out, moves_moments=False)
+        return Preview(update, out, state_hash)
+
+    def adopt(self, preview: Preview) -> None:
+        """Take a previewed step at no cost. The old parameters may change only as the next `out`."""
+        if preview.update.step != self.step + 1 or preview.update.before is not self.parameters:
+            raise ValueError("this preview is of another model or step")
+        self._owed = (preview.update._replace(after=None, moves_moments=True),)
+        self.parameters = preview.parameters
+        self.step += 1
+
+    def settle(self) -> None:
+        """Bring the moments up to date, which lets go of the old parameters."""
+        _kernels.update(self._owed, lambda start, stop: None)
+        self._owed = ()
+
+    def _update(self, aggregate: Aggregate, out: Floats, *, moves_moments: bool) -> tuple[Update, bytes]:
+        spec, rate = self.spec, learning_rate(self.spec, self.step)
+        settings = spec.name == "adamw", rate, spec.weight_decay, spec.momentum, spec.beta2, spec.epsilon
+        state = self.trainable, self.parameters, self._moments
+        update, hasher = Update(aggregate, settings, self.step + 1, *state, out, moves_moments), blake3()
+        _kernels.update((*self._owed, update), lambda start, stop: hasher.update(_bytes(out[start:stop])))
+        self._owed = ()
+        return update, hasher.digest()
 
     def state_hash(self) -> bytes:
-        return digest(self.parameters.view(np.uint8).data)
+        return digest(_bytes(self.parameters))
+
+
+def _bytes(vector: Floats) -> memoryview:
+    return vector.view(np.uint8).data
 
 
 def learning_rate(spec: OptimizerSpec, step: int) -> float:

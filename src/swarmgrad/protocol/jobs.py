@@ -80,7 +80,7 @@ class Reproduce(Job[Blob | None]):
 
 @dataclass(frozen=True)
 class Pin(Job[None]):
-    """Keep a copy of the parameters if they are those before `step`, which spares a trial a replay."""
+    """Keep the parameters from before `step` if they are still in memory, which spares a trial a replay."""
 
     queue = Queue.MODEL
     step: int
@@ -127,6 +127,19 @@ class ModelState:
     step: int
     state_hash: bytes
     checkpoint: bytes | None
+
+
+@dataclass(frozen=True)
+class Preview(Job[None]):
+    """Compute the parameters that a proposed step would give, if my model is just before it.
+
+    `Contribute` may then start from them, and `Apply` of the same work only has to adopt them.
+    """
+
+    queue = Queue.MODEL
+    step: int
+    work: Work
+    slices: list[Blob]
 
 
 @dataclass(frozen=True)

@@ -109,6 +109,41 @@ static Slice *borrow_columns(Loan **loans, PyObject *owners, const Layout *layou
     return slices;
 }
 
+/* From a `codec.Aggregate`. */
+static bool borrow_aggregate(Loan **loans, PyObject *fields, Aggregate *whole) {
+    int bits;
+    PyObject *slices, *factors;
+    if (!PyArg_ParseTuple(fields, "O&O&O!S", to_layout, &whole->layout, to_bits, &bits, &PyTuple_Type,
+                          &slices, &factors)) {
+        return false;
+    }
+    if (PyBytes_Size(factors) != whole->layout.columns * (int64_t)sizeof(double))
+        return refuse("expected one factor for each column");
+    whole->factors = (const double *)PyBytes_AsString(factors);
+    return (whole->columns = borrow_columns(loans, slices, &whole->layout, bits));
+}
+
+/* From a `model.Update`. */
+static bool borrow_update(Loan **loans, PyObject *fields, Update *update) {
+    long long step, trainable;
+    PyObject *whole, *before, *moments, *after;
+    if (!PyArg_ParseTuple(fields, "O(pddddd)LLOOOp", &whole, &update->adamw, &update->rate,
+                          &update->weight_decay, &update->momentum, &update->beta2, &update->epsilon, &step,
+                          &trainable, &before, &moments, &after, &update->moves_moments) ||
+        !borrow_aggregate(loans, whole, &update->aggregate)) {
+        return false;
+    }
+    int64_t floats = update->aggregate.layout.floats;
+    if (step < 1 || trainable < 0 || trainable > floats)
+        return refuse("steps count from 1, and the trainable floats must be part of the vector");
+    update->step = step;
+    update->trainable = trainable;
+    update->after = NULL;
+    return borrow_floats(loans, before, floats, 0, &update->before) &&
+           borrow_floats(loans, moments, trainable, PyBUF_WRITABLE, &update->moments) &&
+           (after == Py_None || borrow_floats(loans, after, floats, PyBUF_WRITABLE, &update->after));
+}
+
 /* A bytes object that holds `key`, for a kernel to fill before anyone else sees it. */
 static PyObject *new_slice(const Layout *layout, int64_t column, int bits, uint64_t key, Slice *slice) {
     PyObject *packed = PyBytes_FromStringAndSize(NULL, packed_bytes(layout->blocks, bits));

@@ -3,4 +3,4 @@
 #include "inputs.h"
 #include "update.h"
 
-const Kernels KERNELS = {NAME, encode, clip, gap, decode, aggregate, apply};
+const Kernels KERNELS = {NAME, encode, clip, gap, decode, project, aggregate, update};

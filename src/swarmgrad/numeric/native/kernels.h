@@ -69,14 +69,24 @@ typedef struct {
     double outside, length;
 } Gap;
 
+/* A step's slices, and the factors that `project` found for them. */
 typedef struct {
-    float *parameters;
-    float *moments; /* One word for each trainable float. See update.h. */
-    int adamw;      /* Or else SGD. */
-    int64_t trainable;
+    Layout layout;
+    const Slice *columns;
+    const double *factors;
+} Aggregate;
+
+/* One step of the optimizer. It may move the parameters, the moments or both. */
+typedef struct {
+    Aggregate aggregate;
+    int adamw; /* Or else SGD. */
     double rate, weight_decay, momentum, beta2, epsilon;
     int64_t step; /* Counts from 1. */
-} Optimizer;
+    int64_t trainable;
+    float *before, *after; /* The parameters. `after` may be the same array, or NULL. */
+    float *moments;        /* One word for each trainable float. See update.h. */
+    int moves_moments;
+} Update;
 
 /* A slice that a kernel writes must hold its key already. `false` means that memory ran out. */
 typedef struct {
@@ -86,8 +96,9 @@ typedef struct {
                  Slice result, Clipped *);
     Gap (*gap)(const Layout *, const float *column, Slice input);
     void (*decode)(const Layout *, Slice, float *values);
-    bool (*aggregate)(const Layout *, const Slice *columns, double longest, float *vector);
-    bool (*apply)(const Layout *, const Slice *columns, double longest, const Optimizer *);
+    bool (*project)(const Layout *, const Slice *columns, double longest, double *factors);
+    void (*aggregate)(const Aggregate *, float *vector);
+    void (*update)(const Update *, int64_t start, int64_t stop);
 } Kernels;
 
 extern const Kernels scalar_kernels, vector128_kernels, avx2_kernels, avx512_kernels;

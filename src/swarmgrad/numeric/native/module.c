@@ -21,8 +21,6 @@ static int build_count;
         PyEval_RestoreThread(thread);                                                                        \
     } while (0)
 
-static PyObject *none_or_no_memory(bool done) { return done ? Py_NewRef(Py_None) : PyErr_NoMemory(); }
-
 static PyObject *measure(PyObject *self, PyObject *args) {
     Layout layout;
     int bits;
@@ -131,56 +129,70 @@ static PyObject *decode(PyObject *self, PyObject *args) {
     return result;
 }
 
-static PyObject *aggregate(PyObject *self, PyObject *args) {
+static PyObject *project(PyObject *self, PyObject *args) {
     Layout layout;
     int bits;
     double longest;
-    PyObject *owners, *owner, *result = NULL;
-    if (!PyArg_ParseTuple(args, "O&O&O!O&O", to_layout, &layout, to_bits, &bits, &PyTuple_Type, &owners,
-                          to_radius, &longest, &owner)) {
+    PyObject *owners, *result = NULL;
+    if (!PyArg_ParseTuple(args, "O&O&O!O&", to_layout, &layout, to_bits, &bits, &PyTuple_Type, &owners,
+                          to_radius, &longest)) {
         return NULL;
     }
     Loan *loans = NULL;
-    float *vector;
     Slice *columns = borrow_columns(&loans, owners, &layout, bits);
-    if (columns && borrow_floats(&loans, owner, layout.floats, PyBUF_WRITABLE, &vector)) {
+    double *factors = columns ? scratch(&loans, layout.columns, sizeof(double)) : NULL;
+    if (factors) {
         bool done;
-        RUN(done = kernels->aggregate(&layout, columns, longest, vector));
-        result = none_or_no_memory(done);
+        RUN(done = kernels->project(&layout, columns, longest, factors));
+        Py_ssize_t size = layout.columns * (Py_ssize_t)sizeof(double);
+        result = done ? PyBytes_FromStringAndSize((char *)factors, size) : PyErr_NoMemory();
     }
     give_back(loans);
     return result;
 }
 
-static PyObject *apply(PyObject *self, PyObject *args) {
-    Layout layout;
-    int bits;
-    double longest;
-    long long trainable, step;
-    Optimizer optimizer = {0};
-    PyObject *owners, *parameters, *moments, *result = NULL;
-    if (!PyArg_ParseTuple(args, "O&O&O!O&(pddddd)LLOO", to_layout, &layout, to_bits, &bits, &PyTuple_Type,
-                          &owners, to_radius, &longest, &optimizer.adamw, &optimizer.rate,
-                          &optimizer.weight_decay, &optimizer.momentum, &optimizer.beta2, &optimizer.epsilon,
-                          &step, &trainable, &parameters, &moments)) {
-        return NULL;
-    }
-    if (step < 1 || trainable < 0 || trainable > layout.floats) {
-        refuse("steps count from 1, and the trainable floats must be part of the vector");
-        return NULL;
-    }
-    optimizer.step = step;
-    optimizer.trainable = trainable;
+static PyObject *aggregate(PyObject *self, PyObject *args) {
+    PyObject *fields, *owner, *result = NULL;
+    if (!PyArg_ParseTuple(args, "OO", &fields, &owner)) return NULL;
     Loan *loans = NULL;
-    Slice *columns = borrow_columns(&loans, owners, &layout, bits);
-    if (columns && borrow_floats(&loans, parameters, layout.floats, PyBUF_WRITABLE, &optimizer.parameters) &&
-        borrow_floats(&loans, moments, trainable, PyBUF_WRITABLE, &optimizer.moments)) {
-        bool done;
-        RUN(done = kernels->apply(&layout, columns, longest, &optimizer));
-        result = none_or_no_memory(done);
+    Aggregate whole;
+    float *vector;
+    if (borrow_aggregate(&loans, fields, &whole) &&
+        borrow_floats(&loans, owner, whole.layout.floats, PyBUF_WRITABLE, &vector)) {
+        RUN(kernels->aggregate(&whole, vector));
+        result = Py_NewRef(Py_None);
     }
     give_back(loans);
     return result;
+}
+
+/* A piece's arrays are still in the processor's cache for the next update, and for the caller's hash. A
+ * smaller piece would take the GIL more often. */
+enum { PIECE_FLOATS = 1024 * BLOCK };
+
+static PyObject *update(PyObject *self, PyObject *args) {
+    PyObject *listed, *on_piece;
+    if (!PyArg_ParseTuple(args, "O!O", &PyTuple_Type, &listed, &on_piece)) return NULL;
+    Loan *loans = NULL;
+    int64_t count = PyTuple_Size(listed), floats = 0, piece = PIECE_FLOATS;
+    Update *updates = scratch(&loans, count, sizeof(Update));
+    bool going = updates;
+    for (int64_t i = 0; going && i < count; i++) {
+        const Layout *layout = &updates[i].aggregate.layout;
+        going = borrow_update(&loans, PyTuple_GetItem(listed, i), &updates[i]) &&
+                (!i || layout->floats == floats || refuse("updates must be of one vector"));
+        if (going) floats = layout->floats;
+        if (going && layout->width < BLOCK) piece = floats; /* Short runs would straddle the pieces. */
+    }
+    for (int64_t start = 0; going && start < floats; start += piece) {
+        int64_t stop = start + piece < floats ? start + piece : floats;
+        RUN(for (int64_t i = 0; i < count; i++) kernels->update(&updates[i], start, stop));
+        PyObject *reply = PyObject_CallFunction(on_piece, "LL", (long long)start, (long long)stop);
+        going = reply;
+        Py_XDECREF(reply);
+    }
+    give_back(loans);
+    return going ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyObject *list_builds(PyObject *self, PyObject *unused) {
@@ -207,9 +219,10 @@ static PyObject *use_build(PyObject *self, PyObject *args) {
 static PyMethodDef methods[] = {
     {"measure", measure, METH_VARARGS, NULL},     {"encode", encode, METH_VARARGS, NULL},
     {"clip", clip, METH_VARARGS, NULL},           {"gap", gap, METH_VARARGS, NULL},
-    {"decode", decode, METH_VARARGS, NULL},       {"aggregate", aggregate, METH_VARARGS, NULL},
-    {"apply", apply, METH_VARARGS, NULL},         {"builds", list_builds, METH_NOARGS, NULL},
-    {"use_build", use_build, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL},
+    {"decode", decode, METH_VARARGS, NULL},       {"project", project, METH_VARARGS, NULL},
+    {"aggregate", aggregate, METH_VARARGS, NULL}, {"update", update, METH_VARARGS, NULL},
+    {"builds", list_builds, METH_NOARGS, NULL},   {"use_build", use_build, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
 };
 
 static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};

@@ -5,24 +5,28 @@
 #include "clipping.h"
 #include "rotation.h"
 
-/* For each column, the factor that shortens its slice to at most `longest`. The caller frees them. */
-static double *projections(const Layout *layout, const Slice *columns, double longest) {
-    double *factors = malloc((size_t)layout->columns * sizeof(double));
-    for (int64_t column = 0; factors && column < layout->columns; column++) {
+/* For each column, the factor that shortens its slice to at most `longest`. */
+static bool project(const Layout *layout, const Slice *columns, double longest, double *factors) {
+    for (int64_t column = 0; column < layout->columns; column++) {
         double square = 0;
-        if (!dot_products(layout, &columns[column], 1, &square)) {
-            free(factors);
-            return NULL;
-        }
+        if (!dot_products(layout, &columns[column], 1, &square)) return false;
         factors[column] = sqrt(square) > longest ? longest / sqrt(square) : 1;
     }
-    return factors;
+    return true;
 }
 
 static void restore_block(const Layout *layout, Slice slice, int64_t block, double factor, float *values) {
     clear(values);
     add_block(layout, slice, block, (float)factor, values);
     rotate_out(values);
+}
+
+INLINE void copy_run(float *target, const float *values, int64_t length) {
+    if (length == BLOCK) {
+        EACH_VECTOR(at) store(target + at, load(values + at));
+    } else {
+        memcpy(target, values, (size_t)length * sizeof(float));
+    }
 }
 
 /* Fills blocks * width values, with zeros past the vector's end. */
@@ -35,17 +39,18 @@ static void decode(const Layout *layout, Slice slice, float *target) {
     }
 }
 
-static bool aggregate(const Layout *layout, const Slice *columns, double longest, float *vector) {
+INLINE void restore_run(const Aggregate *whole, int64_t run, float *values) {
+    int64_t column = run % whole->layout.columns, block = run / whole->layout.columns;
+    restore_block(&whole->layout, whole->columns[column], block, whole->factors[column], values);
+}
+
+static void aggregate(const Aggregate *whole, float *vector) {
     float values[BLOCK] ALIGNED;
-    double *factors = projections(layout, columns, longest);
-    if (!factors) return false;
+    const Layout *layout = &whole->layout;
     for (int64_t run = 0, start = 0; start < layout->floats; run++, start += layout->width) {
-        int64_t column = run % layout->columns;
-        restore_block(layout, columns[column], run / layout->columns, factors[column], values);
-        memcpy(vector + start, values, (size_t)run_length(layout, start, layout->floats) * sizeof(float));
+        restore_run(whole, run, values);
+        copy_run(vector + start, values, run_length(layout, start, layout->floats));
     }
-    free(factors);
-    return true;
 }
 
 /* Repeated squaring, since `pow` differs between machines. */
@@ -66,19 +71,19 @@ typedef struct {
     float kept, mean_gain, square_gain, corrected_rate, root_correction;
 } Rates;
 
-static Rates rates_of(const Optimizer *optimizer) {
+static Rates rates_of(const Update *update) {
     return (Rates){
-        .rate = (float)optimizer->rate,
-        .weight_decay = (float)optimizer->weight_decay,
-        .momentum = (float)optimizer->momentum,
-        .beta2 = (float)optimizer->beta2,
+        .rate = (float)update->rate,
+        .weight_decay = (float)update->weight_decay,
+        .momentum = (float)update->momentum,
+        .beta2 = (float)update->beta2,
         /* An epsilon that rounded to zero would divide by zero. */
-        .epsilon = optimizer->epsilon > 0x1p-60 ? (float)optimizer->epsilon : 0x1p-60f,
-        .kept = (float)(1 - optimizer->rate * optimizer->weight_decay),
-        .mean_gain = (float)(1 - optimizer->momentum),
-        .square_gain = (float)(1 - optimizer->beta2),
-        .corrected_rate = (float)(optimizer->rate / (1 - power(optimizer->momentum, optimizer->step))),
-        .root_correction = (float)(1 / sqrt(1 - power(optimizer->beta2, optimizer->step))),
+        .epsilon = update->epsilon > 0x1p-60 ? (float)update->epsilon : 0x1p-60f,
+        .kept = (float)(1 - update->rate * update->weight_decay),
+        .mean_gain = (float)(1 - update->momentum),
+        .square_gain = (float)(1 - update->beta2),
+        .corrected_rate = (float)(update->rate / (1 - power(update->momentum, update->step))),
+        .root_correction = (float)(1 / sqrt(1 - power(update->beta2, update->step))),
     };
 }
 
@@ -88,48 +93,66 @@ static Rates rates_of(const Optimizer *optimizer) {
 #define MEAN_BITS 0xFFFF0000u
 enum { SQUARE_SHIFT = 15 };
 
-INLINE void adamw(Rates rates, const float *restrict gradient, int64_t count, uint64_t noise,
-                  float *restrict weights, float *restrict moments) {
-    uint32_t mean_noise = (uint32_t)noise & ~MEAN_BITS, square_noise = (uint32_t)(noise >> (64 - SQUARE_SHIFT));
+/* Both optimizers turn `values` from a gradient into the new weights. */
+INLINE void adamw(Rates rates, float *restrict values, int64_t count, const float *restrict weights,
+                  float *restrict moments, uint64_t noise, bool moves_weights, bool moves_moments) {
+    uint32_t mean_noise = (uint32_t)noise & ~MEAN_BITS;
+    uint32_t square_noise = (uint32_t)(noise >> (64 - SQUARE_SHIFT));
     for (int64_t i = 0; i < count; i++) {
         uint32_t both = float_bits(moments[i]);
         float mean = bits_float(both & MEAN_BITS), square = bits_float((both & ~MEAN_BITS) << SQUARE_SHIFT);
-        mean = flushed(mean * rates.momentum + gradient[i] * rates.mean_gain);
-        square = flushed(square * rates.beta2 + gradient[i] * gradient[i] * rates.square_gain);
-        float spread = sqrtf(square) * rates.root_correction + rates.epsilon;
-        weights[i] = flushed(weights[i] * rates.kept - mean / spread * rates.corrected_rate);
-        moments[i] = bits_float(((float_bits(mean) + mean_noise) & MEAN_BITS) |
-                                (float_bits(square) + square_noise) >> SQUARE_SHIFT);
-    }
-}
-
-INLINE void sgd(Rates rates, const float *restrict gradient, int64_t count, float *restrict weights,
-                float *restrict mean) {
-    for (int64_t i = 0; i < count; i++) {
-        mean[i] = flushed(mean[i] * rates.momentum + (gradient[i] + weights[i] * rates.weight_decay));
-        weights[i] = flushed(weights[i] - mean[i] * rates.rate);
-    }
-}
-
-static bool apply(const Layout *layout, const Slice *columns, double longest, const Optimizer *optimizer) {
-    float gradient[BLOCK] ALIGNED;
-    double *factors = projections(layout, columns, longest);
-    if (!factors) return false;
-    Rates rates = rates_of(optimizer);
-    uint64_t key = draw(0, (uint64_t)optimizer->step);
-    for (int64_t run = 0, start = 0; start < layout->floats; run++, start += layout->width) {
-        int64_t column = run % layout->columns;
-        restore_block(layout, columns[column], run / layout->columns, factors[column], gradient);
-        float *weights = optimizer->parameters + start;
-        int64_t trained = run_length(layout, start, optimizer->trainable);
-        if (trained && optimizer->adamw) {
-            adamw(rates, gradient, trained, draw(key, (uint64_t)run), weights, optimizer->moments + start);
-        } else if (trained) {
-            sgd(rates, gradient, trained, weights, optimizer->moments + start);
+        mean = flushed(mean * rates.momentum + values[i] * rates.mean_gain);
+        square = flushed(square * rates.beta2 + values[i] * values[i] * rates.square_gain);
+        if (moves_weights) {
+            float spread = sqrtf(square) * rates.root_correction + rates.epsilon;
+            values[i] = flushed(weights[i] * rates.kept - mean / spread * rates.corrected_rate);
         }
-        int64_t length = run_length(layout, start, layout->floats);
-        for (int64_t i = trained; i < length; i++) weights[i] = flushed(weights[i] - gradient[i]);
+        if (moves_moments) {
+            moments[i] = bits_float(((float_bits(mean) + mean_noise) & MEAN_BITS) |
+                                    (float_bits(square) + square_noise) >> SQUARE_SHIFT);
+        }
     }
-    free(factors);
-    return true;
+}
+
+INLINE void sgd(Rates rates, float *restrict values, int64_t count, const float *restrict weights,
+                float *restrict moments, bool moves_moments) {
+    for (int64_t i = 0; i < count; i++) {
+        float mean = flushed(moments[i] * rates.momentum + (values[i] + weights[i] * rates.weight_decay));
+        values[i] = flushed(weights[i] - mean * rates.rate);
+        if (moves_moments) moments[i] = mean;
+    }
+}
+
+INLINE void update_runs(const Update *update, int64_t start, int64_t stop, bool moves_weights,
+                        bool moves_moments) {
+    float values[BLOCK] ALIGNED;
+    const Layout *layout = &update->aggregate.layout;
+    Rates rates = rates_of(update);
+    uint64_t key = draw(0, (uint64_t)update->step);
+    for (int64_t run = start / layout->width; start < stop; run++, start += layout->width) {
+        restore_run(&update->aggregate, run, values);
+        const float *weights = update->before + start;
+        int64_t trained = run_length(layout, start, update->trainable);
+        if (trained && update->adamw) {
+            adamw(rates, values, trained, weights, update->moments + start, draw(key, (uint64_t)run),
+                  moves_weights, moves_moments);
+        } else if (trained) {
+            sgd(rates, values, trained, weights, update->moments + start, moves_moments);
+        }
+        if (!moves_weights) continue;
+        int64_t length = run_length(layout, start, layout->floats);
+        for (int64_t i = trained; i < length; i++) values[i] = flushed(weights[i] - values[i]);
+        copy_run(update->after + start, values, length);
+    }
+}
+
+/* `start` must be the start of a run. Each case is compiled by itself, without the work that it skips. */
+static void update(const Update *update, int64_t start, int64_t stop) {
+    if (update->after && update->moves_moments) {
+        update_runs(update, start, stop, true, true);
+    } else if (update->after) {
+        update_runs(update, start, stop, true, false);
+    } else if (update->moves_moments) {
+        update_runs(update, start, stop, false, true);
+    }
 }
