@@ -12,10 +12,12 @@ from swarmgrad.protocol.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import FINGERPRINT_BYTES, AuditNote, Plan, Tile
-from swarmgrad.protocol.view import ticket_lot
+from swarmgrad.protocol.view import SAFE_DUTY, View, ticket_lot
 
 IDLE_SHARE, WATCHFUL_IDLE_SHARE = 0.3, 0.6
 """So many peers with an idle processor audit, drawn or not. Nobody waits for the undrawn."""
+FRUGAL_VOTERS, FRUGAL_SHARE = 100, 0.135
+"""In a calm swarm of this size, audits stay under an eighth of all the gradients computed."""
 MIN_THRIFTY_VOTERS = 32
 """A smaller swarm draws a large share, so it gives up gradients only where they are nearly all of a step."""
 MAX_WIDE_SHARE = 0.125
@@ -25,6 +27,13 @@ SMALL_MODEL_FLOATS = 2_000_000
 
 def _senders(tiles: Iterable[HeldTile]) -> set[PeerId]:
     return {given.signer for held in tiles for given in held.tile.inputs}
+
+
+def _idle_share(view: View) -> float:
+    voters = len(view.grid.voters)
+    if view.watching:
+        return WATCHFUL_IDLE_SHARE
+    return IDLE_SHARE if voters < FRUGAL_VOTERS else FRUGAL_SHARE - len(view.on_duty) / voters
 
 
 class Auditor:
@@ -47,8 +56,7 @@ class Auditor:
         pressed = contributor.compute_bound if large and view.audit_share(0) < 0.5 else contributor.dominant
         self._thrifty = slow or (pressed and not view.alert)
         """One gradient more than my share would hold up this step, or make me late for the next."""
-        idle_share = WATCHFUL_IDLE_SHARE if view.watching else IDLE_SHARE
-        self._volunteering = not (slow or contributor.compute_bound) and self._lot < idle_share
+        self._volunteering = not (slow or contributor.compute_bound) and self._lot < _idle_share(view)
         first_in_line = ctx.me in view.on_duty if view.meshed else self._drawn
         self.replaces_gradient = self._thrifty and first_in_line and not slow and len(stage.grid.voters) > 3
         """I audit instead of contributing."""
@@ -66,7 +74,9 @@ class Auditor:
 
     @property
     def active(self) -> bool:
-        return self._volunteering or self._needed or (self.may_overrun and self._drawn)
+        view = self._stage.view
+        spared = len(view.on_duty) >= SAFE_DUTY and not (view.alert or self._stage.round)
+        return self._volunteering or self._needed or (self.may_overrun and self._drawn and not spared)
 
     @property
     def _wide(self) -> bool:
@@ -150,8 +160,10 @@ class Auditor:
         view = self._stage.view
         if view.alert:
             return 0.25
-        if self._lot < view.audit_share(0):
+        if self._needed:
             return 0.75 if view.watching else 0.5
+        if len(view.on_duty) < SAFE_DUTY and self._lot < view.audit_share(0):
+            return 0.25
         return 0.1 if view.watching else 0
 
     def _follow_recipe(self, digests: tuple[bytes, ...]) -> None:
