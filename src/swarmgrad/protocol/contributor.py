@@ -10,6 +10,7 @@ from swarmgrad.protocol.jobs import Contribute, Contribution
 from swarmgrad.protocol.messages import Abstain, Submit
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import Effort, Input
+from swarmgrad.protocol.view import View
 
 COMPUTE_BOUND_SHARE = 0.35
 """Above this share of a step, a second gradient no longer hides behind the exchange."""
@@ -26,6 +27,8 @@ class Contributor:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._misses = 0
+        self._prepared: dict[int, float] = {}
+        """The task's seconds for a gradient that I have computed ahead, under its step."""
 
     @property
     def _seconds(self) -> float:
@@ -42,6 +45,19 @@ class Contributor:
         half_exchange = pace.typical("attest", 0) + pace.typical("agreement", inf)
         return self._seconds > max(DOMINANCE * 2 * half_exchange, MIN_DOMINANT_SECONDS)
 
+    def prepare(self, stage: Stage, after: View) -> None:
+        """Compute my next gradient from a preview, if it fits in the voting: the commit must wait for it."""
+        ctx, start = self._ctx, self._ctx.now
+        wanted = ctx.me not in after.benched and after.state.step < ctx.options.stop_at
+
+        def computed(result: Contribution | None) -> None:
+            if result and result.seconds:
+                ctx.pace.record("gradient", (ctx.now - start) / result.effort)
+                self._prepared = {after.state.step + 1: result.seconds}
+
+        if wanted and not self.compute_bound and self._seconds <= ctx.pace.typical("agreement", 0):
+            stage.scope.run(Contribute(after, ctx.me, after.effort(ctx.me)), computed, even_if_closed=True)
+
     def begin(self, stage: Stage, auditing: bool, then: Callable[[], None]) -> None:
         """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
         ctx, view = self._ctx, stage.view
@@ -57,7 +73,9 @@ class Contributor:
         def computed(result: Contribution | None) -> None:
             if result and result.seconds:
                 ctx.pace.record("gradient", stage.elapsed / result.effort)
-                ctx.note("computed", step=stage.step, effort=result.effort, seconds=result.seconds)
+            ahead = self._prepared.pop(stage.step, 0)
+            if result and (seconds := result.seconds or ahead):
+                ctx.note("computed", step=stage.step, effort=result.effort, seconds=seconds)
             if result and stage.scope.open:
                 stage.mark("gradient")
                 for column, (owner, blob) in enumerate(zip(owners, result.inputs, strict=True)):

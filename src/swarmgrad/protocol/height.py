@@ -8,6 +8,7 @@ from swarmgrad.protocol import cases, ledger
 from swarmgrad.protocol.agreement import Agreement, Candidate
 from swarmgrad.protocol.blocks import Certificate, Phase, Signed
 from swarmgrad.protocol.cell import Cell
+from swarmgrad.protocol.foresight import Foresight
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantHeader, WantTile
@@ -48,6 +49,7 @@ class Height:
         self._leader = Leader(stage, self.agreement, parent, self._flowing_plan, services.court.carry)
         self._cell = cell = Cell(stage, services, self.touch)
         self._column, self._slices, self.auditor = cell.column, cell.slices, cell.auditor
+        self._foresight = Foresight(stage, services.contributor)
         self._plan: tuple[Signed, Plan] | None = None
         self._round = stage.round
         self._asked: set[str] = set()
@@ -143,6 +145,8 @@ class Height:
                 self._slices.on_offer(sender, message)
             case _:
                 self._cell.on_message(sender, message, blob)
+                if isinstance(message, Push) and self.agreement.candidate:
+                    self._foresight.consider(self.agreement.candidate)
         if self._plan is None and 2 * len(self._slices.offers) >= stage.grid.columns > 4:
             self._ask_once("plan", sender)
 
@@ -249,6 +253,8 @@ class Height:
         if candidate and (work := candidate.block.work) and not services.vault.saved(stage.step, work):
             hint = None if candidate.proposal.justification else self._slices.hint
             services.vault.secure(stage.step, work, self.touch, hint)
+        if candidate:
+            self._foresight.consider(candidate)
         may_vote = services.recovery.may_vote(stage.round)
         self._pacemaker.expect(self._awaited(), self._cell.worked)
         if candidate and candidate.block.work:
