@@ -13,7 +13,7 @@ from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.blocks import Phase, Signed
 from swarmgrad.protocol.grid import quorum
-from swarmgrad.protocol.jobs import Apply
+from swarmgrad.protocol.jobs import Apply, Preview
 from swarmgrad.protocol.recovery import fewest_witnesses
 from swarmgrad.protocol.statements import Certified, Vote
 
@@ -224,14 +224,26 @@ class Mishaps:
         self._corrupted, engine = True, hosts[0].engine
         if engine is None:
             return
-        perform = engine.perform
+        perform, which, armed = engine.perform, self._random.randrange(2), False
 
         def corrupting(job: Any) -> Any:
-            if isinstance(job, Apply) and engine.model:
+            nonlocal armed
+            if not isinstance(job, Preview | Apply) or not engine.model:
+                return perform(job)
+            # The step in hand may have been previewed already, and then it is too late to spoil it.
+            late, armed = isinstance(job, Apply) and not armed, True
+            if late:
+                return perform(job)
+            array = engine.model.arrays[which]
+            sound, array[0] = array[0], array[0] + 1
+            result = perform(job)
+            if isinstance(job, Preview):
+                # The step that adopts this preview is spoilt by it, and any other by the next flip.
+                array[0] = sound
+            else:
                 del engine.perform
                 self._checker.corrupted.add(hosts[0].number)
-                self._random.choice(engine.model.arrays)[0] += 1
-            return perform(job)
+            return result
 
         engine.perform = corrupting  # type: ignore[assignment]
 

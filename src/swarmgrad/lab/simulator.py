@@ -207,8 +207,10 @@ class Simulation:
         request = queue.pop(min(range(len(queue)), key=lambda index: queue[index].job.deferrable))
         host.working[name] = request
         seconds = host.profile.disk_seconds if name is jobs.Queue.DISK else 0.001
-        if isinstance(request.job, jobs.Contribute | jobs.Recompute):
-            seconds = host.profile.gradient_seconds * request.job.effort / FULL_EFFORT
+        job = request.job
+        cached = isinstance(job, jobs.Contribute) and host.engine and host.engine.prepared(job)
+        if isinstance(job, jobs.Contribute | jobs.Recompute) and not cached:
+            seconds = host.profile.gradient_seconds * job.effort / FULL_EFFORT
         self._clock.later(host, seconds * self.random.uniform(0.9, 1.2), self._finish, host, request)
 
     def _finish(self, host: Host, request: fx.Perform) -> None:

@@ -14,7 +14,7 @@ from swarmgrad.node import checkpoints
 from swarmgrad.node.history import PROMISES, SNAPSHOT, History, commits
 from swarmgrad.node.store import Store
 from swarmgrad.node.upkeep import Keeper
-from swarmgrad.node.versions import Versions
+from swarmgrad.node.versions import Version, Versions
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import evidence, jobs
@@ -73,20 +73,26 @@ class Engine:
     def perform(self, job: object) -> Any:
         raise TypeError(f"no such job: {job!r}")
 
+    def _origin(self, job: jobs.Contribute) -> Version | None:
+        versions, step = self._versions, job.view.state.step
+        return versions.held(step) if versions and step >= versions.model.step else None
+
+    def prepared(self, job: jobs.Contribute) -> list[Blob] | None:
+        """A step that was begun from a preview, or is tried again after a veto, needs no new gradient."""
+        version = self._origin(job)
+        return self._last[1] if version and self._last and self._last[0] == _key(version, job) else None
+
     @perform.register
     def _contribute(self, job: jobs.Contribute) -> jobs.Contribution | None:
-        versions, step = self._versions, job.view.state.step + 1
-        if versions is None or step <= versions.model.step or not (version := versions.held(step - 1)):
+        if (version := self._origin(job)) is None:
             return None
-        # A step that was prepared from a preview, or is tried again after a veto, needs no new gradient.
-        key = version.state_hash, step, job.effort, job.view.grid.columns
-        if self._last and self._last[0] == key:
-            return jobs.Contribution(self._last[1], job.effort, 0)
+        if ready := self.prepared(job):
+            return jobs.Contribution(ready, job.effort, 0)
         start = time.monotonic()
         gradient = self.own_gradient(job, version.parameters)
         seconds = time.monotonic() - start
-        inputs = job.view.codec().encode(gradient, self.run.batch_seed(step, job.peer))
-        self._last = key, [Blob.of(data) for data in inputs]
+        inputs = job.view.codec().encode(gradient, self.run.batch_seed(version.step + 1, job.peer))
+        self._last = _key(version, job), [Blob.of(data) for data in inputs]
         return jobs.Contribution(self._last[1], job.effort, seconds)
 
     def own_gradient(self, job: jobs.Contribute, parameters: Vector) -> Vector:
@@ -224,6 +230,10 @@ class Engine:
                 if size > MAX_BLOCK_BYTES or len(found) == MAX_COMMITS:
                     break
         return found
+
+
+def _key(version: Version, job: jobs.Contribute) -> tuple[object, ...]:
+    return version.state_hash, version.step, job.effort, job.view.grid.columns
 
 
 def regenerate(task: Task, run: Run) -> Vector | None:

@@ -48,14 +48,15 @@ class Contributor:
     def prepare(self, stage: Stage, after: View) -> None:
         """Compute my next gradient from a preview, if it fits in the voting: the commit must wait for it."""
         ctx, start = self._ctx, self._ctx.now
-        wanted = ctx.me not in after.benched and after.state.step < ctx.options.stop_at
+        seated = ctx.me in after.grid.place and ctx.me not in after.benched
 
         def computed(result: Contribution | None) -> None:
             if result and result.seconds:
                 ctx.pace.record("gradient", (ctx.now - start) / result.effort)
                 self._prepared = {after.state.step + 1: result.seconds}
 
-        if wanted and not self.compute_bound and self._seconds <= ctx.pace.typical("agreement", 0):
+        fits = not self.compute_bound and self._seconds <= ctx.pace.typical("agreement", 0)
+        if seated and fits and after.state.step < ctx.options.stop_at:
             stage.scope.run(Contribute(after, ctx.me, after.effort(ctx.me)), computed, even_if_closed=True)
 
     def begin(self, stage: Stage, auditing: bool, then: Callable[[], None]) -> None:

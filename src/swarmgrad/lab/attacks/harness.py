@@ -20,6 +20,7 @@ from swarmgrad.protocol.peer import Memory, Peer
 from swarmgrad.protocol.planner import Planner
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.statements import Accusation, AnyStatement, Ballot, Docket, Statement, read
+from swarmgrad.protocol.view import View
 from swarmgrad.tasks.base import Vector
 
 
@@ -46,7 +47,10 @@ class HostilePeer(Peer):
 
     @property
     def attack(self) -> Attack | None:
-        return self._attack.current() if self.ctx.view.state.step + 1 >= self._first_step else None
+        return self.attack_after(self.ctx.view)
+
+    def attack_after(self, view: View) -> Attack | None:
+        return self._attack.current() if view.state.step + 1 >= self._first_step else None
 
     def _sign_instead(self, statement: Statement) -> Signed:
         return self._sign(attack.statement(statement) if (attack := self.attack) else statement)
@@ -112,7 +116,7 @@ class HostileEngine(Engine):
     """My last gradient was not the true one."""
 
     def own_gradient(self, job: jobs.Contribute, parameters: Vector) -> Vector:
-        honest, attack = super().own_gradient(job, parameters), self.peer.attack
+        honest, attack = super().own_gradient(job, parameters), self.peer.attack_after(job.view)
         if attack is None:
             return honest
         scene = Scene(job.view, self, parameters, job.peer, job.effort, attack.allies)
