@@ -1,0 +1,77 @@
+"""What it costs real peers when a tenth of them are killed, and how soon those contribute after a restart.
+
+python benchmarks/restart.py DIR --peers 100
+"""
+
+import argparse
+import subprocess
+import sys
+from contextlib import closing
+from itertools import pairwise
+from pathlib import Path
+from statistics import median
+
+from swarmgrad.node.events import Event, parse_events
+from swarmgrad.node.home import Home
+from swarmgrad.node.offline import Reader
+from swarmgrad.protocol import bitmap
+
+KILL_AT, RESTART_AT, STEPS, WINDOW = 20, 35, 60, 6
+
+
+def scenario(victims: list[int]) -> str:
+    return "".join(
+        f'[[event]]\naction = "{action}"\nnumbers = {victims}\nstep = {step}\n'
+        for action, step in (("kill", KILL_AT), ("restart", RESTART_AT))
+    )
+
+
+def first_applied(logs: list[list[Event]]) -> dict[int, float]:
+    times: dict[int, float] = {}
+    for event in (event for log in logs for event in log if event["event"] == "applied"):
+        times[event["step"]] = min(event["time"], times.get(event["step"], event["time"]))
+    return dict(sorted(times.items()))
+
+
+def contributors(home: Home) -> dict[int, set[int]]:
+    with closing(Reader(home)) as reader:
+        return {
+            block.step: {peer for result in block.work.slices for peer in bitmap.unpack(result.contributors)}
+            for block in reader.history.blocks(1)
+            if block.work
+        }
+
+
+def report(run: Path, peers: int, victims: list[int]) -> None:
+    homes = [Home(run / "peers" / str(number)) for number in range(peers)]
+    logs = [list(parse_events(home.events_file.read_bytes())) for home in homes]
+    times, used = first_applied(logs), contributors(homes[0])
+    normal = median(later - earlier for earlier, later in pairwise(times.values()))
+    print(f"median step: {normal:.3f} s")
+    for name, step in (("kill", KILL_AT), ("restart", RESTART_AT)):
+        print(f"the {name} cost {(times[step + WINDOW] - times[step]) / normal - WINDOW:.1f} steps")
+    for victim in victims:
+        latest = {event["event"]: event["time"] for event in logs[victim]}
+        before = max(step for step, time in times.items() if time <= latest["started"])
+        back = next((step for step in used if step > before and victim in used[step]), STEPS + 1)
+        resumed = latest["resumed"] - latest["started"]
+        print(f"peer {victim} resumed after {resumed:.2f} s, and was in step {back - before} after its start")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dir", type=Path)
+    parser.add_argument("--peers", type=int, default=100)
+    parser.add_argument("--floats", type=int, default=100_000)
+    options = parser.parse_args()
+    options.dir.mkdir(parents=True)
+    victims, run, faults = list(range(7, options.peers, 10)), options.dir / "run", options.dir / "faults.toml"
+    faults.write_text(scenario(victims))
+    words = f"local --task synthetic --floats {options.floats} --peers {options.peers} --steps {STEPS}"
+    command = [sys.executable, "-m", "swarmgrad", *words.split(), "--dir", run, "--scenario", faults]
+    subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+    report(run, options.peers, victims)
+
+
+if __name__ == "__main__":
+    main()
