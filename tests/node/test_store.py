@@ -16,6 +16,8 @@ from hypothesis import strategies as st
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node import scrubbing
+from swarmgrad.node.packs import check_packs
 from swarmgrad.node.store import Store
 
 BLOBS = [Blob.of(bytes([index]) * size) for index, size in enumerate([0, 1, 300, 70])]
@@ -114,6 +116,46 @@ def test_rewriting_heals_a_damaged_pack(filled):
         store.write_pack("step", 1, BLOBS)
         assert store.read(DIGESTS[2]) == BLOBS[2]
         assert store.packs("step") == [(1, path.stat().st_size)]
+
+
+def test_a_start_hashes_only_the_newest_packs_unless_one_is_damaged(tmp_path, monkeypatch):
+    monkeypatch.setattr(scrubbing, "SAMPLE_PACKS", 2)
+    blobs = {number: Blob.of(b"step %d" % number) for number in range(1, 7)}
+    with closing(Store(tmp_path)) as store:
+        for number, blob in blobs.items():
+            store.write_pack("step", number, [blob, BLOBS[2]])
+        spoil(next(tmp_path.glob("packs/step.1.*")), b"step 1")
+        scrubber, repairs = scrubbing.Scrubber(store), []
+        assert scrubber.sample() == 0
+        scrubber.patrol(lambda: repairs.append(1))
+        assert repairs == [1] and store.pack_digests("step", 1) == [BLOBS[2].digest]
+        for number in (2, 6):
+            spoil(next(tmp_path.glob(f"packs/step.{number}.*")), b"step %d" % number)
+        assert scrubbing.Scrubber(store).sample() == 2
+    assert check_packs(tmp_path / "packs") == 6
+
+
+def test_a_patrol_spares_packs_that_were_pruned_or_written_again_meanwhile(filled):
+    with closing(Store(filled)) as store:
+        store.write_pack("step", 0, BLOBS[:2])
+        spoil(next(filled.glob("packs/step.1.*")), BLOBS[2].data)
+        scrubber = scrubbing.Scrubber(store)
+        store.delete_packs("step", 1)
+        store.write_pack("step", 1, BLOBS)
+        scrubber.patrol(pytest.fail)
+        assert [number for number, _ in store.packs("step")] == [1] and all(map(store.read, DIGESTS))
+
+
+def test_damage_deep_in_a_long_ledger_is_never_read_and_makes_the_next_start_thorough(filled, monkeypatch):
+    monkeypatch.setattr("swarmgrad.node.records.RECENT", 8)
+    spoil(filled / "ledger.sqlite", b"record 003")
+    with closing(Store(filled)) as store:
+        assert not store.suspect
+        scrubbing.Scrubber(store).patrol(pytest.fail)
+    with closing(Store(filled)) as store:
+        assert store.suspect
+        with pytest.raises(Invalid):
+            store.records(3, 1)
 
 
 def test_unfinished_and_torn_packs_are_swept(tmp_path):

@@ -43,9 +43,12 @@ class History:
 
     def height_of(self, step: int) -> int:
         """The height of the block that committed `step`, or one past the last."""
-        return 1 + bisect_left(
-            range(1, self._store.height() + 1), step, key=lambda height: self.block(height).step
-        )
+        end, reach = self._store.height() + 1, 1
+        # From the tip, so that finding a recent step reads no old block, which a start has not checked.
+        while reach < end and self.block(end - reach).step >= step:
+            reach *= 2
+        start = max(1, end - reach)
+        return start + bisect_left(range(start, end), step, key=lambda height: self.block(height).step)
 
     def blocks(self, start: int, page: int = PAGE) -> Iterator[Block]:
         return (decode_block(commit.block) for commit in commits(self._store, start, page))
@@ -116,7 +119,7 @@ def latest_view(store: Store, first: View) -> View:
         if (snapshot := store.get(SNAPSHOT)) and (state := parse(_STATE, snapshot)).height <= store.height():
             view = View(first.run, first.domain, first.verifier, state)
     for commit in commits(store, view.height):
-        view = ledger.accept(view, commit)[1]
+        view = ledger.accept(view, commit, vouched=True)[1]
     return view
 
 
@@ -124,14 +127,15 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memor
     """What a starting peer knows. A damaged ledger is cut back to its sound part, to be fetched again."""
     if store.created:
         _mark_lost(store)
-    if (damaged := _first_damaged(store)) is not None:
-        _mark_lost(store)
-        store.truncate(damaged)
+    if store.suspect:
+        _cut_damage(store)
     try:
         view = latest_view(store, ledger.genesis(run, run_id, verifier))
         start = History(store, run, lambda: None).height_of(stripes.first_step(run, view.state.checkpoint[0]))
         tail = list(commits(store, start))
     except Invalid as error:
+        if _cut_damage(store):
+            return remember(store, run, run_id, verifier)
         # Its checksums hold, so the rules have changed. Cutting it back would erase every copy at an upgrade.
         raise UserError(
             f"the stored ledger is whole, but this swarmgrad rejects it ({error}): install the run's version"
@@ -150,6 +154,13 @@ def _mark_lost(store: Store) -> Promises:
     promises = Promises(height=0, doubt=ANY_HEIGHT)
     store.put(PROMISES, encode(promises))
     return promises
+
+
+def _cut_damage(store: Store) -> bool:
+    if (damaged := _first_damaged(store)) is not None:
+        _mark_lost(store)
+        store.truncate(damaged)
+    return damaged is not None
 
 
 def _first_damaged(store: Store) -> int | None:

@@ -12,7 +12,8 @@ from swarmgrad.errors import Invalid
 from swarmgrad.node.events import EventLog, parse_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.packs import Packs, check_packs
-from swarmgrad.node.store import Store
+from swarmgrad.node.records import cast_suspicion
+from swarmgrad.node.store import DATABASE, Store
 from swarmgrad.protocol import stripes
 from swarmgrad.protocol.blocks import require
 from swarmgrad.protocol.cases import LIMITATION_BLOCKS
@@ -107,7 +108,8 @@ def repair(home: Home, run: Run) -> int:
         for path in wrong:
             path.unlink()
         home.packs.mkdir(exist_ok=True)
-        count = len(wrong) + Packs(home.packs, readonly=False).scrub()
+        cast_suspicion(home.path / DATABASE)
+        count = len(wrong) + sum(mend() for _, mend in Packs(home.packs, readonly=False).menders())
         with closing(EventLog(home.events_file)) as log:
             log.write("repaired", {"files": count})
     return count

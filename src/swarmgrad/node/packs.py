@@ -15,9 +15,10 @@ import re
 import secrets
 import struct
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob, derive
@@ -71,11 +72,11 @@ class _Spare:
 
 
 class Packs:
-    """The packs in one directory, with their indexes in memory. No I/O happens under the lock."""
+    """The packs in one directory, with their indexes in memory. No I/O happens under `_lock`."""
 
     def __init__(self, directory: Path, readonly: bool) -> None:
         self._directory = directory
-        self._lock = threading.Lock()
+        self._lock, self._naming = threading.Lock(), threading.Lock()
         self._packs: dict[Path, _Pack] = {}
         self._holders: dict[bytes, list[_Pack]] = {}
         self._spares: list[_Spare] = []
@@ -112,7 +113,8 @@ class Packs:
             # The suffixes differ so that an unsynced pack never replaces a synced one.
             suffix = _SYNCED if durable else _UNSYNCED
             path = self._directory / f"{kind}.{number}.{checksum[:12].hex()}{suffix}"
-            os.replace(unfinished, path)
+            with self._naming:
+                os.replace(unfinished, path)
         except BaseException:
             with suppress(OSError):
                 unfinished.unlink(missing_ok=True)
@@ -159,20 +161,24 @@ class Packs:
                 if spares >= _SPARES_PER_KIND or pack.size > _MAX_SPARE_BYTES or not self._keep_spare(pack):
                     pack.path.unlink(missing_ok=True)
 
-    def scrub(self) -> int:
-        """Write each damaged pack again with the blobs that are still right. Returns how many there were."""
+    def menders(self) -> list[tuple[int, Callable[[], bool]]]:
+        """For each pack, newest first: its size, and a call that drops its damaged blobs, if it has any."""
         with self._lock:
-            packs = list(self._packs.values())
-        damaged = [pack for pack in packs if not pack.is_sound()]
-        for pack in damaged:
-            if sound := [digest for digest in pack.extents if pack.read(digest)]:
-                self.write(pack.kind, pack.number, filter(None, map(pack.read, sound)), durable=True)
-            # With the same blobs, the new pack has the old one's name.
-            if self._packs[pack.path] is pack:
+            packs = sorted(self._packs.values(), key=lambda pack: -pack.number)
+        return [(pack.size, partial(self._mend, pack)) for pack in packs]
+
+    def _mend(self, pack: _Pack) -> bool:
+        if pack.is_sound() or self._packs.get(pack.path) is not pack:
+            return False
+        if sound := [digest for digest in pack.extents if pack.read(digest)]:
+            self.write(pack.kind, pack.number, filter(None, map(pack.read, sound)), durable=True)
+        # A pack with the same blobs has the same name, and another thread may just have written one.
+        with self._naming:
+            if not all(map(pack.read, pack.extents)):
                 with self._lock:
                     self._forget(pack.path)
-                pack.path.unlink()
-        return len(damaged)
+                pack.path.unlink(missing_ok=True)
+        return True
 
     def delete_spares(self) -> None:
         with self._lock:

@@ -4,13 +4,15 @@ import errno
 import sqlite3
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid, UserError
 
 FORMAT = 1
+RECENT = 1024
+"""A start checks this many records. It checks the rest only if the ledger has shown damage."""
 
 _SCHEMA = f"""
 BEGIN;
@@ -26,6 +28,7 @@ PRAGMA journal_mode = WAL;
 PRAGMA wal_autocheckpoint = 256;
 PRAGMA journal_size_limit = 2097152;
 """
+_SUSPECT = ".suspect"
 _CACHE_KIB = 256
 _LOG_HEADER_BYTES = 32
 _MAX_INTEGER = 2**63 - 1
@@ -44,7 +47,8 @@ class Records:
     """Raises `Invalid` for damage, and `OSError` for trouble that may pass, such as a full disk."""
 
     def __init__(self, path: Path, readonly: bool) -> None:
-        self._path = path
+        self._path, self._readonly = path, readonly
+        self.suspect = True
         options = _untouching_options(path) if readonly else "mode=rwc"
         # Two connections, so that a read never waits for a write's fsync.
         with self._plain_errors():
@@ -76,7 +80,7 @@ class Records:
             query = "SELECT checksum, value FROM ledger WHERE height >= ? ORDER BY height LIMIT ?"
             rows = database.execute(query, (start, len(heights))).fetchall()
         if len(rows) != len(heights):
-            raise Invalid(f"{self._path} has lost records after {start}")
+            raise self._damage(f"{self._path} has lost records after {start}")
         return [self._checked(height, *row) for height, row in zip(heights, rows, strict=True)]
 
     def truncate(self, from_height: int) -> None:
@@ -114,7 +118,8 @@ class Records:
         created = found == 0 and not readonly
         if not readonly:
             database.executescript(_WRITER_SETTINGS + (_SCHEMA if created else ""))
-        if database.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)]:
+        self.suspect = readonly or not self._looks_sound()
+        if self.suspect and database.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)]:
             raise Invalid(f"{self._path} is damaged")
         database.execute("SELECT height, checksum, value FROM ledger LIMIT 1").fetchall()
         # Damage to a name would make a saved vote look as if it had never been cast.
@@ -122,10 +127,24 @@ class Records:
             self._checked(*row)
         return created
 
+    def _looks_sound(self) -> bool:
+        """The mark is used up. If a crash cuts the full check short, the damage will leave another."""
+        mark = _beside(self._path, _SUSPECT)
+        with suppress(Invalid):
+            if not mark.exists() and (height := self.height()) > RECENT:
+                return bool(self.records(height + 1 - RECENT, RECENT))
+        mark.unlink(missing_ok=True)
+        return False
+
+    def _damage(self, description: str) -> Invalid:
+        if not self._readonly:
+            cast_suspicion(self._path)
+        return Invalid(description)
+
     def _checked(self, key: object, checksum: object, value: object) -> bytes:
         if isinstance(key, int | bytes) and isinstance(value, bytes) and _row(key, value)[1] == checksum:
             return value
-        raise Invalid(f"record {key!r:.40} in {self._path} is damaged")
+        raise self._damage(f"record {key!r:.40} in {self._path} is damaged")
 
     @contextmanager
     def _reading(self) -> Iterator[sqlite3.Connection]:
@@ -149,7 +168,13 @@ class Records:
             primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
             if primary_code in _ERRNO_OF:
                 raise OSError(_ERRNO_OF[primary_code], str(error), str(self._path)) from error
-            raise Invalid(f"{self._path} is damaged ({str(error)!r:.80})") from error
+            raise self._damage(f"{self._path} is damaged ({str(error)!r:.80})") from error
+
+
+def cast_suspicion(path: Path) -> None:
+    """Have the next start check the whole database."""
+    with suppress(OSError):
+        _beside(path, _SUSPECT).touch()
 
 
 def move_aside(path: Path) -> None:

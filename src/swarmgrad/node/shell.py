@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import psutil
@@ -21,6 +22,7 @@ from swarmgrad.node.events import Event, EventLog, recent_events
 from swarmgrad.node.history import remember
 from swarmgrad.node.home import Home
 from swarmgrad.node.memory import peak_resident_bytes
+from swarmgrad.node.scrubbing import Scrubber
 from swarmgrad.node.shelf import Shelf
 from swarmgrad.node.store import Store
 from swarmgrad.node.transport import Lane, Shaper, Transport
@@ -80,7 +82,8 @@ class Shell:
         ]
         self._logged_step = max(applied, default=0)
         self._log = EventLog(home.events_file)
-        if damaged := store.scrub():
+        self._scrubber = Scrubber(store)
+        if damaged := self._scrubber.sample():
             self._log.write("repaired", {"files": damaged})
         self._shelf = Shelf(home.shards, self._request_shard)
         self._shard_digests = frozenset(run.task.shards)
@@ -195,6 +198,8 @@ class Shell:
     def _on_note(self, name: str, fields: dict[str, Any]) -> None:
         if name == "joined":
             self._loop.call_soon(self._learn_members)
+        elif name == "resumed":
+            threading.Thread(target=self._scrubber.patrol, args=(self._repaired,), daemon=True).start()
         elif name == "applied":
             name = "applied" if fields["step"] > self._logged_step else "replayed"
             fields |= {
@@ -236,6 +241,9 @@ class Shell:
         if time.monotonic() >= self._complaints.get(name, 0):
             self._complaints[name] = time.monotonic() + 10
             self.note(name, reason=reason)
+
+    def _repaired(self) -> None:
+        self._loop.call_soon_threadsafe(partial(self.note, "repaired", files=1))
 
     def _request_shard(self, digest: bytes) -> None:
         self._loop.call_soon_threadsafe(self.feed, fx.Need(digest))

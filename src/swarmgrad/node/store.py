@@ -2,7 +2,7 @@
 
 import fcntl
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -10,6 +10,8 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.packs import Packs, sync_directory
 from swarmgrad.node.records import Records, move_aside
+
+DATABASE = "ledger.sqlite"
 
 
 class Store:
@@ -19,10 +21,13 @@ class Store:
     raises `Invalid`. A read-only store sees the packs that existed when it was opened.
     """
 
+    suspect = True
+    """Every record is worth checking: the ledger is short, or has shown damage."""
+
     def __init__(self, directory: Path, readonly: bool = False) -> None:
         self._directory = directory
         self._readonly = readonly
-        database, packs = directory / "ledger.sqlite", directory / "packs"
+        database, packs = directory / DATABASE, directory / "packs"
         with ExitStack() as opened:
             if readonly:
                 if not database.exists():
@@ -36,7 +41,7 @@ class Store:
             self._packs = Packs(packs, readonly)
             opened.callback(self._packs.delete_spares)
             self._opened = opened.pop_all()
-        self.created = self._records.created
+        self.suspect, self.created = self._records.suspect, self._records.created
         """The database was absent, or was damaged and has been moved aside: past votes are unknown."""
 
     def append(self, height: int, record: bytes) -> None:
@@ -91,15 +96,15 @@ class Store:
         self._require_writable()
         self._packs.delete(kind, below)
 
-    def scrub(self) -> int:
-        """Hash every pack, drop the damaged blobs, and count the packs that had any. Not thread-safe."""
+    def menders(self) -> list[tuple[int, Callable[[], bool]]]:
+        """For each pack, newest first: its size, and a call that drops its damaged blobs, if it has any."""
         self._require_writable()
-        return self._packs.scrub()
+        return self._packs.menders()
 
     def size(self) -> int:
         """Bytes on disk."""
         total = self._packs.size()
-        for path in self._directory.glob("ledger.sqlite*"):
+        for path in self._directory.glob(f"{DATABASE}*"):
             with suppress(FileNotFoundError):
                 total += path.stat().st_size
         return total

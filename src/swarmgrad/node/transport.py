@@ -37,7 +37,8 @@ CALLER_SHARE, VISITOR_SHARE, DISTANT_MEMBER_SHARE = 0.2, 0.2, 0.4
 
 _UNWANTED_TICKS = 5
 _DEFERENCE_S = 0.25
-"""The higher key dials this much later, which spares most pairs a second handshake."""
+"""The higher key dials this much later, which spares most pairs a second handshake.
+A peer without links does not: it has probably just restarted, and the others have backed off."""
 _LINK_COST = 500
 """A new link counts as this many frames, so that reconnecting is no way to flood."""
 _LINGER_S = 1.0
@@ -305,7 +306,7 @@ class Transport:
     def _redial(self, key: bytes, pause_s: float = 0.0) -> None:
         self._dialer.stop(key)
         if (address := self._wanted.get(key)) and key != self._key and not self._closing:
-            deference_s = _DEFERENCE_S if self._key > key else 0.0
+            deference_s = _DEFERENCE_S if self._key > key and self._links else 0.0
             self._dialer.start(key, address, pause_s + deference_s + self._refusal_s(key))
 
     def _refusal_s(self, key: bytes) -> float:

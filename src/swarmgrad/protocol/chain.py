@@ -38,7 +38,7 @@ class Chain:
         for commit in commits[: self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height]:
             known = len(ctx.view.state.members)
             try:
-                block, ctx.view = ledger.accept(ctx.view, commit)
+                block, ctx.view = ledger.accept(ctx.view, commit, vouched=True)
             except Invalid:
                 break
             accepted.append(commit)

@@ -26,7 +26,7 @@ from swarmgrad.protocol.grid import draw_layout
 from swarmgrad.protocol.run import PeerId, Run
 from swarmgrad.protocol.signing import Domain
 from swarmgrad.protocol.state import News, State
-from swarmgrad.protocol.statements import Accusation, Effort, Presence, read
+from swarmgrad.protocol.statements import Accusation, AuditNote, Effort, Presence, read, read_as
 from swarmgrad.protocol.view import View
 
 REDRAW_ROUND = 2
@@ -113,11 +113,11 @@ def select_entries(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry
     return tuple(chosen), news
 
 
-def _check_parent(view: View, block: Block) -> None:
+def _check_parent(view: View, block: Block, *, vouched: bool) -> None:
     """The parent's certificate tells who was alive. Its quorum is that of its own height."""
     certificate, state = block.parent_certificate, view.state
     require(block.parent == state.tip and (certificate is None) == (state.height == 0), "the wrong parent")
-    if certificate and (Phase.COMMIT, state.tip, certificate) not in view.parent_proofs:
+    if certificate and not vouched and (Phase.COMMIT, state.tip, certificate) not in view.parent_proofs:
         signers = bitmap.unpack(certificate.signers)
         require(
             len(signers) >= state.quorum and signers[-1] < len(state.members), "a thin parent certificate"
@@ -126,7 +126,7 @@ def _check_parent(view: View, block: Block) -> None:
         view.check_bls(signers, message, certificate.signature)
 
 
-def _do_work(view: View, state: State, block: Block, work: Work) -> list[News]:
+def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: bool) -> list[News]:
     grid, calibration = view.grid, view.run.calibration
     require(work.radius == view.radius and len(work.slices) == grid.columns, "a step for another grid")
     require(len(grid.voters) >= view.run.rules.min_peers or state.step > 0, "too few peers to begin")
@@ -138,7 +138,8 @@ def _do_work(view: View, state: State, block: Block, work: Work) -> list[News]:
     require(
         len({audit.signer for audit in work.audits}) == len(work.audits) >= view.min_audits, "too few audits"
     )
-    targets = {view.check_audit(audit, block.round).target for audit in work.audits}
+    notes = (read_as(a, AuditNote) if vouched else view.check_audit(a, block.round) for a in work.audits)
+    targets = {note.target for note in notes}
 
     wanted = max(max(SPREADS_PER_RADIUS * s.spread, NORMS_PER_RADIUS * s.outcome.norm) for s in work.slices)
     radius = min(max(wanted * sqrt(grid.columns), state.radius / RADIUS_DRIFT), state.radius * RADIUS_DRIFT)
@@ -148,8 +149,12 @@ def _do_work(view: View, state: State, block: Block, work: Work) -> list[News]:
     return [news for target in sorted(targets) for news in membership.count_audit(state, target)]
 
 
-def extend(view: View, data: bytes) -> View:
-    """Check a block, apart from its certificates and its state hash, and return the view after it."""
+def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
+    """Check a block, apart from its certificates and its state hash, and return the view after it.
+
+    A block is `vouched` for once a quorum has committed it. Honest voters have then checked its beacon, its
+    parent's certificate and its audit tickets, which are most of the cost of catching up.
+    """
     tip = digest(data)
     if known := view.successors.get(tip):
         return known
@@ -159,8 +164,11 @@ def extend(view: View, data: bytes) -> View:
         (block.checkpoint is not None) == checkpoint_is_due(view.run, state.step), "a misplaced checkpoint"
     )
     require(not block.redraw or (block.work is None and block.round >= REDRAW_ROUND), "a premature redraw")
-    _check_parent(view, block)
-    view.check_bls([view.leader(block.round)], view.domain.beacon(block.height, state.beacon), block.beacon)
+    _check_parent(view, block, vouched=vouched)
+    if not vouched:
+        view.check_bls(
+            [view.leader(block.round)], view.domain.beacon(block.height, state.beacon), block.beacon
+        )
 
     state.tip, state.beacon, state.hashed_step, state.quorum = (
         tip,
@@ -176,7 +184,7 @@ def extend(view: View, data: bytes) -> View:
     veto = not block.work and cases.justifies_veto(view, news)
     state.vetoes += veto
     if block.work:
-        news += _do_work(view, state, block, block.work)
+        news += _do_work(view, state, block, block.work, vouched=vouched)
     news += cases.summon(view, state, redraw=block.redraw, idle=not (block.work or block.redraw or veto))
     news += membership.reseat(view, state, block)
     after = View(view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.proven)
@@ -184,7 +192,7 @@ def extend(view: View, data: bytes) -> View:
     return after
 
 
-def accept(view: View, commit: Commit) -> tuple[Block, View]:
+def accept(view: View, commit: Commit, *, vouched: bool = False) -> tuple[Block, View]:
     """Check a committed block with its proofs of agreement and of audit."""
     subject = digest(commit.block)
     view.check_certificate(Phase.COMMIT, subject, commit.certificate)
@@ -193,4 +201,4 @@ def accept(view: View, commit: Commit) -> tuple[Block, View]:
         view.check_certificate(Phase.AUDITED, subject, commit.audit)
     else:
         require(commit.audit is None, "an audit of nothing")
-    return block, extend(view, commit.block)
+    return block, extend(view, commit.block, vouched=vouched)

@@ -45,9 +45,14 @@ class Replica:
         self._download: Download | None = None
         self._held, self._held_at = 0, ctx.now
         """I have every aggregate that I need up to this step, and have waited for the next since then."""
+        self._reached = 0
+        """How far `_held` had come when it was last set back."""
         self._rebuilt = -1
         for block in tail:
             self.learn(block)
+        self._load(self._saved.checkpoint)
+        # My disk probably has what my ledger names. Loading and applying will tell, so nothing is read twice.
+        self._held = self._saved.step
 
     @property
     def current(self) -> ModelState | None:
@@ -119,14 +124,13 @@ class Replica:
         piece_bytes = min(CHUNK_BYTES, 4 * run.calibration.floats)
         patience = max(STALLED_SECONDS, 2 * ctx.step_seconds, self._fetcher.patience(piece_bytes))
         if stripes.first_step(run, state.checkpoint[0]) > self._held:
-            far = state.step - self._held > max(LIMITATION_BLOCKS, run.rules.checkpoint_steps)
+            behind = state.step - max(self._held, self._reached)
+            far = behind > max(LIMITATION_BLOCKS, run.rules.checkpoint_steps)
             if far or ctx.now - self._held_at > patience:
                 return state.checkpoint
         if download and download.stuck_for(patience):
-            reached = range(min(self._held, state.checkpoint[0]), download.step, -1)
-            return next(
-                ((step, name) for step in reached if (name := self._published[step].checkpoint)), None
-            )
+            steps = range(min(self._held, state.checkpoint[0]), download.step, -1)
+            return next(((step, name) for step in steps if (name := self._published[step].checkpoint)), None)
         return None
 
     def _load(self, checkpoint: tuple[int, bytes]) -> None:
@@ -148,19 +152,20 @@ class Replica:
             if isinstance(result, ModelState):
                 self.model, self._download = result, None
                 ctx.note("loaded", step=step)
-            elif result:
+                return self.advance()
+            self._distrust(stripes.first_step(ctx.view.run, step), step)
+            if result:
                 download.want(result)
                 ctx.note("downloading", step=step, pieces=len(result))
                 self._tidy(step)
-            else:
-                self._distrust(stripes.first_step(ctx.view.run, step), step)
-            self.advance()
+            return self.advance()
 
         self._busy = True
         self._scope.run(Restore(step, download.manifest), restored)
 
     def _distrust(self, after: int, through: int) -> None:
-        """One of these aggregates has been damaged since I saved it."""
+        """One of these aggregates may be missing or damaged, so they are looked for again."""
+        self._reached = max(self._reached, self._held)
         self._held, self._held_at = after, self._ctx.now
         self._vault.forget(lambda old, _: old <= through)
 
