@@ -158,7 +158,7 @@ class Engine:
         versions = self._versions
         if versions is None:
             raise RuntimeError("a step cannot be applied before a checkpoint is loaded")
-        if not versions.apply(job.work, job.slices):
+        if versions.model.step != job.step - 1 or not versions.apply(job.work, job.slices):
             return None
         if self._last and self._last[0][0] != versions.current.state_hash:
             self._last = None

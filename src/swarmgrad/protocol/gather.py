@@ -46,7 +46,9 @@ class Gather:
         return not (self._missing or self._arrived)
 
     def _strikes(self, peer: PeerId) -> int:
-        return self._ctx.strikes[self._duty, peer]
+        """A stand-in has no record yet of its new row, where the silent owner that it replaces still sits."""
+        ctx = self._ctx
+        return max(ctx.strikes[self._duty, peer], 0 if ctx.is_lively(peer) else ctx.strikes["tile", peer])
 
     def arrive(self, peer: PeerId) -> None:
         """Also call this after the close: it is how a tardy peer is found punctual again."""

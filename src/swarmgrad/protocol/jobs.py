@@ -144,7 +144,7 @@ class Preview(Job[None]):
 
 @dataclass(frozen=True)
 class Apply(Job[ModelState | None]):
-    """Run the optimizer on a saved step. None if a slice is neither given nor intact on disk."""
+    """Run the optimizer on a saved step. None if it is not the next, or a slice is not to be had."""
 
     queue = Queue.MODEL
     step: int

@@ -18,6 +18,8 @@ So wherever they are enough to take one, the deal comes up to this many leaders 
 PROBATION_AUDITS = 3
 MAX_MEMBERS = 100_000
 MISSES_BEFORE_REST = 2
+SILENT_MISSES = 4
+"""An owner that has cast no vote in as many missed steps is taken for dead, not slow."""
 REST_BLOCKS = 24
 
 
@@ -115,7 +117,8 @@ def note_deliveries(view: View, state: State, work: Work) -> None:
         room = (len(voters) - 2) // 3 - sum(peer in state.resting for peer in voters)
         for owner in sorted({grid.owner(row, column) for row in range(grid.rows)} - delivered):
             state.missed[owner] = missed.get(owner, 0) + 1
-            if state.missed[owner] >= MISSES_BEFORE_REST and room > 0:
+            dead = state.missed[owner] >= SILENT_MISSES and state.seen[owner] <= state.height - SILENT_MISSES
+            if state.missed[owner] >= MISSES_BEFORE_REST and room + dead > 0:
                 state.resting[owner] = state.height + REST_BLOCKS
                 room -= 1
 

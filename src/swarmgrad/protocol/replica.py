@@ -1,12 +1,13 @@
 """Keeping my copy of the model at the ledger's last step, from aggregates or from a checkpoint."""
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from itertools import islice
 
 from swarmgrad.protocol import bitmap, stripes
 from swarmgrad.protocol.blocks import Block, Work
 from swarmgrad.protocol.cases import LIMITATION_BLOCKS
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.download import Download
 from swarmgrad.protocol.fetch import Fetcher
 from swarmgrad.protocol.jobs import CHUNK_BYTES, Apply, ModelState, Restore, Tidy
@@ -102,7 +103,7 @@ class Replica:
             elif self._held + 2 * STEPS_AHEAD >= self._saved.step:
                 download.pump()
         elif self.model and free and self.model.step < self._held:
-            self._apply(self.model.step + 1)
+            self._apply_held(self.model.step + 1)
         elif self.current:
             self._on_current()
 
@@ -173,27 +174,31 @@ class Replica:
         self._works = {old: kept for old, kept in self._works.items() if old > step}
         self._published = {old: kept for old, kept in self._published.items() if old >= step}
 
-    def _apply(self, step: int) -> None:
-        ctx, work = self._ctx, self._works[step]
+    def _apply_held(self, first: int) -> None:
+        """Queue several steps at once, so that catching up does not wait for my busy loop between them."""
+        ctx, scope, self._busy = self._ctx, self._scope.child(), True
+        for step in range(first, self._held + 1):
+            work, last = self._works[step], step == self._held or bool(stripes.due(ctx.view.run, step))
+            job = Apply(step, work, [ctx.held(digest) for digest in work.digests])
+            scope.run(job, partial(self._applied, scope, job, last))
+            if last:
+                break
 
-        def applied(model: ModelState | None) -> None:
-            self._busy = False
-            if model is None:
-                self._distrust(step - 1, step)
-                return self.advance()
-            self.model = model
-            used = sum(bitmap.count(result.contributors) for result in work.slices) / len(work.slices)
-            ctx.note(
-                "applied", step=step, state_hash=model.state_hash.hex(), gradients=used, radius=work.radius
-            )
-            self._vault.forget(lambda old, _: old <= step)
-            self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
-            if stripes.due(ctx.view.run, step):
-                self._tidy(step)
+    def _applied(self, scope: Scope, job: Apply, last: bool, model: ModelState | None) -> None:
+        ctx, step, work = self._ctx, job.step, job.work
+        self._busy = not last and model is not None
+        if model is None:
+            scope.close()
+            self._distrust(step - 1, step)
             return self.advance()
-
-        self._busy = True
-        self._scope.run(Apply(step, work, [ctx.held(digest) for digest in work.digests]), applied)
+        self.model = model
+        used = sum(bitmap.count(result.contributors) for result in work.slices) / len(work.slices)
+        ctx.note("applied", step=step, state_hash=model.state_hash.hex(), gradients=used, radius=work.radius)
+        self._vault.forget(lambda old, _: old <= step)
+        self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
+        if stripes.due(ctx.view.run, step):
+            self._tidy(step)
+        return self.advance()
 
     def _tidy(self, step: int) -> None:
         def done(_: None) -> None:
