@@ -19,7 +19,7 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.blocks import Phase, Signed
 from swarmgrad.protocol.fetch import Server
 from swarmgrad.protocol.jobs import Tidy
-from swarmgrad.protocol.messages import Bounce, Give, Want, read_sent
+from swarmgrad.protocol.messages import Bounce, Give, Status, Want, read_sent
 from swarmgrad.protocol.statements import Certified, Vote
 
 
@@ -393,6 +393,18 @@ def test_a_commit_that_only_lost_disks_saw_is_made_again():
     swarm.restart(others[1:])
     swarm.restart([leader, others[0]], wipe=True)
     assert max(host.store.height() for host in swarm.hosts) == height - 1
+    swarm.advance(3, swarm.hosts)
+
+
+def test_a_witness_that_spoke_of_a_block_and_lost_it_in_a_crash_is_heard_again():
+    swarm = Swarm(2)
+    swarm.advance(2, swarm.hosts)
+    first, second = swarm.hosts
+    swarm.crash(second)
+    swarm.wait(1)
+    swarm.restart([first])
+    swarm.feed(first, fx.Received(1, Status("tell", first.peer.ctx.view.height + 5)))
+    swarm.start(second)
     swarm.advance(3, swarm.hosts)
 
 

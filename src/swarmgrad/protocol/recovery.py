@@ -76,11 +76,16 @@ class Recovery:
         return f"{len(self._missing)} voters have not yet told me which step they have saved"
 
     def hear(self, peer: PeerId, status: Status) -> None:
-        """A peer's first word is enough: whatever it has committed since, I have had no part in."""
+        """A peer's first word is enough: whatever it has committed since, I have had no part in.
+
+        It may take that word back, though, if it crashed before it had saved the block that it spoke of.
+        """
         self._census.hear(peer, status)
-        known = self._first.get(peer)
-        if not self.done and peer >= 0 and (known is None or (known.blank and not status.blank)):
-            self._first[peer] = status
+        if not self.done and peer >= 0:
+            known = self._first.setdefault(peer, status)
+            retracted = known.height > max(status.height, self._ctx.view.height)
+            if retracted or (known.blank and not status.blank):
+                self._first[peer] = status
 
     def try_finish(self, neighbours: set[PeerId]) -> bool:
         """Finish once enough voters are known not to have been ahead of where I am now."""
