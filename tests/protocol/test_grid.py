@@ -21,6 +21,12 @@ def grid(peers, *, hidden=(), banned=(), probationers=(), squeeze=0):
     return Grid(layout, frozenset(banned), frozenset(hidden))
 
 
+def test_a_suspended_owner_serves_on_if_all_others_are_behind_nat():
+    layout = draw_layout(range(5), {2}, (), b"seed", 0)
+    star = Grid(layout, frozenset(), frozenset(range(5)))
+    assert {star.owner(row, 0) for row in range(star.rows)} == {2}
+
+
 def test_two_quorums_share_more_than_a_third():
     for voters in range(1, 2000):
         assert voters >= quorum(voters) and 3 * (2 * quorum(voters) - voters) > voters

@@ -97,7 +97,11 @@ class Grid:
     def _choose_owners(self, layout: Layout, column: int, unfit: frozenset[PeerId]) -> list[PeerId]:
         seated = layout.seats[column :: self.columns]
         fit = [peer for peer in self.column_voters[column] if peer not in unfit]
-        fit = fit or self.column_voters[column] or list(seated)
+        # Peers behind NAT cannot send each other a tile, so even a suspended owner is better.
+        dialable = [
+            peer for peer in layout.seats[column : layout.dialable : self.columns] if peer in self.voters
+        ]
+        fit = fit or dialable or self.column_voters[column] or list(seated)
         owners = list(seated[: self.rows])
         load = Counter(owners)
         for row, owner in enumerate(owners):
