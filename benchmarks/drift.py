@@ -31,7 +31,7 @@ from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.node.history import commits
 from swarmgrad.node.shell import Parts
 from swarmgrad.node.store import Store
-from swarmgrad.protocol import bitmap, evidence, jobs, view
+from swarmgrad.protocol import auditor, bitmap, evidence, jobs, view
 from swarmgrad.protocol.blocks import decode_block
 from swarmgrad.protocol.effects import Effect, Perform
 from swarmgrad.protocol.grid import HOSTILE_PERCENT
@@ -82,7 +82,11 @@ def curve(bias: float, audited: bool, peers: int, steps: int) -> dict[str, Any]:
     begins, points = [FIRST_LIE] * (peers * HOSTILE_PERCENT // 100), []
     measure = evidence.measure if audited else lambda *_: 0.0
     # A small swarm would audit more than a large one. It is held to the large one's share.
-    with patch.object(view, "MIN_EXPECTED_AUDITS", 0), patch.object(evidence, "measure", measure):
+    with (
+        patch.multiple(view, MIN_EXPECTED_AUDITS=0, SAFE_DUTY=0),
+        patch.multiple(auditor, FRUGAL_VOTERS=0, SAFE_DUTY=0),
+        patch.object(evidence, "measure", measure),
+    ):
         simulation = Simulation(swarm(peers, begins, bias), seed=1, steps=steps, options=FLAT_BOWL)
         witness, direction = simulation.hosts[-1], drift_direction(simulation.run)
         for step in range(10, steps + 1, 10):

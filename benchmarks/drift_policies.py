@@ -17,8 +17,6 @@ from typing import Literal
 from swarmgrad.protocol.grid import HOSTILE_PERCENT
 from swarmgrad.protocol.run import Rules
 
-PROMPT = 0.3
-"""The chance that an accusation reaches the leader before its step is proposed, as seen in the simulator."""
 TRIAL_BLOCKS = 2
 ALERT_BLOCKS = 8
 AIMED_SHARE = 0.5
@@ -31,6 +29,8 @@ class Policy:
     alert: bool = False
     """Everybody audits for a few blocks after a conviction, or after an accusation if that can veto."""
     veto: Literal["none", "prompt", "late too"] = "none"
+    prompt: float = 0.3
+    """The chance that an accusation comes in time to stop its own step, as seen in the simulator."""
     volunteers: float = 0
     """The share of idle peers that audit undrawn once anybody has been convicted."""
     always_bench: bool = False
@@ -38,9 +38,16 @@ class Policy:
     targets: Literal["independent", "own order", "ward", "rota", "aimed"] = "independent"
     signal: float = 0
     """How many standard deviations a liar's correlation with its last input stands out by."""
+    independent: float = 0
+    """Beside a schedule, this share of the audits is drawn independently, so that no lie is free."""
+    informed: bool = False
+    """Allies tell the liar when the schedule will audit it, and it then tells the truth."""
 
 
 VETO = Policy(alert=True, veto="late too")
+CURRENT = replace(VETO, share=0.135, prompt=0.85, volunteers=0.55, always_bench=True)
+FULL_BUDGET = replace(CURRENT, share=1 / 7)
+MIXED_ROTA = replace(FULL_BUDGET, targets="rota", independent=1 / 8)
 POLICIES = {
     "fixed 1/16": Policy(1 / 16),
     "fixed 11.5%": Policy(),
@@ -58,12 +65,18 @@ POLICIES = {
     "each auditor's own secret order": replace(VETO, targets="own order"),
     "public wards, secret timing": replace(VETO, targets="ward"),
     "secret rota with a fixed period": replace(VETO, targets="rota"),
+    "current: a leader may withdraw its proposal": CURRENT,
+    "current, with 1/7": FULL_BUDGET,
+    "current, with 1/7 as public wards": replace(FULL_BUDGET, targets="ward"),
+    "current, with 1/7 as a secret rota": replace(FULL_BUDGET, targets="rota"),
+    "the rota, with an eighth of its audits independent": MIXED_ROTA,
+    "the same, against a liar that learns its turn": replace(MIXED_ROTA, informed=True),
 }
 
 
 def calm_audits(policy: Policy, share: float, peers: int, hostile: int) -> Iterator[bool]:
     """For each step of one liar, whether an honest peer audits it."""
-    honest, period = peers - hostile, round(1 / share)
+    honest, period = peers - hostile, round(1 / (share * (1 - policy.independent)))
     if policy.targets == "independent":
         while True:
             yield random.random() > (1 - share / (peers - 1)) ** honest
@@ -85,7 +98,9 @@ def calm_audits(policy: Policy, share: float, peers: int, hostile: int) -> Itera
         for time in count(random.randrange(period)):
             if policy.targets == "ward" and time % period == 0:
                 turn = random.randrange(period)
-            yield time % period == turn and random.random() < honest / peers
+            scheduled = time % period == turn and random.random() < honest / peers
+            drawn = random.random() > (1 - policy.independent * share / (peers - 1)) ** honest
+            yield drawn or (scheduled and not policy.informed)
 
 
 def episode(policy: Policy, peers: int, hostile: int, liars: int, *, watched: bool, wary: bool) -> int:
@@ -107,7 +122,7 @@ def episode(policy: Policy, peers: int, hostile: int, liars: int, *, watched: bo
         for liar in active:
             alerted = height < alert_until and random.random() > (1 - 1 / (peers - 1)) ** (peers - hostile)
             if (next(audits[liar]) or alerted) and liar not in caught:
-                caught[liar] = step, height + (random.random() > PROMPT)
+                caught[liar] = step, height + (random.random() > policy.prompt)
         banned = sum(height > at + TRIAL_BLOCKS for at in filed.values())
         heard = random.random() > (hostile - banned) / (peers - banned)
         new = [liar for liar, (_, at) in caught.items() if heard and at <= height and liar not in filed]
@@ -139,10 +154,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--peers", type=int, default=100)
     parser.add_argument("--trials", type=int, default=2000)
-    parser.add_argument("--first", type=int, default=len(POLICIES), help="only this many policies")
+    parser.add_argument("--last", type=int, default=len(POLICIES), help="only this many policies")
     args = parser.parse_args()
     random.seed(0)
-    for number, (name, policy) in enumerate(list(POLICIES.items())[: args.first]):
+    for number, (name, policy) in enumerate(list(POLICIES.items())[-args.last :]):
         drawn = [campaigns(policy, args.peers) for _ in range(args.trials)]
         if number == 0:
             print("| Policy |", " | ".join(drawn[0]), "|")

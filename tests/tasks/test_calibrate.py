@@ -157,7 +157,7 @@ def test_kinks_behind_a_layer_of_zeros_are_found():
         return (model(torch.randn(32, 8)) - torch.randn(32, 1)).square().mean()
 
     task = TorchTask(Setup({}, 1, (), Machine(None)), build, loss, loss)
-    assert calibrate(task, Precision(), 1).suspend_gap > 0.01
+    assert calibrate(task, Precision(), 1).kinked
 
 
 OTHER_MACHINE = """
@@ -192,4 +192,4 @@ def test_another_machine_passes_audits_and_lies_do_not(founder, activation):
         assert min(gaps(0 * ours, ours, precision)) > max(ACCUSER_MARGIN * found.suspend_gap, found.ban_gap)
         if activation == "gelu":
             assert min(gaps(ours + bias / 1000, ours, precision)) > ACCUSER_MARGIN * found.suspend_gap
-    assert (found.suspend_gap > 0.01) == (activation == "relu")
+    assert found.kinked == (activation == "relu") and found.suspend_gap <= 1e-3

@@ -24,6 +24,8 @@ from swarmgrad.protocol.run import Run
 from swarmgrad.protocol.statements import tile_seed
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.calibrate import self_test
+from swarmgrad.tasks.sketch import length
+from swarmgrad.tasks.thresholds import wobble
 
 SNAPSHOT_BLOCKS = 32
 
@@ -120,12 +122,28 @@ class Engine:
         codec = Codec(len(gradient), given.columns, self.run.precision)
         return Blob.of(codec.encode(gradient, self.run.batch_seed(given.step, job.peer))[given.column])
 
+    @perform.register
+    def _wobble(self, job: jobs.Wobble) -> float | None:
+        given, calibration = job.given, self.run.calibration
+        parameters = self._parameters_before(given.step, given.state_hash)
+        if parameters is None:
+            return None
+        codec = Codec(calibration.floats, given.columns, self.run.precision)
+
+        def moved_by(point: Vector) -> float:
+            nudged = codec.take(given.column, self.gradient(point, given.step, job.peer, given.effort))
+            return length(nudged - job.gradient) / (length(job.gradient) or 1)
+
+        return wobble(moved_by, parameters, calibration.trainable, job.enough)
+
+    def _parameters_before(self, step: int, state_hash: bytes) -> Vector | None:
+        version = self._versions.recall(step - 1) if self._versions else None
+        return version.parameters if version and version.state_hash == state_hash else None
+
     def _gradient_of(self, peer: int, step: int, effort: int, state_hash: bytes) -> Vector | None:
         """In the task's own buffer, which its next call overwrites."""
-        version = self._versions.recall(step - 1) if self._versions else None
-        if version is None or version.state_hash != state_hash:
-            return None
-        return self.gradient(version.parameters, step, peer, effort)
+        parameters = self._parameters_before(step, state_hash)
+        return None if parameters is None else self.gradient(parameters, step, peer, effort)
 
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:

@@ -12,9 +12,10 @@ from swarmgrad.protocol.blocks import Finding, Signed
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.exhibits import Exhibits
 from swarmgrad.protocol.fetch import Fetcher
-from swarmgrad.protocol.jobs import Measure, SaveBlobs
+from swarmgrad.protocol.jobs import SaveBlobs
 from swarmgrad.protocol.juror import Juror, recomputation
 from swarmgrad.protocol.statements import Accusation, Charge, Tile, read_as
+from swarmgrad.protocol.weighing import weigh
 
 MAX_PENDING = 8
 
@@ -36,8 +37,7 @@ class Court:
         """Check a would-be accusation, and make it only if I could not be wrong about it."""
         ctx = self._ctx
 
-        def measured(gap: float) -> None:
-            finding = evidence.finding_for(gap / evidence.ACCUSER_MARGIN, ctx.view.run.calibration)
+        def found(finding: Finding) -> None:
             if finding is not Finding.INNOCENT:
                 ctx.note("suspect", peer=accusation.statement.signer, charge=accusation.charge.name.lower())
                 made = replace(accusation, gross=finding is Finding.GUILTY)
@@ -48,7 +48,7 @@ class Court:
             elif if_innocent:
                 if_innocent()
 
-        ctx.forever.run(Measure(ctx.view, accusation, blobs, gradient), measured)
+        weigh(ctx.forever, ctx.view, accusation, blobs, gradient, found, evidence.ACCUSER_MARGIN)
 
     def file(self, accusation: Accusation) -> None:
         self.carry(self._ctx.sign(accusation))

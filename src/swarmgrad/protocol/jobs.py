@@ -69,6 +69,18 @@ class Recompute(Job[NDArray[np.float32] | None]):
 
 
 @dataclass(frozen=True)
+class Wobble(Job[float | None]):
+    """How far tiny nudges move an input's `gradient`, relative to its length. None as for `Recompute`."""
+
+    queue = Queue.MODEL
+    deferrable = True
+    peer: PeerId
+    given: Input
+    gradient: NDArray[np.float32]
+    enough: float
+
+
+@dataclass(frozen=True)
 class Reproduce(Job[Blob | None]):
     """Make an input of mine again, for a jury to which nobody shows it. None as for `Recompute`."""
 

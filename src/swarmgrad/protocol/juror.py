@@ -5,13 +5,14 @@ from dataclasses import dataclass, field
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.numeric.codec import Floats
-from swarmgrad.protocol import cases, evidence, juries
+from swarmgrad.protocol import cases, juries
 from swarmgrad.protocol.blocks import Finding
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.exhibits import Exhibits
-from swarmgrad.protocol.jobs import Measure, Pin, Recompute, Reproduce, SaveBlobs
+from swarmgrad.protocol.jobs import Pin, Recompute, Reproduce, SaveBlobs
 from swarmgrad.protocol.state import Case
 from swarmgrad.protocol.statements import Accusation, Ballot, Charge, Input, read_as
+from swarmgrad.protocol.weighing import weigh
 
 ROTA_BLOCKS = 3
 """A juror gives up its gradient in one block of so many, so that every step keeps enough contributors."""
@@ -161,10 +162,7 @@ class Juror:
             self._on_answer(accusation, blobs[0])
         else:
             trial.attempted = cases.TERMS
-            trial.scope.run(
-                Measure(view, accusation, blobs, gradient),
-                lambda gap: self._cast(trial, evidence.finding_for(gap, view.run.calibration)),
-            )
+            weigh(trial.scope, view, accusation, blobs, gradient, lambda found: self._cast(trial, found))
 
     def _cast(self, trial: _Trial, finding: Finding) -> None:
         ctx = self._ctx

@@ -53,6 +53,8 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     ban_gap: float
     reference: bytes = b""
     """A sample of one gradient, against which a newcomer tests its machine."""
+    kinked: bool = False
+    """Rounding can make a gradient jump, so a lesser gap counts only beyond that gradient's wobble."""
 
 
 class Rules(Struct, frozen=True, forbid_unknown_fields=True):

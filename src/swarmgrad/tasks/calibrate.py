@@ -9,9 +9,10 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.run import FULL_EFFORT, Calibration
+from swarmgrad.protocol.weighing import WOBBLE_MARGIN
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.sketch import Sketch, Summary, length, sketch, summarize, vector_digest
-from swarmgrad.tasks.thresholds import EXACT, measure_thresholds
+from swarmgrad.tasks.thresholds import EXACT, measure_thresholds, wobble
 from swarmgrad.tasks.twin import Twin
 
 BATCHES = 4
@@ -74,6 +75,7 @@ def calibrate(
         suspend_gap=thresholds.suspend_gap,
         ban_gap=thresholds.ban_gap,
         reference=_reference(gradients[0]),
+        kinked=thresholds.kinked,
     )
 
 
@@ -85,12 +87,17 @@ def self_test(task: Task, initial_parameters: Vector, calibration: Calibration, 
         return
     if task.bit_reproducible or len(own) != len(calibration.reference):
         raise UserError(f"this machine does not reproduce the run's reference gradient: {remedy}")
-    ours, theirs = (np.frombuffer(data, "<f4").astype(np.float64) for data in (own, calibration.reference))
-    difference = length(ours - theirs) / (length(theirs) or 1)
-    if not difference <= calibration.suspend_gap:
+    difference, allowed = _distance(own, calibration.reference), calibration.suspend_gap
+    if calibration.kinked and difference > allowed:
+
+        def moved_by(point: Vector) -> float:
+            return _distance(_reference(_gradient(task, point, _batch(seed, 0))), own)
+
+        allowed += WOBBLE_MARGIN * wobble(moved_by, initial_parameters, calibration.trainable)
+    if not difference <= allowed:
         raise UserError(
             f"this machine's gradient is {difference:.1e} off the run's reference, and audits allow "
-            f"{calibration.suspend_gap:.1e}: {remedy}"
+            f"{allowed:.1e}: {remedy}"
         )
 
 
@@ -100,6 +107,11 @@ def _batch(seed: int, number: int) -> bytes:
 
 def _reference(gradient: Summary) -> bytes:
     return gradient.digest or gradient.sketch.reshape(-1, REFERENCE_FLOATS).sum(0).astype("<f4").tobytes()
+
+
+def _distance(reference: bytes, other: bytes) -> float:
+    ours, theirs = (np.frombuffer(data, "<f4").astype(np.float64) for data in (reference, other))
+    return length(ours - theirs) / (length(theirs) or 1)
 
 
 def _checked(vector: object, source: str) -> Vector:

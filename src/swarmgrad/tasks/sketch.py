@@ -50,7 +50,7 @@ def sketch(vector: Vector) -> Sketch:
     return total
 
 
-def length(values: Sketch) -> float:
+def length(values: Sketch | Vector) -> float:
     return float(np.sqrt(np.square(values).sum()))
 
 

@@ -1,0 +1,59 @@
+"""Where rounding makes gradients jump, an audit tells a jump from a small lie."""
+
+import numpy as np
+import pytest
+
+from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.node.engine import Engine
+from swarmgrad.protocol import jobs
+from swarmgrad.protocol.effects import Perform
+from swarmgrad.protocol.run import Rules
+from swarmgrad.tasks.sketch import signed_chunks
+from swarmgrad.tasks.thresholds import wobble
+
+RELU = {"width": 16, "layers": 1, "context": 16, "batch": 8, "activation": "relu"}
+
+
+@pytest.mark.parametrize(("distance", "expected"), [(1e-7, 1), (-1e-7, 1), (1e-3, 0)])
+def test_a_kink_within_rounding_is_crossed_from_either_side(distance, expected):
+    parameters = np.linspace(-1, 1, 101, dtype=np.float32)
+    kink = float(parameters[80]) + distance
+
+    def moved_by(point):
+        return float((float(point[80]) > kink) != (float(parameters[80]) > kink))
+
+    assert wobble(moved_by, parameters, 101) == expected
+
+
+def test_a_bias_of_a_tenth_of_the_noise_is_suspended():
+    pytest.importorskip("torch")
+    skirmish = Skirmish("drift", 7, steps=14, settings={"share": 0.1}, task="text", task_options=RELU).run()
+    assert not skirmish.banned and skirmish.suspended.keys() == {6}
+
+
+def test_machines_that_round_to_different_sides_of_kinks_accuse_nobody(monkeypatch):
+    pytest.importorskip("torch")
+    exact = Engine.gradient
+
+    def rounded_otherwise(engine, parameters, *batch):
+        """Each machine errs by dozens of last bits, which is far more than real ones do."""
+        number = [host.engine for host in skirmish.simulation.hosts].index(engine)
+        signs = np.concatenate([signs for _, signs in signed_chunks(f"machine {number}", len(parameters))])
+        return exact(engine, parameters * (1 + np.float32(3e-6) * signs), *batch)
+
+    monkeypatch.setattr(Engine, "gradient", rounded_otherwise)
+    skirmish = Skirmish(
+        None,
+        7,
+        steps=100,
+        rules=Rules(audit_rate=1),
+        task="text",
+        task_options=RELU | {"width": 32, "batch": 16},
+    )
+    asked = []
+    skirmish.simulation.observers.append(
+        lambda _, effect: isinstance(effect, Perform) and asked.append(type(effect.job))
+    )
+    skirmish.run()
+    assert jobs.Wobble in asked
+    assert not [note for _, _, note in skirmish.simulation.notes if note.event == "suspect"]
