@@ -8,10 +8,11 @@ _BITS = [tuple(bit for bit in range(8) if byte >> bit & 1) for byte in range(256
 
 
 def pack(numbers: Iterable[int]) -> bytes:
-    value = 0
-    for number in numbers:
-        value |= 1 << number
-    return value.to_bytes((value.bit_length() + 7) // 8, "little")
+    members = list(numbers)
+    packed = bytearray(max(members, default=-1) // 8 + 1)
+    for number in members:
+        packed[number >> 3] |= 1 << (number & 7)
+    return bytes(packed)
 
 
 def unpack(bitmap: bytes) -> list[PeerId]:

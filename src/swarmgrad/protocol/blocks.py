@@ -1,6 +1,7 @@
 """What the ledger stores. Encodings are not canonical, so blocks and statements are hashed as received."""
 
 from enum import IntEnum
+from functools import lru_cache
 from typing import Annotated, Any, TypeVar
 
 import msgspec
@@ -177,7 +178,9 @@ _BLOCK = msgspec.msgpack.Decoder(Block)
 _COMMIT = msgspec.msgpack.Decoder(Commit)
 
 
+@lru_cache(maxsize=2)
 def decode_block(data: bytes) -> Block:
+    """A block is read as a proposal, by the ledger and as a commit. All of them share one copy."""
     return parse(_BLOCK, data)
 
 
