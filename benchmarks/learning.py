@@ -2,22 +2,28 @@
 
     python benchmarks/learning.py loss TEXT --peers 16 --seeds 3
     python benchmarks/learning.py machines TEXT --steps 2000
+    python benchmarks/learning.py race TEXT --peers 8 --steps 320 --local-steps 4 --target 1.75
 
 `loss` compares `swarmgrad local` with PyTorch's AdamW in fp32, on the same batches and schedule.
-`machines` trains a small ReLU model on peers with different thread counts and vector instructions.
+`machines` trains a small model on peers with different thread counts and vector instructions. It has
+ReLU, or with `--local-steps` GELU.
+`race` times a small model to a held-out loss on home links, with one gradient a step and with local steps.
 Each exits with 1 if its target is missed.
 """
 
 import argparse
 import json
+import math
 import statistics
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
+import home_links
 import numpy as np
 
 from swarmgrad.node.home import Home
@@ -32,6 +38,15 @@ SMALL_MODEL = """
 width = 32
 layers = 2
 context = 32
+batch = 8
+"""
+RACE = """
+[optimizer]
+momentum = 0.7  # better than the default for both rivals
+
+[task]
+width = 64
+layers = 2
 batch = 8
 """
 MIXED_MACHINES = """
@@ -98,7 +113,8 @@ def compare_losses(args: argparse.Namespace, folder: Path) -> bool:
 
 def mix_machines(args: argparse.Namespace, folder: Path) -> bool:
     scenario = folder / "machines.toml"
-    scenario.write_text(f'{MIXED_MACHINES}{SMALL_MODEL}activation = "relu"\n')
+    hardest = f"local_steps = {args.local_steps}" if args.local_steps > 1 else 'activation = "relu"'
+    scenario.write_text(f"{MIXED_MACHINES}{SMALL_MODEL}{hardest}\n")
     options = "--data", args.text, "--peers", 6, "--steps", args.steps or 2000, "--scenario", scenario
     report = run_swarm(folder / "run", *options)
     lines = (
@@ -110,19 +126,49 @@ def mix_machines(args: argparse.Namespace, folder: Path) -> bool:
     return not (report["banned"] or report["suspended"])
 
 
+def time_to_target(args: argparse.Namespace, folder: Path, seed: int, local_steps: int) -> float:
+    """Until the loss stays under the target. N local steps get a schedule that is sqrt(N) times shorter."""
+    name, steps = f"{seed}-{local_steps}", round((args.steps or 320) / math.sqrt(local_steps))
+    scenario = folder / f"{name}.toml"
+    scenario.write_text(f"{home_links.scenario(args.peers, seed)}{RACE}local_steps = {local_steps}\n")
+    options = "--data", args.text, "--peers", args.peers, "--seed", seed, "--steps", steps
+    report = run_swarm(folder / name, *options, "--scenario", scenario)
+    last_miss = max(step for step, loss in report["losses"] if loss > args.target)
+    reached = next((step for step, _ in report["losses"] if step > last_miss), None)
+    seconds = sum(report["step_seconds"][: reached - 1]) if reached else math.inf
+    shown = ("steps", "last_loss", "median_step_seconds", "honest_share", "banned", "suspended")
+    figures = {key: report[key] for key in shown}
+    print(f"seed {seed}, {local_steps} local: step {reached} after {seconds:.0f} s", figures, flush=True)
+    return seconds
+
+
+def race(args: argparse.Namespace, folder: Path) -> bool:
+    """The rivals run side by side, so that other work on the machine slows both alike."""
+    with ThreadPoolExecutor(2) as pool:
+        times = [
+            list(pool.map(partial(time_to_target, args, folder, seed), (1, args.local_steps)))
+            for seed in range(args.seeds)
+        ]
+    print("times sooner:", " ".join(f"{plain / local:.2f}" for plain, local in times))
+    return all(local < plain for plain, local in times)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("what", choices=["loss", "machines"])
+    parser.add_argument("what", choices=["loss", "machines", "race"])
     parser.add_argument("text", type=Path)
     parser.add_argument("--peers", type=int, default=16)
-    parser.add_argument(
-        "--steps", type=int, help="by default, the swarm's own for `loss` and 2000 for `machines`"
-    )
+    parser.add_argument("--steps", type=int, help="by default: the swarm's own, 2000 and 320")
+    parser.add_argument("--local-steps", type=int, default=1, help="for `machines` and `race`")
+    parser.add_argument("--target", type=float, default=1.75, help="race: the held-out loss to reach")
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--scenario", type=Path, help="loss: for instance, to try another precision")
     args = parser.parse_args()
+    if args.what == "race" and args.local_steps < 2:
+        parser.error("a race needs --local-steps of 2 or more")
+    measure = {"loss": compare_losses, "machines": mix_machines, "race": race}[args.what]
     with tempfile.TemporaryDirectory() as name:
-        met = (compare_losses if args.what == "loss" else mix_machines)(args, Path(name))
+        met = measure(args, Path(name))
     sys.exit(0 if met else 1)
 
 

@@ -13,6 +13,7 @@ scripts are too.
 | [Tile duty](tile-duty.md) | Should an owner that keeps missing steps rest? |
 | [Waiting](waiting.md) | How long to wait, and for whom? |
 | [Overlap](overlap.md) | Should computing overlap the exchange? |
+| [Local steps](local-steps.md) | Do several steps for each exchange pay, and can they be audited? |
 | **Catching liars** | |
 | [Audit policy](audit-policy.md) | Whom to audit, how often, and can lies be undone? |
 | [Audit thresholds](audit-thresholds.md) | How far apart are honest gradients? |

@@ -93,5 +93,5 @@ Compute, then exchange. Overlap can at best halve a step, and it doubled the ste
 gradient and exchange take equally long.
 
 Local steps win where a gradient takes under about half of the exchange, and lose beyond that, since they need
-twice the gradients. Their rates were tuned on one small model. So they suit an option of a task, and not the
-protocol or a default.
+twice the gradients. Their rates were tuned on one small model. So they became [a setting of the task](local-steps.md),
+and not a part of the protocol or a default.

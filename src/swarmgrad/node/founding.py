@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node import capacity, checkpoints
@@ -14,6 +16,7 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.run import FORMAT, Member, Rules, Run, TaskSpec
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.calibrate import calibrate
+from swarmgrad.tasks.local_steps import require_smooth
 from swarmgrad.tasks.registry import least_floats, load_task
 from swarmgrad.tasks.twin import Twin
 
@@ -34,14 +37,17 @@ class Charter:
 def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[Run, list[Blob]]:
     """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored."""
     _check_memory(least_floats(charter.task))
-    task = load_task(charter.task, Machine(Shelf(shards).path))
+    spec = replace(charter.task, local_rate=charter.optimizer.learning_rate)
+    task = load_task(spec, Machine(Shelf(shards).path))
     initial = task.initial()
     _check_memory(len(initial))
-    twin = None if charter.task.name == "synthetic" else Twin(charter.task, shards)
+    twin = None if spec.name == "synthetic" else Twin(spec, shards)
     calibration = calibrate(task, charter.precision, charter.seed, initial=initial, twin=twin)
+    if spec.local_steps > 1:
+        require_smooth(calibration)
     blobs = checkpoints.initial(initial)
     run = Run(
-        FORMAT, charter.name, charter.seed, charter.steps, charter.task, calibration, charter.optimizer,
+        FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, charter.optimizer,
         charter.precision, charter.rules, blobs[0].digest, founders[0].key, tuple(founders),
     )  # fmt: skip
     return run, [] if task.bit_reproducible else blobs

@@ -17,7 +17,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.run import Rules
 from swarmgrad.tasks.hf import HfOptions
-from swarmgrad.tasks.registry import default_optimizer, prepare_task
+from swarmgrad.tasks.registry import LOCAL_STEPS, default_optimizer, prepare_task
 from swarmgrad.tasks.synthetic import SyntheticOptions
 from swarmgrad.tasks.text import TextOptions
 
@@ -32,6 +32,7 @@ name = "text"  # a small transformer from scratch. To fine-tune: name = "hf", mo
 data = []
 context = 64  # the length of a window of text
 batch = 16  # windows for each peer and step
+# local_steps = 4  # if sending a gradient takes much longer than computing it
 
 [optimizer]  # what you leave out is chosen to suit the task
 # learning_rate = 3e-3
@@ -101,7 +102,7 @@ class RunFile:
         # Other peers get the options as plain values, so the founder must too.
         options = msgspec.to_builtins({key: value for key, value in table.items() if key not in own})
         if kind := _TASK_OPTIONS.get(keys.name):
-            self._check_keys(options, (*own, *kind.__struct_fields__), "task")
+            self._check_keys(options, (*own, LOCAL_STEPS, *kind.__struct_fields__), "task")
         model = options.get("model")
         if keys.name == "hf" and isinstance(model, str) and model and self._beside(model).is_dir():
             options["model"] = str(self._beside(model))

@@ -12,6 +12,7 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 FORMAT = 1
 FULL_EFFORT = 8
 """A contribution covers `effort` eighths of a batch."""
+MAX_LOCAL_STEPS = 8
 
 PeerId = NewType("PeerId", int)
 """A member's place in the ledger's list of members. Never reused."""
@@ -36,6 +37,10 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     shards: tuple[bytes, ...] = ()
     """Digests of the files that the task reads. Peers fetch them from each other."""
     code_digest: bytes = b""
+    local_steps: Annotated[int, Meta(ge=1, le=MAX_LOCAL_STEPS)] = 1
+    """How many steps a peer takes on its own for each contribution."""
+    local_rate: float = 0.0
+    """Their learning rate. Founding copies it from the run's optimizer."""
 
 
 class Calibration(Struct, frozen=True, forbid_unknown_fields=True):

@@ -8,11 +8,12 @@ import msgspec
 
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
-from swarmgrad.protocol.run import TaskSpec
+from swarmgrad.protocol.run import MAX_LOCAL_STEPS, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.custom import code_digest, import_factory
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.hf import HF
+from swarmgrad.tasks.local_steps import LocalSteps, outer_optimizer
 from swarmgrad.tasks.shards import data_files, write_shards
 from swarmgrad.tasks.synthetic import SYNTHETIC
 from swarmgrad.tasks.text import TEXT
@@ -20,6 +21,8 @@ from swarmgrad.tasks.text import TEXT
 BUILT_IN = {"synthetic": SYNTHETIC, "text": TEXT, "hf": HF}
 SEED = "seed"
 """The key under which a spec's options carry the run's seed."""
+LOCAL_STEPS = "local_steps"
+"""An option that every task takes."""
 
 
 def prepare_task(
@@ -28,7 +31,10 @@ def prepare_task(
     """Check the options, cut `data` into shards in `shard_dir`, and describe the task for other peers."""
     if SEED in options:
         raise UserError("the task has no option 'seed': set the run's seed instead")
-    code = b""
+    options, code = dict(options), b""
+    local_steps = options.pop(LOCAL_STEPS, 1)
+    if type(local_steps) is not int or not 1 <= local_steps <= MAX_LOCAL_STEPS:
+        raise UserError(f"{LOCAL_STEPS} is {local_steps!r}: give a whole number from 1 to {MAX_LOCAL_STEPS}")
     try:
         files = data_files(data)
         if name in BUILT_IN:
@@ -41,24 +47,24 @@ def prepare_task(
         shards = write_shards(contents, shard_dir)
     except OSError as error:
         raise UserError(f"cannot prepare the task's data: {error}") from error
-    return TaskSpec(name, {**options, SEED: seed}, shards, code)
+    return TaskSpec(name, {**options, SEED: seed}, shards, code, local_steps)
 
 
 def load_task(spec: TaskSpec, machine: Machine) -> Task:
     setup = Setup(_own_options(spec), _seed(spec), spec.shards, machine)
-    if spec.name in BUILT_IN:
-        return BUILT_IN[spec.name].load(setup)
-    task = import_factory(spec.name, spec.code_digest)(setup)
+    load = BUILT_IN[spec.name].load if spec.name in BUILT_IN else import_factory(spec.name, spec.code_digest)
+    task = load(setup)
     if not isinstance(task, Task):
         raise UserError(f"{spec.name} returned a {type(task).__name__}: return a swarmgrad.tasks.Task")
-    return task
+    return LocalSteps(task, spec.local_steps, spec.local_rate) if spec.local_steps > 1 else task
 
 
 def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
     """Settings that suit a built-in task, and cautious ones for any other."""
+    plain = OptimizerSpec(warmup_steps=steps // 20, decay_steps=steps)
     if spec.name in BUILT_IN:
-        return BUILT_IN[spec.name].optimizer(_own_options(spec), steps)
-    return OptimizerSpec(warmup_steps=steps // 20, decay_steps=steps)
+        plain = BUILT_IN[spec.name].optimizer(_own_options(spec), steps)
+    return outer_optimizer(plain) if spec.local_steps > 1 else plain
 
 
 def least_floats(spec: TaskSpec) -> int:

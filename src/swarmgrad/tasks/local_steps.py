@@ -1,0 +1,69 @@
+"""Several optimizer steps for each exchange: a task whose "gradient" is the sum of their directions.
+
+The inner optimizer is RMSprop, begun afresh in each call. So the result depends on the arguments alone, and
+an auditor repeats it like any other gradient. journal/local-steps.md has the measurements.
+"""
+
+import math
+from pathlib import Path
+
+import numpy as np
+from msgspec import structs
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.protocol.run import Calibration
+from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.tasks.thresholds import SMOOTH
+
+GAIN = 2
+"""The mean of many peers' paths is less noisy than one, so the swarm goes this much further along it."""
+
+
+def outer_optimizer(plain: OptimizerSpec) -> OptimizerSpec:
+    """The peers have scaled each float already, so the swarm only adds momentum and the schedule."""
+    return structs.replace(plain, name="sgd", momentum=0.7, weight_decay=0.0)
+
+
+def require_smooth(calibration: Calibration) -> None:
+    """Each step would magnify the jump that a kink made in the one before, until an honest peer is blamed."""
+    if calibration.ban_gap > SMOOTH.ban_gap:
+        raise UserError("local steps cannot be audited in a model with kinks, like ReLU: remove local_steps")
+
+
+class LocalSteps(Task):
+    def __init__(self, inner: Task, count: int, rate: float) -> None:
+        if inner.buffer_floats:
+            raise UserError("local steps do not suit a model with running statistics: remove local_steps")
+        self._inner, self._count, self._rate = inner, count, rate
+
+    def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
+        point, path, squares = parameters.copy(), np.zeros_like(parameters), np.zeros_like(parameters)
+        for step in range(self._count):
+            slope = self._inner.gradient(point, derive("local step", seed, step), share)
+            # The point is worked out anew below, so until then its memory serves as scratch.
+            squares += np.square(slope, out=point)
+            divisor = np.sqrt(squares, out=point)
+            # Dividing a tiny slope by its own size would magnify the differences between honest machines.
+            divisor += math.sqrt(squares.mean(dtype=np.float64)) or 1.0
+            divisor /= math.sqrt(step + 1)
+            path += np.divide(slope, divisor, out=point)
+            np.subtract(parameters, np.multiply(path, self._rate, out=point), out=point)
+        path *= GAIN
+        return path
+
+    def initial(self) -> Vector:
+        return self._inner.initial()
+
+    def loss(self, parameters: Vector) -> float:
+        return self._inner.loss(parameters)
+
+    def tensors(self, parameters: Vector) -> dict[str, Vector]:
+        return self._inner.tensors(parameters)
+
+    def sample(self, parameters: Vector) -> str | None:
+        return self._inner.sample(parameters)
+
+    def export(self, parameters: Vector, folder: Path) -> None:
+        self._inner.export(parameters, folder)
