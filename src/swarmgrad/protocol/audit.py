@@ -78,6 +78,7 @@ class Audit:
 
         def compare(blob: Blob) -> None:
             self._inputs.append((tile.column, tile.inputs[index], blob))
+            self.recompute()
             self._compare()
             if thorough:
                 second_audit()
@@ -99,6 +100,8 @@ class Audit:
                 self._passed if column == self._stage.column else None,
                 self._gradient[column] if self.wide else self._gradient,
             )
+            if not (self.wide or self._inputs):
+                self._attempt = self._gradient = None
 
     def challenge(self) -> None:
         """An owner that has kept its inputs from me must show them to others. I may have one such case."""

@@ -84,7 +84,8 @@ class Auditor:
         stage, view = self._stage, self._stage.view
         roomy = self.replaces_gradient or view.watching or stage.codec.floats <= SMALL_MODEL_FLOATS
         if view.meshed:
-            return roomy and stage.ctx.me in view.on_duty
+            # With hardly any volunteers, a column without an auditor on duty would be known to be safe.
+            return stage.ctx.me in view.on_duty and (roomy or len(stage.grid.voters) >= FRUGAL_VOTERS)
         return roomy and self._lot < min(view.audit_share(0) / 3, MAX_WIDE_SHARE)
 
     def review(self) -> None:
