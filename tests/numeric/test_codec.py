@@ -87,6 +87,26 @@ def test_offsets_past_32_bits_do_not_wrap():
     assert values[-128:-5].all() and not values[-5:].any()
 
 
+@pytest.mark.parametrize(
+    ("floats", "bits"), [(1, (3, 3, 4)), (100, (1, 1, 8)), (40_001, (3, 3, 4)), (40_001, (8, 8, 1))]
+)
+@pytest.mark.parametrize("odd_one", [1, 1.15, 30, -1, 0])
+@pytest.mark.parametrize("radius", [1e9, 1290, 1200, 0.5])
+@pytest.mark.parametrize("place", [slice(None), slice(1000, 15_000)], ids=["everywhere", "unsampled"])
+def test_trying_the_mean_first_follows_the_general_rule(monkeypatch, floats, bits, odd_one, radius, place):
+    codec, weights = Codec(floats, 1, Precision(*bits)), range(1, 13)
+    vectors = [3 * normal(floats, 99) + normal(floats, row) for row in weights]
+    vectors[0][place] *= odd_one
+    tiles = [
+        codec.tile(0, codec.encode(vector, b""), 1e9, b"%d" % i).data for i, vector in enumerate(vectors)
+    ]
+    quick = codec.slice(0, tiles, weights, radius, b"")
+    monkeypatch.setattr("swarmgrad.numeric.codec.MANY_TILES", 100)
+    general = codec.slice(0, tiles, weights, radius, b"")
+    assert quick.data == general.data
+    assert (quick.spread, quick.norm) == pytest.approx((general.spread, general.norm), rel=1e-3)
+
+
 def test_values_that_are_not_finite_count_as_zero():
     codec, dirty, clean = Codec(300, 2, Precision()), normal(300), normal(300)
     dirty[[0, 150, 299]], clean[[0, 150, 299]] = [np.nan, np.inf, -np.inf], 0
@@ -149,7 +169,8 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
     inputs = hostile("input")
     tile = codec.tile(1, inputs, radius, b"")
     final = codec.slice(1, [tile.data, *hostile("tile")], [1, 2, 3], radius, b"")
-    assert np.isfinite([tile.spread, tile.norm, final.spread, final.norm]).all()
+    many = codec.slice(1, hostile("tile") * 4, range(1, 9), radius, b"")
+    assert np.isfinite([tile.spread, tile.norm, final.spread, final.norm, many.spread, many.norm]).all()
     assert np.isfinite(codec.gap(1, codec.take(1, normal(floats)), inputs[0], b""))
     assert np.isfinite(codec.aggregate(hostile("slice"), radius) ** 2).all()
 

@@ -11,11 +11,11 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
-    (1, 3, (4, 4, 8), "adamw"): "7f96f9048d2e2261",
-    (100, 2, (3, 3, 3), "sgd"): "ca4f0f0074cee78b",
-    (40_001, 3, (3, 3, 4), "adamw"): "2a556ab7c4f61935",
-    (40_001, 1, (1, 2, 5), "sgd"): "fbae34c25ae3ac3d",
-    (40_001, 2, (6, 7, 8), "adamw"): "a8ea7965cc8a9298",
+    (1, 3, (4, 4, 8), "adamw"): "59075b7f2c778615",
+    (100, 2, (3, 3, 3), "sgd"): "30d59d99a1e09ade",
+    (40_001, 3, (3, 3, 4), "adamw"): "d05a9ebfad6d9917",
+    (40_001, 1, (1, 2, 5), "sgd"): "c7237a12420ebb81",
+    (40_001, 2, (6, 7, 8), "adamw"): "9843747a4ba9ece0",
 }
 
 

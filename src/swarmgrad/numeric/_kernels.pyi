@@ -22,9 +22,13 @@ def clip(
     radius: float,
     result_bits: int,
     key: int,
+    alike: bool,
     /,
 ) -> tuple[bytes, float, float]:
-    """The packed result, the inputs' median distance from it, and its length."""
+    """The packed result, the inputs' median distance from it, and its length.
+
+    `alike` tries the plain mean first, which is quicker if no input turns out to be cut.
+    """
 
 def gap(shape: _Shape, column: int, bits: int, packed: Buffer, values: Floats, /) -> tuple[float, float]:
     """The distance of one column's values from the packed intervals, and their length."""

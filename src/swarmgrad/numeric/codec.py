@@ -16,6 +16,8 @@ Stage = Literal["input", "tile", "slice"]
 
 KEY_BYTES = 8
 LARGEST_GAP = 1e6
+MANY_TILES = 8
+"""From this many on, it pays to try their plain mean. Tiles are clipped already, so often none is cut."""
 
 
 @dataclass(frozen=True)
@@ -134,9 +136,9 @@ class Codec:
         seed: bytes,
     ) -> Clipped:
         inputs = self.bits[source], tuple(packed), tuple(weights)
-        return Clipped(
-            *_kernels.clip(self.shape, column, *inputs, radius, self.bits[target], _key(target, seed))
-        )
+        result = self.bits[target], _key(target, seed)
+        alike = source == "tile" and len(packed) >= MANY_TILES
+        return Clipped(*_kernels.clip(self.shape, column, *inputs, radius, *result, alike))
 
 
 def _key(stage: Stage, seed: bytes) -> int:

@@ -27,18 +27,20 @@ INLINE void unpack_group(const Layout *layout, Slice slice, int64_t first, Group
     }
 }
 
+INLINE void add_product(const Group *a, const Group *b, float *restrict sums) {
+    EACH_LANE(lane) {
+        Floats sum = load(sums + lane);
+        UNROLLED_FOR(int i = 0; i < GROUP; i++) {
+            sum += multiply_ticks(&a->ticks[i], &b->ticks[i], lane) * (a->sizes[i] * b->sizes[i]);
+        }
+        store(sums + lane, sum);
+    }
+}
+
 /* `sums` has LANES floats for each pair of inputs, in the order (0, 0), (1, 0), (1, 1), (2, 0)... */
 INLINE void add_products(const Group *restrict groups, int64_t count, float *restrict sums) {
     for (const Group *a = groups; a < groups + count; a++) {
-        for (const Group *b = groups; b <= a; b++, sums += LANES) {
-            EACH_LANE(lane) {
-                Floats sum = load(sums + lane);
-                UNROLLED_FOR(int i = 0; i < GROUP; i++) {
-                    sum += multiply_ticks(&a->ticks[i], &b->ticks[i], lane) * (a->sizes[i] * b->sizes[i]);
-                }
-                store(sums + lane, sum);
-            }
-        }
+        for (const Group *b = groups; b <= a; b++, sums += LANES) add_product(a, b, sums);
     }
 }
 
@@ -95,6 +97,12 @@ static double locate(const double *products, const double *shares, int64_t count
     return root(square);
 }
 
+/* No offset from the centre counts for more than this length. */
+static double limit_for(const double *distances, const int64_t *weights, int64_t count, double radius) {
+    double usual = MEDIAN_MULTIPLE * weighted_median(distances, weights, count);
+    return usual < radius ? usual : radius;
+}
+
 /* Moves the centre by the weighted mean of the inputs' offsets, each cut to a length of `limit`. */
 static void pull(const double *distances, const int64_t *weights, int64_t count, double limit,
                  double *shares) {
@@ -127,11 +135,10 @@ static bool clip(const Layout *layout, const Slice *inputs, const int64_t *weigh
         double *shares = products + count * count, *distances = shares + count;
         for (int pass = 0;; pass++) {
             report->norm = locate(products, shares, count, distances);
-            report->spread = weighted_median(distances, weights, count);
             if (pass == PASSES) break;
-            double usual = MEDIAN_MULTIPLE * report->spread;
-            pull(distances, weights, count, usual < radius ? usual : radius, shares);
+            pull(distances, weights, count, limit_for(distances, weights, count, radius), shares);
         }
+        report->spread = weighted_median(distances, weights, count);
         combine(layout, inputs, shares, count, result);
     }
     free(products);

@@ -88,12 +88,14 @@ typedef struct {
     int moves_moments;
 } Update;
 
+typedef bool Clip(const Layout *, const Slice *inputs, const int64_t *weights, int64_t count, double radius,
+                  Slice result, Clipped *);
+
 /* A slice that a kernel writes must hold its key already. `false` means that memory ran out. */
 typedef struct {
     const char *name;
     void (*encode)(const Layout *, const float *vector, const Slice *columns);
-    bool (*clip)(const Layout *, const Slice *inputs, const int64_t *weights, int64_t count, double radius,
-                 Slice result, Clipped *);
+    Clip *clip, *clip_alike;
     Gap (*gap)(const Layout *, const float *column, Slice input);
     void (*decode)(const Layout *, Slice, float *values);
     bool (*project)(const Layout *, const Slice *columns, double longest, double *factors);

@@ -57,13 +57,13 @@ static bool read_weight(PyObject *number, int64_t *weight) {
 static PyObject *clip(PyObject *self, PyObject *args) {
     Layout layout;
     long long column;
-    int bits, result_bits;
+    int bits, result_bits, alike;
     PyObject *owners, *numbers;
     double radius;
     unsigned long long key;
-    if (!PyArg_ParseTuple(args, "O&LO&O!O!O&O&K", to_layout, &layout, &column, to_bits, &bits, &PyTuple_Type,
+    if (!PyArg_ParseTuple(args, "O&LO&O!O!O&O&Kp", to_layout, &layout, &column, to_bits, &bits, &PyTuple_Type,
                           &owners, &PyTuple_Type, &numbers, to_radius, &radius, to_bits, &result_bits,
-                          &key)) {
+                          &key, &alike)) {
         return NULL;
     }
     int64_t count = PyTuple_Size(owners);
@@ -82,7 +82,8 @@ static PyObject *clip(PyObject *self, PyObject *args) {
     PyObject *packed = ready ? new_slice(&layout, column, result_bits, key, &target) : NULL, *result = NULL;
     if (packed) {
         Clipped report;
-        RUN(ready = kernels->clip(&layout, inputs, weights, count, radius, target, &report));
+        RUN(Clip *rule = alike ? kernels->clip_alike : kernels->clip;
+            ready = rule(&layout, inputs, weights, count, radius, target, &report));
         result = ready ? Py_BuildValue("Odd", packed, report.spread, report.norm) : PyErr_NoMemory();
         Py_DECREF(packed);
     }

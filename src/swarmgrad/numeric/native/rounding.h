@@ -61,6 +61,11 @@ INLINE void count_ticks(const float *restrict block, float tick, int bits, float
     }
 }
 
+INLINE Pairs whole_ticks(const float *heights, int row, int lane) {
+    const float *first = heights + row * LANES + lane;
+    return (Pairs)(truncated(load(first)) | truncated(load(first + BLOCK / 2)) << 16);
+}
+
 /* A lane's eight levels, from row 0 up, make a little-endian number of `bits` bytes, which lie LANES apart.
  * Each half of it fits a word, and an odd `bits` makes the halves share a byte. */
 INLINE void write_halves(uint8_t *bytes, int bits, Words low, Words high) {
@@ -87,8 +92,7 @@ INLINE void write_levels(const float *heights, const int16_t *noise, int bits, u
     EACH_LANE(lane) {
         Words low = {0}, high = {0};
         EACH_PAIR_ROW(row) {
-            const float *first = heights + row * LANES + lane;
-            Pairs whole = (Pairs)(truncated(load(first)) | truncated(load(first + BLOCK / 2)) << 16);
+            Pairs whole = whole_ticks(heights, row, lane);
             Words levels =
                 (Words)((whole + load_noise(noise, row, lane) - lowest_noise) >> (TICK_BITS - bits));
             low |= (levels & 0xFFFF) << row * bits;
@@ -156,6 +160,8 @@ INLINE void unpack_block(const Layout *layout, Slice slice, int64_t block, Ticks
 }
 
 INLINE void add_ticks(const Ticks *ticks, float scale, float *values) {
+    /* Subnormal numbers are very slow on some processors, and a stranger could choose them. */
+    scale = scale < 0x1p-100f ? 0 : scale;
     EACH_LANE(lane) {
         EACH_PAIR_ROW(row) {
             float *low = values + row * LANES + lane, *high = low + BLOCK / 2;
@@ -169,7 +175,5 @@ INLINE void add_ticks(const Ticks *ticks, float scale, float *values) {
 INLINE void add_block(const Layout *layout, Slice slice, int64_t block, float factor, float *values) {
     Ticks ticks;
     unpack_block(layout, slice, block, &ticks);
-    /* Subnormal numbers are very slow on some processors, and a stranger could choose them. */
-    float scale = factor * tick_size(slice, block);
-    add_ticks(&ticks, scale < 0x1p-100f ? 0 : scale, values);
+    add_ticks(&ticks, factor * tick_size(slice, block), values);
 }
