@@ -8,11 +8,14 @@ in cost_runs.jsonl. The runs marked "test" are only compared with the prediction
 """
 
 import argparse
+import tomllib
 from collections.abc import Callable
 from functools import cached_property
 from pathlib import Path
 from statistics import fmean
+from unittest.mock import patch
 
+import home_links
 import msgspec
 import numpy as np
 from home_links import DELAY_MS, RATE_MBIT
@@ -20,7 +23,6 @@ from msgspec import Struct
 
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.auditor import SECOND_AUDIT_SHARE
 from swarmgrad.protocol.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.grid import column_count
 from swarmgrad.protocol.run import Rules
@@ -29,16 +31,35 @@ from swarmgrad.protocol.view import MIN_EXPECTED_AUDITS
 RUNS = Path(__file__).with_name("cost_runs.jsonl")
 STATE_BYTES_PER_FLOAT = 8
 """The parameters and the optimizer's moments."""
+SECOND_AUDIT_SHARE = 0.5
+"""Of the drawn auditors in a calm swarm, those that fetch a whole tile's inputs."""
+SLOW_SHARE = 0.1
+"""A step waits for every peer that is nearly on time, so the slow end of the links sets its pace."""
 
 
-class Job(Struct, dict=True):
+class Job(Struct, dict=True, omit_defaults=True):
     peers: int
     floats: int
     bits: tuple[int, int, int] = (3, 3, 4)
-    mbit: tuple[float, float] = RATE_MBIT
+    mbit: tuple[float, float] | None = None
     delay_ms: tuple[float, float] = DELAY_MS
     """One way. Rates and delays are spread evenly over their ranges."""
     gradient_seconds: float = 0
+    seed: int = 0
+    """Of the links."""
+
+    @property
+    def scenario(self) -> str:
+        if self.mbit is None:
+            return ""
+        with patch.multiple(home_links, RATE_MBIT=self.mbit, DELAY_MS=self.delay_ms):
+            return home_links.scenario(self.peers, self.seed)
+
+    @cached_property
+    def slow_mbit(self) -> float:
+        """Among the links as they were drawn, since a small swarm's can be far from their range's."""
+        rates = [peer["upload_mbit"] for peer in tomllib.loads(self.scenario)["peer"]]
+        return float(np.quantile(rates, SLOW_SHARE))
 
     @cached_property
     def columns(self) -> int:
@@ -82,22 +103,30 @@ class Job(Struct, dict=True):
         return steps * self.aggregate_bytes + (steps // interval + 1) * STATE_BYTES_PER_FLOAT * self.floats
 
 
-class Record(Struct):
+class Record(Struct, omit_defaults=True):
     use: str
     job: Job
     measured: dict[str, float]
     note: str = ""
+    machine: str = ""
+    """Another kind than that of the fit. Its "fit" runs set only a factor on the CPU."""
 
 
 TERMS: dict[str, Callable[[Job], dict[str, float]]] = {
     # A tile names its row's inputs and goes to its whole column, so statements grow with the swarm.
     "upload": lambda job: {"payload byte": job.payload_bytes, "peer": job.peers},
-    "cpu": lambda job: {"step": 1, "float": job.floats, "neighbour": job.rows + job.columns},
-    "memory": lambda job: {"process": 1, "float": job.floats},
+    "cpu": lambda job: {
+        "step": 1,
+        "float": job.floats,
+        "payload byte": job.payload_bytes,
+        "neighbour": job.rows + job.columns,
+    },
+    # The largest peak is a leader's, which hears from every peer.
+    "memory": lambda job: {"process": 1, "float": job.floats, "peer": job.peers},
     "disk": lambda job: {"aggregate byte": job.aggregate_bytes},
     "step": lambda job: {
         "one-way delay": fmean(job.delay_ms) / 1000,
-        "payload's time on the mean link": job.payload_bytes * 8e-6 / fmean(job.mbit),
+        "payload's time on a slow link": job.payload_bytes * 8e-6 / job.slow_mbit,
     },
 }
 
@@ -106,12 +135,17 @@ class CostModel:
     def __init__(self, records: list[Record]) -> None:
         """Least squares on relative errors, so that the largest run does not decide everything."""
         self.weights: dict[str, np.ndarray] = {}
+        self.slowness = {"": 1.0}
+        records = [record for record in records if record.use == "fit"]
         for cost, terms in TERMS.items():
-            runs = [record for record in records if cost in record.measured]
+            runs = [record for record in records if cost in record.measured and not record.machine]
             measured = np.array([run.measured[cost] for run in runs])
             known = np.array([self._unfitted(cost, run.job) for run in runs])
             matrix = np.array([list(terms(run.job).values()) for run in runs]) / measured[:, None]
             self.weights[cost] = np.linalg.lstsq(matrix, 1 - known / measured)[0]
+        for machine in {record.machine for record in records} - {""}:
+            runs = [record for record in records if record.machine == machine]
+            self.slowness[machine] = fmean(run.measured["cpu"] / self.predict("cpu", run.job) for run in runs)
 
     def _unfitted(self, cost: str, job: Job) -> float:
         """A step's computing is counted as if none of it overlapped with sending."""
@@ -120,17 +154,27 @@ class CostModel:
     def predict(self, cost: str, job: Job) -> float:
         return self._unfitted(cost, job) + float(self.weights[cost] @ list(TERMS[cost](job).values()))
 
+    def error(self, cost: str, record: Record) -> float:
+        factor = self.slowness[record.machine] if cost == "cpu" else 1
+        return factor * self.predict(cost, record.job) / record.measured[cost] - 1
 
-def print_errors(model: CostModel, records: list[Record]) -> None:
+
+def read_runs() -> list[Record]:
+    return msgspec.json.Decoder(Record).decode_lines(RUNS.read_bytes())
+
+
+def print_errors(records: list[Record]) -> None:
+    model, example = CostModel(records), Job(1, 1, mbit=RATE_MBIT)
     for cost, weights in model.weights.items():
-        names = TERMS[cost](records[0].job)
+        names = TERMS[cost](example)
         print(cost, "=", " + ".join(f"{w:.3g} x {name}" for w, name in zip(weights, names, strict=True)))
+    print("CPU factors of other machines:", {name: round(x, 2) for name, x in model.slowness.items() if name})
     print("\nPrediction over measurement, minus one:")
     print(f"| Use | Peers | Floats | Bits | Mbit/s | {' | '.join(TERMS)} | Note |")
     for record in sorted(records, key=lambda record: (record.use, bool(record.note), record.job.peers)):
         job, measured = record.job, record.measured
-        errors = (f"{model.predict(c, job) / measured[c] - 1:+.0%}" if c in measured else "" for c in TERMS)
-        links = "{:g}-{:g}".format(*job.mbit) if "step" in measured else ""
+        errors = (f"{model.error(c, record):+.0%}" if c in measured else "" for c in TERMS)
+        links = "{:g}-{:g}".format(*job.mbit) if job.mbit else ""
         cells = record.use, job.peers, f"{job.floats / 1e6:g}M", "".join(map(str, job.bits))
         print("|", " | ".join([*map(str, cells), links, *errors, record.note]), "|")
 
@@ -157,12 +201,10 @@ def main() -> None:
     parser.add_argument("--delay-ms", type=float, nargs=2, default=DELAY_MS, help="the range, one way")
     parser.add_argument("--gradient-seconds", type=float, default=0)
     options = vars(parser.parse_args())
-    records = msgspec.json.Decoder(Record).decode_lines(RUNS.read_bytes())
-    model = CostModel([record for record in records if record.use == "fit"])
     if options.pop("errors"):
-        print_errors(model, records)
+        print_errors(read_runs())
     else:
-        print_projection(model, Job(**options))
+        print_projection(CostModel(read_runs()), Job(**options))
 
 
 if __name__ == "__main__":

@@ -1,6 +1,9 @@
-"""Measure one real swarm on this machine, and print it as a line for cost_runs.jsonl.
+"""Measure the runs behind the cost model on this machine, and show how well the refitted model does.
 
-python benchmarks/cost_runs.py --peers 16 --floats 4000000 --mbit 2 10 --use fit
+    python benchmarks/cost_runs.py              # all of them: 15 minutes, 60 GB, and best on an idle machine
+    python benchmarks/cost_runs.py --peers 1 40 --cost cpu
+
+Each result replaces its predecessor in cost_runs.jsonl. Lines with a note come from elsewhere, and stay.
 """
 
 import argparse
@@ -10,50 +13,63 @@ import sys
 import tempfile
 from pathlib import Path
 
-import home_links
+import cost_model
+import msgspec
+from cost_model import Job, Record
+
+STEPS = 10
+"""Too few for a checkpoint."""
+M = 1_000_000
+SERIES = {
+    "fit": [
+        Job(8, M), Job(8, 10 * M), Job(16, 4 * M, (4, 4, 4)), Job(32, 2 * M, (2, 3, 3)), Job(40, 5 * M),
+        Job(64, M // 2), Job(128, M), Job(128, 4 * M), Job(400, M // 4),
+        Job(8, M // 5, mbit=(20, 100)), Job(32, M // 10, mbit=(20, 100), seed=1),
+        Job(8, M, mbit=(2, 10), seed=2), Job(16, M, (4, 4, 4), (2, 10), seed=3),
+        Job(24, 2 * M, (2, 3, 3), (4, 20), seed=4), Job(20, M, mbit=(5, 6), seed=5),
+        Job(36, M, mbit=(3, 30), seed=6), Job(64, M, mbit=(4, 20), seed=7),
+    ],
+    "test": [
+        Job(12, 20 * M), Job(48, 5 * M), Job(100, M), Job(128, 10 * M), Job(1000, M),
+        Job(12, 2 * M, mbit=(4, 20)), Job(40, M, mbit=(2, 10)), Job(100, M // 2, mbit=(2, 10)),
+        Job(30, M, mbit=(8, 10), seed=8), Job(16, 10 * M, mbit=(20, 100), seed=9),
+    ],
+}  # fmt: skip
 
 
-def scenario(options: argparse.Namespace) -> str:
-    precision = "[precision]\ninput_bits = {}\ntile_bits = {}\nslice_bits = {}\n".format(*options.bits)
-    if not options.mbit:
-        return precision
-    home_links.RATE_MBIT = options.mbit
-    return f"{home_links.scenario(options.peers, options.seed)}\n{precision}"
-
-
-def measure(folder: Path, options: argparse.Namespace) -> dict[str, object]:
+def measure(job: Job, folder: Path) -> dict[str, float]:
     path, run = folder / "scenario.toml", folder / "run"
-    path.write_text(scenario(options), encoding="utf-8")
-    sizes = [f"--{name}={getattr(options, name)}" for name in ("peers", "floats", "steps")]
+    precision = "[precision]\ninput_bits = {}\ntile_bits = {}\nslice_bits = {}\n".format(*job.bits)
+    path.write_text(f"{job.scenario}\n{precision}", encoding="utf-8")
+    sizes = [f"--peers={job.peers}", f"--floats={job.floats}", f"--steps={STEPS}"]
     local = ["swarmgrad", "local", "--task=synthetic", f"--dir={run}", f"--scenario={path}", *sizes]
     subprocess.run([sys.executable, "-m", *local], check=True, stdout=subprocess.DEVNULL)
     report = json.loads((run / "report.json").read_bytes())
-    job = {"peers": options.peers, "floats": options.floats, "bits": options.bits}
     measured = {
         "upload": round(report["upload_bytes_per_peer_step"]),
         "memory": report["peak_memory_bytes"],
-        "disk": sum(pack.stat().st_size for pack in run.glob("peers/0/packs/*.pack")) // options.steps,
+        "disk": sum(pack.stat().st_size for pack in run.glob("peers/0/packs/*.pack")) // STEPS,
     }
     # Emulating a link costs CPU of its own, and without links a step's time says nothing of them.
-    if options.mbit:
-        job["mbit"], measured["step"] = options.mbit, round(report["median_step_seconds"], 3)
-    else:
-        measured["cpu"] = round(report["cpu_seconds_per_peer_step"], 4)
-    return {"use": options.use, "job": job, "measured": measured}
+    if job.mbit:
+        return measured | {"step": round(report["median_step_seconds"], 3)}
+    return measured | {"cpu": round(report["cpu_seconds_per_peer_step"], 4)}
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description="Measure one run for the cost model.")
-    parser.add_argument("--peers", type=int, required=True)
-    parser.add_argument("--floats", type=int, required=True)
-    parser.add_argument("--bits", type=int, nargs=3, default=(3, 3, 4), help="for inputs, tiles and slices")
-    parser.add_argument("--mbit", type=int, nargs=2, help="emulate home links in this range of rates")
-    parser.add_argument("--steps", type=int, default=10, help="fewer than 32, which saves a checkpoint")
-    parser.add_argument("--seed", type=int, default=0, help="of the links")
-    parser.add_argument("--use", choices=("fit", "test"), required=True)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--peers", type=int, nargs=2, default=(1, 1000), help="only runs in this range")
+    parser.add_argument("--cost", choices=("cpu", "step"), help="only runs without links, or with them")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        print(json.dumps(measure(Path(folder), options)))
+    for use, jobs in SERIES.items():
+        for job in jobs:
+            cost = "step" if job.mbit else "cpu"
+            if options.peers[0] <= job.peers <= options.peers[1] and options.cost in (None, cost):
+                with tempfile.TemporaryDirectory() as folder:
+                    record = Record(use, job, measure(job, Path(folder)))
+                kept = [old for old in cost_model.read_runs() if old.note or old.job != job]
+                cost_model.RUNS.write_bytes(msgspec.json.Encoder().encode_lines([*kept, record]))
+    cost_model.print_errors(cost_model.read_runs())
 
 
 if __name__ == "__main__":
