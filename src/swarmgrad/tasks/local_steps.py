@@ -15,7 +15,6 @@ from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.run import Calibration
 from swarmgrad.tasks.base import Task, Vector
-from swarmgrad.tasks.thresholds import SMOOTH
 
 GAIN = 2
 """The mean of many peers' paths is less noisy than one, so the swarm goes this much further along it."""
@@ -28,7 +27,7 @@ def outer_optimizer(plain: OptimizerSpec) -> OptimizerSpec:
 
 def require_smooth(calibration: Calibration) -> None:
     """Each step would magnify the jump that a kink made in the one before, until an honest peer is blamed."""
-    if calibration.ban_gap > SMOOTH.ban_gap:
+    if calibration.kinked:
         raise UserError("local steps cannot be audited in a model with kinks, like ReLU: remove local_steps")
 
 
