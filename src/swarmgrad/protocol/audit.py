@@ -64,6 +64,8 @@ class Audit:
         if tile.column == stage.column:
             self.found.append(held)
 
+        holders = [signed.signer for signed in (held.signed, attestation) if signed]
+
         def demand(name: bytes, inputs: int, then: Callable[[Blob], None]) -> None:
             def obtained(blob: Blob) -> None:
                 self._withheld.pop(name, None)
@@ -71,7 +73,7 @@ class Audit:
 
             self._withheld[name] = Accusation(stage.height, Charge.WITHHOLDING, held.signed, suspect=index)
             size = inputs * stage.codec.size("input")
-            self._fetcher.get(name, size, self._scope, obtained, [held.signed.signer], exclusive=True)
+            self._fetcher.get(name, size, self._scope, obtained, holders, exclusive=True)
 
         def second_audit() -> None:
             demand(tile.bundle, len(tile.inputs), partial(self._court.reaudit, held.signed, attestation))

@@ -9,6 +9,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.blocks import Signed, SliceResult, require
 from swarmgrad.protocol.court import Court
+from swarmgrad.protocol.evidence import split
 from swarmgrad.protocol.gather import JITTER_SECONDS, Gather
 from swarmgrad.protocol.jobs import Clipping, ClipSlice
 from swarmgrad.protocol.messages import Offer, Push, WantTile
@@ -21,6 +22,7 @@ from swarmgrad.protocol.statements import (
     Charge,
     Claim,
     Holdings,
+    Input,
     Recipe,
     Tile,
     TileList,
@@ -87,6 +89,12 @@ class Column:
         require(bundle.size == len(tile.inputs) * stage.codec.size("input"), "a bundle of the wrong size")
 
         def attest() -> None:
+            # Auditors ask me as well, so an owner can neither hide these inputs nor lose them in a crash.
+            for given, part in zip(tile.inputs, split(bundle.data, len(tile.inputs)), strict=True):
+                ctx.hold(Blob(read_as(given, Input).digest, part), stage.height)
+            if len(tile.inputs) > 1:
+                ctx.hold(bundle, stage.height)
+                ctx.unhurried.add(bundle.digest)
             stage.post([signed.signer], ctx.sign(Attestation(stage.height, tile.row, signed.digest)))
 
         if self._has_room("inspect", tile.row, b""):
