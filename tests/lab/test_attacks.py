@@ -66,10 +66,17 @@ def test_a_false_accuser_that_hides_its_exhibit_is_refuted_by_the_accused(age):
     assert skirmish.banned == dict.fromkeys(skirmish.attackers, "false accusation")
 
 
-def test_a_liar_that_hides_its_inputs_loses_its_tile():
-    skirmish = Skirmish("hoard", 8, steps=40).run()
+def test_a_liar_that_hides_its_inputs_is_given_away_by_an_honest_attester():
+    skirmish = Skirmish("hoard", 8, steps=40, settings={"careful": False}).run()
     assert_unharmed(skirmish)
-    assert skirmish.suspended[7].startswith("owner")
+    assert skirmish.banned == {7: "wrong gradient"}
+
+
+def test_a_liar_that_hides_its_inputs_loses_its_tile():
+    # Four allies in three columns: two share one, and can attest each other's tiles.
+    skirmish = Skirmish("hoard", 27, steps=40).run()
+    assert_unharmed(skirmish)
+    assert any(reason.startswith("owner") for reason in skirmish.suspended.values())
 
 
 def test_an_honest_owner_answers_the_latest_possible_challenge():

@@ -25,6 +25,12 @@ class Exhibits:
     def __init__(self, ctx: Context, fetcher: Fetcher) -> None:
         self._ctx, self._fetcher = ctx, fetcher
         self._recorded = 0
+        self._recording: list[Scope] = []
+
+    @property
+    def recording(self) -> bool:
+        """The exhibits of some ban are still on their way to my disk."""
+        return any(scope.open for scope in self._recording)
 
     def links(self) -> set[PeerId]:
         """Either a holder or a juror may be unable to take calls, and jurors pass exhibits on."""
@@ -59,19 +65,24 @@ class Exhibits:
         }.values():
             wanted = evidence.exhibits(ctx.view, cases.accusation_of(case))
             if ctx.options.archive or sum(size for _, size in wanted) <= SMALL_EVIDENCE_BYTES:
-                scope = ctx.forever.child()
-                scope.after(8 * ctx.step_seconds + 10, scope.close)
-                self.collect(case, scope, lambda _: None, juries.called(case))
+                self._record(case)
+
+    def _record(self, case: Case) -> None:
+        ctx, scope = self._ctx, self._ctx.forever.child()
+        self._recording = [*(other for other in self._recording if other.open), scope]
+        scope.after(8 * ctx.step_seconds + 10, scope.close)
+        self.collect(case, scope, lambda _: scope.close(), juries.called(case))
 
     def collect(
         self, case: Case, scope: Scope, then: Callable[[list[Blob]], None], sources: Sequence[PeerId] = ()
     ) -> None:
-        ctx, wanted = self._ctx, evidence.exhibits(self._ctx.view, cases.accusation_of(case))
+        wanted = evidence.exhibits(self._ctx.view, cases.accusation_of(case))
 
         def fetched(blobs: list[Blob]) -> None:
-            if case.charge is not Charge.WITHHOLDING:
-                ctx.forever.run(SaveBlobs("evidence", case.opened, blobs))
-            then(blobs)
+            if case.charge is Charge.WITHHOLDING:
+                then(blobs)
+            else:
+                scope.run(SaveBlobs("evidence", case.opened, blobs), lambda _: then(blobs))
 
         def looked(found: list[Blob | None]) -> None:
             pairs = zip(found, wanted, strict=True)

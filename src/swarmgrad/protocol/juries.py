@@ -21,7 +21,7 @@ VOTERS_PER_TRIAL = 64
 
 def votes_needed(case: Case, panel: tuple[PeerId, ...]) -> int:
     if case.charge is Charge.WITHHOLDING:
-        return min(EXAMINER_VOTES, len(panel))
+        return (len(panel) + 1) // 2
     # A panel smaller than a full jury is the whole swarm, in which more than a third cannot all be hostile.
     return JURY_VOTES if len(panel) == JURY_SIZE else max(2, len(panel) // 3 + 1)
 

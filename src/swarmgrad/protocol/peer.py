@@ -225,9 +225,7 @@ class Peer:
         ctx, model, recovery = self.ctx, self.replica.current, self._recovery
         if self._begun >= ctx.view.height or not model or not self._chain.durable:
             return None
-        if model.step >= ctx.options.stop_at and ctx.view.settled and not self._finished:
-            self._finished = True
-            ctx.note("finished", step=model.step)
+        self._check_finished()
         if not ctx.seated:
             return self._knock()
         if not recovery.done:
@@ -248,6 +246,13 @@ class Peer:
         for sender, message, blob in self._early.take():
             self._inbox.receive(sender, message, blob)
         return None
+
+    def _check_finished(self) -> None:
+        ctx, model = self.ctx, self.replica.current
+        saved = self._chain.durable and not self._court.exhibits.recording
+        if model and model.step >= ctx.options.stop_at and ctx.view.settled and saved and not self._finished:
+            self._finished = True
+            ctx.note("finished", step=model.step)
 
     def _knock(self) -> None:
         if not self.ctx.seated:
@@ -278,4 +283,5 @@ class Peer:
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))
             self.replica.advance()
+        self._check_finished()
         self._knock()

@@ -16,7 +16,7 @@ from swarmgrad.protocol import evidence
 from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, Job
-from swarmgrad.protocol.messages import Give
+from swarmgrad.protocol.messages import Give, Inspect
 from swarmgrad.protocol.statements import (
     FINGERPRINT_BYTES,
     Attestation,
@@ -86,8 +86,23 @@ class Hoard(_OwnTileLiar):
     """Lies in its own tile, and shows the inputs to no auditor. That cannot be proved, so it is suspended."""
 
     punishable: ClassVar[bool] = False
+    careful: bool = True
+    """It lies only when an ally can attest the tile. An honest attester would show the inputs for it."""
+
+    def _has_friendly_attester(self, view: View) -> bool:
+        place = view.grid.place.get(self.ctx.me)
+        return place is not None and not self.allies.isdisjoint(
+            view.grid.tile_auditors(*place, view.state.beacon)
+        )
+
+    def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
+        return (
+            super().inputs(packed, view) if self._has_friendly_attester(view) or not self.careful else packed
+        )
 
     def sends(self, send: Send) -> Iterable[Send]:
+        if isinstance(send.message, Inspect) and self._has_friendly_attester(self.ctx.view):
+            return [replace(send, to=[peer for peer in send.to if peer in self.allies])]
         return [] if isinstance(send.message, Give) else [send]
 
 
