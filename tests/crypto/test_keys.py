@@ -1,3 +1,4 @@
+import itertools
 import random
 
 import blspy
@@ -12,6 +13,10 @@ PEERS = [Identity(number.to_bytes(32)) for number in range(120)]
 ALICE, BOB = PEERS[1:3]
 INFINITY_G1, INFINITY_G2 = b"\xc0" + bytes(47), b"\xc0" + bytes(95)
 OUTSIDE_G1, OUTSIDE_G2 = (4 | 1 << 383).to_bytes(48), (2 | 1 << 767).to_bytes(96)
+
+
+def negated(point):
+    return bytes([point[0] ^ 0x20]) + point[1:]
 
 
 def test_keys_follow_from_the_seed_and_never_change():
@@ -40,8 +45,10 @@ def test_bls_agrees_with_blspy():
     assert holds(alice, ALICE.bls_key, b"POP", ALICE.bls_proof)
 
 
-def test_an_aggregate_holds_for_exactly_its_signers_whatever_was_verified_before():
+@pytest.mark.parametrize("expected", [0, 100, 120])
+def test_an_aggregate_holds_for_exactly_its_signers_whatever_was_verified_before(expected):
     verifier, rng = Verifier(), random.Random(0)
+    verifier.expect(peer.bls_key for peer in PEERS[:expected])
     signatures = {peer.bls_key: peer.bls_sign(b"m") for peer in PEERS}
     for count in (1, 2, 64, 64, 80, 119, 110, 70, 100):
         *keys, absent = rng.sample(list(signatures), count + 1)
@@ -51,6 +58,22 @@ def test_an_aggregate_holds_for_exactly_its_signers_whatever_was_verified_before
         assert not verifier.bls_verify(keys, b"n", aggregate)
         assert not verifier.bls_verify(keys[1:], b"m", aggregate)
         assert not verifier.bls_verify([*keys, absent], b"m", aggregate)
+
+
+def test_signatures_checked_together_must_each_be_right():
+    keys, signatures = zip(*((peer.bls_key, peer.bls_sign(b"m")) for peer in PEERS[:4]), strict=True)
+    verifier, error = Verifier(), ALICE.bls_sign(b"error")
+    assert verifier.bls_verify_each(keys, b"m", signatures)
+    assert verifier.bls_verify_each(keys[:1], b"m", signatures[:1])
+    assert not verifier.bls_verify_each(keys, b"n", signatures)
+    assert not verifier.bls_verify_each(keys, b"m", signatures[:3])
+    assert not verifier.bls_verify_each([], b"m", [])
+    for one, other in itertools.permutations(range(4), 2):
+        cancelling = list(signatures)
+        cancelling[one] = verifier.bls_combine([signatures[one], error])
+        cancelling[other] = verifier.bls_combine([signatures[other], negated(error)])
+        assert verifier.bls_verify(keys, b"m", verifier.bls_combine(cancelling))
+        assert not verifier.bls_verify_each(keys, b"m", cancelling)
 
 
 def test_one_signer_cannot_count_twice():
@@ -74,9 +97,8 @@ def test_degenerate_points_are_refused(key, signature):
 
 
 def test_keys_that_cancel_sign_nothing():
-    negated = bytes([ALICE.bls_key[0] ^ 0x20]) + ALICE.bls_key[1:]
     for signature in (INFINITY_G1, ALICE.bls_sign(b"m")):
-        assert not Verifier().bls_verify([ALICE.bls_key, negated], b"m", signature)
+        assert not Verifier().bls_verify([ALICE.bls_key, negated(ALICE.bls_key)], b"m", signature)
     assert not Verifier().bls_verify([], b"m", INFINITY_G1)
 
 
@@ -89,4 +111,5 @@ def test_garbage_is_false_and_never_raises(key, signature):
     assert not Verifier().verify(key, b"m", signature)
     assert not Verifier().verify_possession(key, signature)
     assert not Verifier().bls_verify([key], b"m", signature)
+    assert not Verifier().bls_verify_each([key], b"m", [signature])
     assert Verifier().bls_combine([signature]) in (None, signature)

@@ -4,7 +4,8 @@ BLS follows the IETF proof-of-possession scheme with signatures in G1 (48 bytes)
 (96 bytes): a peer adds up keys that it has already parsed, but must parse each new signature.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from functools import cached_property, lru_cache
 
 from blake3 import blake3
@@ -28,7 +29,9 @@ _INFINITY_FLAG = 0x40
 _CACHED_KEYS = 16384
 _CACHED_SIGNATURES = 2048
 _LARGE_GROUP = 64
-"""From this many signers on, correcting the previous sum of keys beats adding them all again."""
+"""From this many signers on, correcting a known sum of keys beats adding them all again."""
+_WEIGHT_BYTES = 16
+_Group = tuple[frozenset[bytes], BlstP2Element]
 
 
 class Identity:
@@ -66,7 +69,14 @@ class Identity:
 class Verifier:
     """Checks signatures. Any bytes at all may be passed: garbage is false, never an exception."""
 
-    _last_group: tuple[frozenset[bytes], BlstP2Element] = (frozenset(), BlstP2Element())
+    _last_group: _Group = (frozenset(), BlstP2Element())
+    _everybody = _last_group
+
+    def expect(self, bls_keys: Iterable[bytes]) -> None:
+        """Add up the keys of all who may sign, so that a quorum's sum costs only as much as its absentees."""
+        with suppress(ValueError):
+            everybody = frozenset(bls_keys)
+            self._everybody = everybody, self._sum_of(everybody)
 
     def verify(self, key: bytes, message: bytes, signature: bytes) -> bool:
         try:
@@ -95,6 +105,24 @@ class Verifier:
         except ValueError:
             return False
 
+    def bls_verify_each(self, bls_keys: Sequence[bytes], message: bytes, signatures: Sequence[bytes]) -> bool:
+        """Whether each signature is its own key's on `message`, for the price of one pairing check.
+
+        Their plain sum would not do: errors that cancel would let two allies pick their signatures. So each
+        has a weight, drawn from a hash of them all.
+        """
+        try:
+            pairs = zip(map(_parse_key, bls_keys), map(_parse_signature, signatures), strict=True)
+            (key_sum, signature_sum), *others = pairs
+        except ValueError:
+            return False
+        seed = derive("bls weights", message, *bls_keys, *signatures)
+        for place, (key, signature) in enumerate(others):
+            weight = int.from_bytes(derive("bls weight", seed, place)[:_WEIGHT_BYTES])
+            key_sum += key.scalar_mul(weight)
+            signature_sum += signature.scalar_mul(weight)
+        return _pairs(key_sum, message, SIGNATURE_TAG, signature_sum)
+
     def bls_combine(self, signatures: Sequence[bytes]) -> bytes | None:
         """The aggregate of `signatures`, or None if there are none or one is malformed."""
         if not signatures:
@@ -107,8 +135,8 @@ class Verifier:
     def _sum_of(self, signers: frozenset[bytes]) -> BlstP2Element:
         if len(signers) < _LARGE_GROUP:
             return _add_keys(signers)
-        previous, total = self._last_group
-        joined, left = signers - previous, previous - signers
+        known, total = min(self._everybody, self._last_group, key=lambda group: len(group[0] ^ signers))
+        joined, left = signers - known, known - signers
         if len(joined) + len(left) < len(signers):
             total = total + _add_keys(joined) + -_add_keys(left)
         else:

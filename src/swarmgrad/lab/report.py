@@ -51,6 +51,9 @@ class _Trusting(Verifier):
     def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
         return True
 
+    def bls_verify_each(self, bls_keys: Sequence[bytes], message: bytes, signatures: Sequence[bytes]) -> bool:
+        return True
+
 
 def read_chronicle(home: Home) -> Chronicle:
     """Replays the ledger, as far as it is sound."""

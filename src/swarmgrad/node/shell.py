@@ -257,6 +257,8 @@ class Shell:
         """A guest that the ledger now lists changes its id, which the protocol sees as a new link."""
         members, known = self.peer.ctx.view.state.members, self._known
         self._known = len(members)
+        if len(members) > known:
+            self.peer.ctx.view.verifier.expect(member.bls_key for member in members)
         for number in range(known, len(members)):
             key, peer = members[number].key, PeerId(number)
             linked = key in self._ids

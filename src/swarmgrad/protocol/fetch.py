@@ -174,7 +174,14 @@ class Server:
             answer(blobs[0], fresh=False)
 
         if (blob := ctx.held(digest)) or self._reading[sender] >= READS_PER_PEER:
-            answer(blob, fresh=sender in ctx.view.grid.place and digest not in ctx.unhurried)
+            answer(blob, fresh=self._is_neighbour(sender) and digest not in ctx.unhurried)
+        elif self._served[sender, digest] >= REPEATS and not self.allow(sender, digest):
+            answer(None, fresh=False)
         else:
             self._reading[sender] += 1
             ctx.forever.run(ReadBlobs([digest]), read)
+
+    def _is_neighbour(self, peer: PeerId) -> bool:
+        """Any member may dial me, but no step waits for what I send to the others."""
+        ctx, grid = self._ctx, self._ctx.view.grid
+        return peer in grid.place and (ctx.view.meshed or (ctx.seated and peer in grid.neighbours(ctx.me)))

@@ -213,7 +213,7 @@ class Leader:
             if len(chosen) >= (view.min_audits if note.target in stage.grid.voters else 8):
                 break
             try:
-                view.check_audit(signed, stage.round)
+                view.check_audits([signed], stage.round)
                 chosen.append(signed)
             except Invalid:
                 continue

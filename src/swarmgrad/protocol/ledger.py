@@ -138,7 +138,8 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     require(
         len({audit.signer for audit in work.audits}) == len(work.audits) >= view.min_audits, "too few audits"
     )
-    notes = (read_as(a, AuditNote) if vouched else view.check_audit(a, block.round) for a in work.audits)
+    audits = work.audits
+    notes = [read_as(a, AuditNote) for a in audits] if vouched else view.check_audits(audits, block.round)
     targets = {note.target for note in notes}
 
     wanted = max(max(SPREADS_PER_RADIUS * s.spread, NORMS_PER_RADIUS * s.outcome.norm) for s in work.slices)

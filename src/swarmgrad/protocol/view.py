@@ -1,6 +1,6 @@
 """The swarm as it stands for one height: who votes, who leads, and which signatures count."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from math import sqrt
@@ -198,14 +198,17 @@ class View:
     def is_drawn(self, peer: PeerId, ticket: bytes, round: int) -> bool:
         return peer in self.on_duty or ticket_lot(ticket) < self.audit_share(round)
 
-    def check_audit(self, signed: Signed, round: int) -> AuditNote:
-        note = read_as(signed, AuditNote)
-        require(note.height == self.height and signed.signer in self.grid.voters, "an audit from elsewhere")
-        require(note.target != signed.signer or self.allows_self_audit, "a self-audit")
-        require(self.is_drawn(signed.signer, note.ticket, round), "an audit by a peer that was not drawn")
-        self.check_signed(signed)
-        self.check_bls([signed.signer], self.ticket_message, note.ticket)
-        return note
+    def check_audits(self, audits: Sequence[Signed], round: int) -> list[AuditNote]:
+        notes, voters = [read_as(signed, AuditNote) for signed in audits], self.grid.voters
+        for signed, note in zip(audits, notes, strict=True):
+            require(note.height == self.height and signed.signer in voters, "an audit from elsewhere")
+            require(note.target != signed.signer or self.allows_self_audit, "a self-audit")
+            require(self.is_drawn(signed.signer, note.ticket, round), "an audit by a peer that was not drawn")
+            self.check_signed(signed)
+        keys = [self.state.members[signed.signer].bls_key for signed in audits]
+        if not self.verifier.bls_verify_each(keys, self.ticket_message, [note.ticket for note in notes]):
+            raise Forged("a bad BLS signature")
+        return notes
 
     def check_signed(self, signed: Signed) -> None:
         require(signed.signer < len(self.state.members), "an unknown signer")

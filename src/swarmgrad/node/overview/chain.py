@@ -35,6 +35,9 @@ class _Trusting(Verifier):
     def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
         return True
 
+    def bls_verify_each(self, bls_keys: Sequence[bytes], message: bytes, signatures: Sequence[bytes]) -> bool:
+        return True
+
 
 class _Summary(Struct):
     step: int
