@@ -14,8 +14,11 @@ def digest(data: Buffer) -> bytes:
 
 def derive(purpose: str, *parts: bytes | int) -> bytes:
     """Hash `parts` so that no other purpose or list of parts of the same types gives the same digest."""
-    fields = [part if isinstance(part, bytes) else b"%d" % part for part in (purpose.encode(), *parts)]
-    return digest(b"".join(b"%d:%b" % (len(item), item) for item in fields))
+    text = b""
+    for part in (purpose.encode(), *parts):
+        item = part if isinstance(part, bytes) else b"%d" % part
+        text += b"%d:%b" % (len(item), item)
+    return digest(text)
 
 
 @dataclass(frozen=True, slots=True)

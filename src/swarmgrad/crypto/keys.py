@@ -9,8 +9,8 @@ from contextlib import suppress
 from functools import cached_property, lru_cache
 
 from blake3 import blake3
+from nacl.bindings import crypto_sign, crypto_sign_open, crypto_sign_seed_keypair
 from nacl.exceptions import CryptoError
-from nacl.signing import SigningKey, VerifyKey
 from pyblst import BlstP1Element, BlstP2Element, final_verify, miller_loop
 
 from swarmgrad.crypto.hashing import derive
@@ -25,6 +25,7 @@ _GENERATOR = BlstP2Element.uncompress(
         "024aa2b2f08f0a91260805272dc51051c6e47ad4fa403b02b4510b647ae3d1770bac0326a805bbefd48056c8c121bdb8"
     )
 )
+_KEY_BYTES, _SIGNATURE_BYTES = 32, 64
 _INFINITY_FLAG = 0x40
 _CACHED_KEYS = 16384
 _CACHED_SIGNATURES = 2048
@@ -39,8 +40,7 @@ class Identity:
 
     def __init__(self, seed: bytes) -> None:
         self.seed = seed
-        self._signer = SigningKey(seed)
-        self.key = bytes(self._signer.verify_key)
+        self.key, self._secret = crypto_sign_seed_keypair(seed)
 
     @cached_property
     def bls_key(self) -> bytes:
@@ -51,7 +51,7 @@ class Identity:
         return self._bls_sign(self.bls_key, POSSESSION_TAG)
 
     def sign(self, message: bytes) -> bytes:
-        return self._signer.sign(message).signature
+        return crypto_sign(message, self._secret)[:_SIGNATURE_BYTES]
 
     def bls_sign(self, message: bytes) -> bytes:
         return self._bls_sign(message, SIGNATURE_TAG)
@@ -79,8 +79,10 @@ class Verifier:
             self._everybody = everybody, self._sum_of(everybody)
 
     def verify(self, key: bytes, message: bytes, signature: bytes) -> bool:
+        if len(key) != _KEY_BYTES or len(signature) != _SIGNATURE_BYTES:
+            return False
         try:
-            VerifyKey(key).verify(message, signature)
+            crypto_sign_open(signature + message, key)
         except CryptoError:
             return False
         return True

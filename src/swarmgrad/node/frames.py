@@ -7,10 +7,10 @@ the next piece of the large message that is open in one lane. docs/wire.md has t
 import struct
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
 from enum import IntEnum
 
 from blake3 import blake3
+from msgspec import Struct
 
 from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.errors import Invalid
@@ -48,17 +48,14 @@ _INLINE_BYTES = 32 * 1024
 MAX_RECORD_BYTES = MAX_PIECE_BYTES + _INLINE_BYTES + MAX_FRAMES * _FRAME.size
 
 
-@dataclass(slots=True)
-class _Outgoing:
+class _Outgoing(Struct, gc=False):
     header: bytes
-    blob: Blob | None
+    data: Buffer
+    blob_size: int
     size: int
     expires: int | None
     unsent: list[memoryview] | None = None
     """What is left of the header and the blob, once the message has been announced."""
-
-    def frame(self, kind: int, lane: int) -> bytes:
-        return _FRAME.pack(kind, lane, len(self.header), self.blob.size if self.blob else _NO_BLOB)
 
 
 class Outbox:
@@ -70,8 +67,9 @@ class Outbox:
         self._signals: dict[tuple[int, int], int] = {}
 
     def put(self, lane: int, header: bytes, blob: Blob | None, expires: int | None) -> None:
-        size = len(header) + (blob.size if blob else 0)
-        self.queues[lane].append(_Outgoing(header, blob, size, expires))
+        data = blob.data if blob else b""
+        size = len(header) + len(data)
+        self.queues[lane].append(_Outgoing(header, data, len(data) if blob else _NO_BLOB, size, expires))
         self.queued_bytes[lane] += size
 
     def signal(self, kind: Signal, value: int) -> None:
@@ -90,32 +88,30 @@ class Outbox:
 
     def first_lane(self) -> int | None:
         """The most urgent lane that has something to send."""
-        if self._signals:
-            return Lane.CONTROL
-        for lane, queue in enumerate(self.queues):
-            if queue:
-                return lane
-        return None
+        control, step, background = self.queues
+        return 0 if control or self._signals else 1 if step else 2 if background else None
 
     def take(self, piece_bytes: int, last_lane: int) -> list[tuple[int, Buffer]]:
         """The next records as (channel, plaintext): all signals, then about `piece_bytes` of messages."""
         records: list[tuple[int, Buffer]] = []
-        batch: list[Buffer] = [_FRAME.pack(*which, value, 0) for which, value in self._signals.items()]
-        self._signals.clear()
+        batch: list[Buffer] = []
+        if self._signals:
+            batch += (_FRAME.pack(*which, value, 0) for which, value in self._signals.items())
+            self._signals.clear()
         room, frames = piece_bytes, len(batch)
         for lane in range(last_lane + 1):
             queue = self.queues[lane]
             while queue and room > 0 and frames < MAX_FRAMES:
                 message = queue[0]
-                data = message.blob.data if message.blob else b""
+                header, data = message.header, message.data
                 frames += 1
                 if message.size <= _INLINE_BYTES:
-                    batch += message.frame(_WHOLE, lane), message.header, data
+                    batch += _FRAME.pack(_WHOLE, lane, len(header), message.blob_size), header, data
                     room -= message.size
                 else:
                     if message.unsent is None:
-                        batch.append(message.frame(_OPEN, lane))
-                        message.unsent = [memoryview(part) for part in (message.header, data) if part]
+                        batch.append(_FRAME.pack(_OPEN, lane, len(header), message.blob_size))
+                        message.unsent = [memoryview(part) for part in (header, data) if part]
                     if batch:
                         records.append((BATCH, b"".join(batch)))
                         batch = []

@@ -31,6 +31,7 @@ _READ_AHEAD_BYTES = 2048
 _MIN_PIECE_BYTES = 16 * 1024
 _SLOW_WRITE_S = 0.1
 _KEEPALIVE_TICKS = 5
+_UNWANTED_TICKS = 5
 _DEAD_TICKS = 14
 
 
@@ -79,14 +80,13 @@ class Link(asyncio.BufferedProtocol):
         self.greeting = Greeting(hub.credentials, dialled_key)
         self.host = ""
         self.outbox = Outbox()
-        self.inbox = Inbox(lambda: hub.limits(self.key), self._on_message, self._on_signal, self._on_open)
+        self.inbox = Inbox(self._limits, self._on_message, self._on_signal, self._on_open)
         self.up = self.writable = self.wanted = self.wanted_by_peer = False
-        self.age_ticks = self.unwanted_ticks = 0
         self.reason = ""
         """Why the link closed. Empty while it is open."""
         self._hub = hub
         self._stream: asyncio.Transport | None = None
-        self._silent_ticks = self._quiet_ticks = 0
+        self._ticks = self._heard_at = self._spoke_at = self._wanted_at = 0
         self._frame_pace = Pace(FRAMES_PER_S)
         self._throttled = False
         self._partial: memoryview | None = None
@@ -96,7 +96,7 @@ class Link(asyncio.BufferedProtocol):
 
     def start(self, frame_pace: Pace) -> None:
         self.up = True
-        self._frame_pace = frame_pace
+        self._frame_pace, self._wanted_at = frame_pace, self._ticks
         if not self.dialled:
             self.signal(Signal.ACCEPT, next(self._hub.credentials.serials))
 
@@ -112,13 +112,20 @@ class Link(asyncio.BufferedProtocol):
 
     def tick(self) -> None:
         """Called each second. Counting calls, not time, keeps our own stalls from being the peer's."""
-        self.age_ticks += 1
-        self._quiet_ticks += 1
-        self._silent_ticks += not self._throttled
-        if (self._silent_ticks if self.up else self.age_ticks) >= _DEAD_TICKS:
+        self._ticks = now = self._ticks + 1
+        if self.wanted or self.wanted_by_peer:
+            self._wanted_at = now
+        if self._throttled:
+            self._heard_at += 1
+        if now - (self._heard_at if self.up else 0) >= _DEAD_TICKS:
             self.close("the peer does not answer")
-        elif self.up and self._quiet_ticks >= _KEEPALIVE_TICKS:
+        elif now - self._wanted_at >= _UNWANTED_TICKS and self._is_idle():
+            self.dismiss(Farewell.UNWANTED)
+        elif now - self._spoke_at >= _KEEPALIVE_TICKS and self.up:
             self.signal(Signal.WANT, self.wanted)
+
+    def _is_idle(self) -> bool:
+        return self.up and not self.inbox.unfinished and self.outbox.first_lane() is None
 
     def dismiss(self, farewell: Farewell) -> None:
         self.signal(Signal.CLOSE, farewell)
@@ -192,7 +199,7 @@ class Link(asyncio.BufferedProtocol):
     def _write(self, parts: list[bytes]) -> int:
         size = sum(map(len, parts))
         if size and self._stream and not self._stream.is_closing():
-            self._quiet_ticks = 0
+            self._spoke_at = self._ticks
             self._hub.uplink.count(size)
             self._stream.writelines(parts)
         elif size:
@@ -203,7 +210,7 @@ class Link(asyncio.BufferedProtocol):
         return self._hub.scratch if self._partial is None else self._partial[self._filled :]
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._silent_ticks = 0
+        self._heard_at = self._ticks
         if self._partial is None:
             self._consume(self._hub.scratch[:nbytes])
             return
@@ -279,15 +286,15 @@ class Link(asyncio.BufferedProtocol):
             self._frame_pace.spend(_PIECE_COST)
 
     def _on_message(self, header: bytes, blob: Blob | None) -> None:
-        self._require_up()
         self._hub.received(self.key, header, blob)
 
-    def _require_up(self) -> None:
+    def _limits(self) -> tuple[int, int]:
+        """Asked as each message begins."""
         if self.reason or not self.up:
             raise Invalid("a message came before the link was accepted")
+        return self._hub.limits(self.key)
 
     def _on_open(self) -> None:
-        self._require_up()
         self._hub.opened(self)
 
     def _on_signal(self, kind: Signal, value: int) -> None:

@@ -7,6 +7,7 @@
 
 import hashlib
 import hmac
+import itertools
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -18,6 +19,7 @@ from swarmgrad.errors import Invalid
 KEY_BYTES = 32
 TAG_BYTES = 16
 
+_NONCE_BYTES = 12
 _PROTOCOL_NAME = b"Noise_XX_25519_AESGCM_SHA256"
 _PATTERN = (("e",), ("e", "ee", "s", "es"), ("s", "se"))
 _FORGED = "a record failed authentication"
@@ -28,26 +30,22 @@ class CipherState:
 
     def __init__(self, key: bytes) -> None:
         self._aead = AESGCM(key)
-        self._count = 0
+        self._nonces = map(int.to_bytes, itertools.count(), itertools.repeat(_NONCE_BYTES))
 
     def encrypt(self, associated: Buffer, plaintext: Buffer) -> bytes:
-        return self._aead.encrypt(self._next_nonce(), plaintext, associated)
+        return self._aead.encrypt(next(self._nonces), plaintext, associated)
 
     def decrypt(self, associated: Buffer, ciphertext: Buffer) -> bytes:
         try:
-            return self._aead.decrypt(self._next_nonce(), ciphertext, associated)
+            return self._aead.decrypt(next(self._nonces), ciphertext, associated)
         except InvalidTag:
             raise Invalid(_FORGED) from None
 
     def decrypt_into(self, associated: Buffer, ciphertext: Buffer, plaintext: memoryview) -> None:
         try:
-            self._aead.decrypt_into(self._next_nonce(), ciphertext, associated, plaintext)
+            self._aead.decrypt_into(next(self._nonces), ciphertext, associated, plaintext)
         except InvalidTag:
             raise Invalid(_FORGED) from None
-
-    def _next_nonce(self) -> bytes:
-        self._count += 1
-        return (self._count - 1).to_bytes(12)
 
 
 class HandshakeState:

@@ -28,7 +28,8 @@ class Pace:
     def wait_s(self, burst_s: float) -> float:
         """Seconds of debt, or of credit if negative. Credit beyond `burst_s` is forfeited."""
         now = time.monotonic()
-        self._paid_at = max(self._paid_at, now - burst_s)
+        if self._paid_at < now - burst_s:
+            self._paid_at = now - burst_s
         return self._paid_at - now
 
 
@@ -74,7 +75,9 @@ class Uplink:
         # Idle time earns next to no credit, but time lost to a late timer is made up.
         loop = asyncio.get_running_loop()
         yield_at = self.sent_bytes + _BYTES_PER_ITERATION
-        while (lane := self._first_lane()) is not None:
+        control, step, background = self._waiting
+        while control or step or background:
+            lane = 0 if control else 1 if step else 2
             if self._pace and (wait_s := self._pace.wait_s(burst_s)) > 0:
                 loop.call_later(max(wait_s, TIMER_S), self._give_turns, _CATCH_UP_S)
                 return
@@ -86,9 +89,3 @@ class Uplink:
             sender.write_some(self._turn_bytes, lane if self._pace else Lane.BACKGROUND)
             self.request_turn(sender)
         self._scheduled = False
-
-    def _first_lane(self) -> int | None:
-        for lane, senders in enumerate(self._waiting):
-            if senders:
-                return lane
-        return None

@@ -35,7 +35,6 @@ MAX_UNASKED_BYTES = 64 * 2**20
 CALLER_SHARE, VISITOR_SHARE, DISTANT_MEMBER_SHARE = 0.2, 0.2, 0.4
 """Of one processor, for each kind of link that we have not asked for."""
 
-_UNWANTED_TICKS = 5
 _DEFERENCE_S = 0.25
 """The higher key dials this much later, which spares most pairs a second handshake.
 A peer without links does not: it has probably just restarted, and the others have backed off."""
@@ -94,7 +93,7 @@ class Transport:
             uninitialised(SCRATCH_BYTES),
             self._greeted,
             self._closed,
-            lambda key: handler.limits(key),
+            handler.limits,
             self._received,
             self._turnstile,
             self._opened,
@@ -157,26 +156,30 @@ class Transport:
     ) -> bool:
         """Queue a message. False if there is no link or that lane's queue is full."""
         link = self._links.get(key)
-        if link is None or len(link.outbox.queues[lane]) >= MAX_QUEUED_MESSAGES:
+        if link is None:
             return False
-        excess = link.outbox.queued_bytes[lane] - MAX_QUEUED_BYTES
-        if excess > 0 and excess > 3 * max(blob.size if blob else 0, self._handler.limits(key)[1]):
+        queued, size = link.outbox.queued_bytes[lane], len(blob.data) if blob else 0
+        if queued > MAX_QUEUED_BYTES and queued - MAX_QUEUED_BYTES > 3 * max(
+            size, self._handler.limits(key)[1]
+        ):
             return False
-        megabytes = link.outbox.queued_bytes[lane] >> 20
+        if len(link.outbox.queues[lane]) >= MAX_QUEUED_MESSAGES:
+            return False
         link.outbox.put(lane, header, blob, expires)
         self._uplink.request_turn(link)
-        if blob and not link.wanted:
-            self._turnstile(link).charge(blob.size * _SERVING_S_PER_BYTE)
-        # Adding up every queue for each small answer would itself be a way to flood.
-        if link.outbox.queued_bytes[lane] >> 20 > megabytes and self._is_visitor(key):
-            self._shed_visitor(MAX_VISITOR_BYTES + 16 * (blob.size if blob else 0))
+        if not link.wanted:
+            self._turnstile(link).charge(size * _SERVING_S_PER_BYTE)
+            # Adding up every queue for each small answer would itself be a way to flood.
+            if link.outbox.queued_bytes[lane] >> 20 > queued >> 20 and self._is_visitor(key):
+                self._shed_visitor(MAX_VISITOR_BYTES + 16 * size)
         return True
 
     def expire(self, below: int) -> None:
         """Drop the queued and half-sent messages whose `expires` is under `below`."""
         for link in self._links.values():
-            link.outbox.expire(below)
-            self._uplink.request_turn(link)
+            if any(link.outbox.queues):
+                link.outbox.expire(below)
+                self._uplink.request_turn(link)
 
     def drop(self, key: bytes) -> None:
         """Close the link to `key`, and neither dial nor accept it for a few seconds."""
@@ -321,11 +324,6 @@ class Transport:
         self._keep_ticking()
         for link in [*self._callers, *self._dialer.attempts(), *self._links.values()]:
             link.tick()
-        for link in list(self._links.values()):
-            link.unwanted_ticks = 0 if link.wanted or link.wanted_by_peer else link.unwanted_ticks + 1
-            busy = link.inbox.unfinished or link.outbox.first_lane() is not None
-            if link.unwanted_ticks >= _UNWANTED_TICKS and not busy:
-                link.dismiss(Farewell.UNWANTED)
         self._refused_until = {key: end for key, end in self._refused_until.items() if self._refusal_s(key)}
         for key in self._frame_paces.keys() - self._links.keys():
             if self._frame_paces[key].wait_s(FRAME_BURST_S) < -FRAME_BURST_S / 2:

@@ -1,10 +1,12 @@
 """Sets of small numbers as bytes."""
 
+import itertools
 from collections.abc import Iterable
+from typing import cast
 
 from swarmgrad.protocol.run import PeerId
 
-_BITS = [tuple(bit for bit in range(8) if byte >> bit & 1) for byte in range(256)]
+_FLAGS = [bytes(byte >> bit & 1 for bit in range(8)) for byte in range(256)]
 
 
 def pack(numbers: Iterable[int]) -> bytes:
@@ -16,7 +18,8 @@ def pack(numbers: Iterable[int]) -> bytes:
 
 
 def unpack(bitmap: bytes) -> list[PeerId]:
-    return [PeerId(8 * place + bit) for place, byte in enumerate(bitmap) for bit in _BITS[byte]]
+    flags = b"".join(map(_FLAGS.__getitem__, bitmap))
+    return cast(list[PeerId], list(itertools.compress(itertools.count(), flags)))
 
 
 def count(bitmap: bytes) -> int:
