@@ -125,6 +125,11 @@ class Column:
             self._attestations[key] = signed
             self._complete(fingerprint)
 
+    def close(self) -> None:
+        """A height's parts refer to each other, so these would wait long for the garbage collector."""
+        for held in self.tiles, self._attested, self.ready:
+            held.clear()
+
     def attestation_of(self, held: HeldTile) -> Signed | None:
         return self._attestations.get((held.tile.row, held.signed.digest))
 

@@ -61,6 +61,10 @@ class Height:
         self.dirty = True
         cell.begin()
 
+    def close(self) -> None:
+        self.stage.close()
+        self._column.close()
+
     def touch(self) -> None:
         self.dirty = True
 

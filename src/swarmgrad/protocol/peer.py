@@ -173,7 +173,7 @@ class Peer:
         """Begin this height again with a model computed afresh."""
         if self._height and self.replica.rebuild():
             self._promises = self._height.agreement.promises
-            self._height.stage.close()
+            self._height.close()
             self._height, self._begun = None, 0
             # What I sign now may differ from what I have signed, as after a restart.
             self.ctx.nonce = derive("nonce", self.ctx.nonce, self.ctx.options.secret)[:8]
@@ -209,7 +209,7 @@ class Peer:
                 ctx.pace.record("step", min(seconds, OUTLIER * ctx.step_seconds))
             if block.work and "proposal" in marks:
                 ctx.pace.record("agreement", marks["commit"] - marks["proposal"])
-            height.stage.close()
+            height.close()
         self._auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         self._height = None
         self._recovery.end()

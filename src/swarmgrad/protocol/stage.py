@@ -141,3 +141,4 @@ class Stage:
     def close(self) -> None:
         self.scope.close()
         self._outbox.clear()
+        self._signed.clear()

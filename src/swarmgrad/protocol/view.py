@@ -224,13 +224,12 @@ class View:
         if not self.verify_bls(signers, message, signature):
             raise Forged("a bad BLS signature")
 
-    def suffices(self, phase: Phase, signers: Collection[PeerId]) -> bool:
+    def suffices(self, phase: Phase, signers: set[PeerId]) -> bool:
         """A quorum. To prove an audit, it must also hold a majority of each column."""
         if len(signers) < self.quorum:
             return False
         return phase is not Phase.AUDITED or all(
-            sum(peer in signers for peer in column) >= majority(len(column))
-            for column in self.grid.column_voters
+            len(signers.intersection(column)) >= majority(len(column)) for column in self.grid.column_voters
         )
 
     def check_certificate(self, phase: Phase, subject: bytes, certificate: Certificate | None) -> None:

@@ -1,0 +1,35 @@
+"""Who gets a held blob ahead of the step's own traffic, and what a repeated request costs."""
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import Context, Options
+from swarmgrad.protocol.effects import Perform
+from swarmgrad.protocol.fetch import REPEATS, Server
+from swarmgrad.protocol.messages import Give
+
+BLOB = Blob.of(b"a slice")
+
+
+def server_of(court):
+    ctx = Context(Options(court.identities[0], b"secret", "", 1), court.view)
+    ctx.me, ctx.links = 0, {-2, *range(1, len(court.identities))}
+    return ctx, Server(ctx)
+
+
+def test_only_neighbours_are_served_in_the_lane_of_the_step(large_court):
+    ctx, server = server_of(large_court)
+    ctx.hold(BLOB, 1)
+    for peer in ctx.links:
+        server.want(peer, BLOB.digest)
+    assert [send.blob for send in ctx.effects] == [BLOB] * len(ctx.links)
+    urgent = {send.to[0] for send in ctx.effects if send.urgency == "step"}
+    assert urgent == ctx.view.grid.neighbours(0) < ctx.links
+
+
+def test_a_request_that_would_be_refused_reads_nothing(court):
+    ctx, server = server_of(court)
+    for ctx.now in [0] * 20 + [61]:
+        server.want(-2, BLOB.digest)
+        if isinstance(read := ctx.effects[-1], Perform):
+            read.then([BLOB])
+    reads = sum(isinstance(effect, Perform) for effect in ctx.effects)
+    assert reads == sum(getattr(effect, "message", None) == Give() for effect in ctx.effects) == REPEATS + 1
