@@ -117,6 +117,16 @@ def test_crying_wolf_costs_under_a_tenth_of_goodput():
     assert storm.goodput > 0.9 * calm.goodput
 
 
+@pytest.mark.parametrize("gross", [True, False])
+def test_crying_wolf_costs_under_a_tenth_where_gradients_are_slow(gross):
+    calm, storm = (
+        Skirmish(attack, 34, steps=60, gradient_seconds=1, settings={"gross": gross}).run()
+        for attack in (None, "cry-wolf")
+    )
+    assert_unharmed(storm)
+    assert storm.goodput > 0.9 * calm.goodput
+
+
 def test_a_newcomer_catches_up_past_false_history():
     skirmish = Skirmish("false-history", 8, steps=60, rules=Rules(checkpoint_steps=8))
     simulation = skirmish.simulation

@@ -336,6 +336,21 @@ def test_a_veto_that_comes_to_nothing_ends_vetoes_for_a_while(court, finding):
     assert vetoes(court, court.accusation(4, court.input(5)[0]))
 
 
+def test_an_accusation_in_the_block_that_refutes_another_is_not_heeded(court):
+    refutation = court.verdict(accuse(court), Finding.INNOCENT)
+    assert not vetoes(court, refutation, court.accusation(2, court.input(3)[0]))
+    assert not court.view.alert
+
+
+def test_only_a_proved_lie_keeps_everybody_auditing(court):
+    accusation = accuse(court)
+    court.wait(1)
+    assert not court.view.alert
+    decide(court, accusation, Finding.GUILTY)
+    court.wait(cases.ALERT_BLOCKS - 1)
+    assert court.view.alert
+
+
 def test_a_peer_that_has_lost_a_case_never_vetoes_or_benches_again(court):
     accuse(court)
     court.wait(cases.OVERDUE_BLOCKS + cases.WARY_BLOCKS)

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol import juries
 from swarmgrad.protocol.audit import Audit
 from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.column import Column, HeldTile
@@ -31,6 +32,8 @@ def _senders(tiles: Iterable[HeldTile]) -> set[PeerId]:
 
 def _idle_share(view: View) -> float:
     voters = len(view.grid.voters)
+    if any(juries.is_urgent(view.state, case) for case in view.state.cases.values()):
+        return 1.0
     if view.watching:
         return WATCHFUL_IDLE_SHARE
     return IDLE_SHARE if voters < FRUGAL_VOTERS else FRUGAL_SHARE - len(view.on_duty) / voters
@@ -53,14 +56,17 @@ class Auditor:
 
         self._slow = slow = view.effort(ctx.me) < FULL_EFFORT
         large = len(stage.grid.voters) >= MIN_THRIFTY_VOTERS
-        pressed = contributor.compute_bound if large and view.audit_share(0) < 0.5 else contributor.dominant
-        self._thrifty = slow or (pressed and not view.alert)
+        few = large and (view.alert or view.audit_share(0) < 0.5)
+        self.pressed = contributor.compute_bound if few else contributor.dominant
+        self._thrifty = slow or (self.pressed and not view.alert)
         """One gradient more than my share would hold up this step, or make me late for the next."""
         self._volunteering = not (slow or contributor.compute_bound) and self._lot < _idle_share(view)
         first_in_line = ctx.me in view.on_duty if view.meshed else self._drawn
         self.replaces_gradient = self._thrifty and first_in_line and not slow and len(stage.grid.voters) > 3
         """I audit instead of contributing."""
         self._needed = first_in_line and not slow
+        self.judging = False
+        """A trial has taken the time that I had for an audit."""
 
     @property
     def _drawn(self) -> bool:
@@ -75,6 +81,8 @@ class Auditor:
     @property
     def active(self) -> bool:
         view = self._stage.view
+        if self.judging and not self._stage.round and self._stage.ctx.me not in view.on_duty:
+            return False
         spared = len(view.on_duty) >= SAFE_DUTY and not (view.alert or self._stage.round)
         return self._volunteering or self._needed or (self.may_overrun and self._drawn and not spared)
 

@@ -54,7 +54,8 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     poison = accusation.gross and accusation.charge in (Charge.GRADIENT, Charge.TILE)
     credible = poison and term is None
     moot = accusation.charge is Charge.GRADIENT and target in view.benched
-    heeded = credible and view.trusting and not moot
+    # Not `view.trusting`: a verdict earlier in this very block may have ended the trust.
+    heeded = credible and view.state.height >= state.wary_until and not moot
     case = Case(
         signed, accusation.charge, accusation.gross, accused, step, state.height,
         credible=credible, heeded=heeded,
@@ -64,14 +65,9 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
         state.suspend(accuser, "challenger", doubling=False)
         return []
     if heeded:
-        _raise_alert(state, subject)
+        # A step that is redone needs no new gradients, so this one block of audits is nearly free.
+        state.alert_until = max(state.alert_until, state.height + 1)
     return [News("accused", target, _NAMES[accusation.charge], case)]
-
-
-def _raise_alert(state: State, lie: Input | Tile | Recipe) -> None:
-    """An old lie counts for less, or a line of trials would keep everybody auditing while it drains."""
-    since = min(state.height, lie.height + OVERDUE_BLOCKS)
-    state.alert_until = max(state.alert_until, since + ALERT_BLOCKS)
 
 
 def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> None:
@@ -140,7 +136,9 @@ def rule(view: View, state: State, verdict: Verdict) -> list[News]:
     grounds = grounds_for_ban(case.charge, verdict.finding, gross=case.gross)
     if verdict.finding is Finding.GUILTY:
         if case.charge is not Charge.SLICE:
-            _raise_alert(state, evidence.subject_of(accusation_of(case)))
+            # An old lie counts for less, or a line of trials would keep everybody auditing while it drains.
+            since = min(state.height, evidence.subject_of(accusation_of(case)).height + OVERDUE_BLOCKS)
+            state.alert_until = max(state.alert_until, since + ALERT_BLOCKS)
             state.watch_until = state.height + WATCH_BLOCKS
         return [news for peer in case.accused for news in _ban(state, peer, grounds, case)]
     _doubt(state, case)
@@ -172,8 +170,6 @@ def _discredit(state: State, case: Case, reason: str) -> list[News]:
 def _doubt(state: State, case: Case) -> None:
     """A heeded case has come to nothing, so for a while accusations wait for their trials."""
     if case.heeded:
-        if state.height >= state.wary_until:
-            state.alert_until = 0
         state.wary_until = state.height + WARY_BLOCKS
 
 

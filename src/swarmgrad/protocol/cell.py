@@ -38,12 +38,13 @@ class Cell:
 
     def begin(self) -> None:
         stage, contributor, juror = self._stage, self._services.contributor, self._services.court.juror
-        auditing = self.auditor.replaces_gradient
-        judging = juror.plan(pressed=stage.training and contributor.compute_bound, auditing=auditing)
+        auditing, pressed = self.auditor.replaces_gradient, stage.training and self.auditor.pressed
+        judging = juror.plan(pressed=pressed, auditing=auditing)
         if stage.training:
             self._excuse_unauditable()
             contributor.begin(stage, auditing or judging, self._contributed)
         juror.work()
+        self.auditor.judging = pressed and juror.busy and not auditing
 
     def _contributed(self) -> None:
         """Every wait has a denominator. This is the fallback for when even that is never reached.

@@ -115,7 +115,9 @@ def call_examiners(state: State, voters: list[PeerId]) -> None:
     upheld = {case.accused[0] for case in trials.values() if case.upheld}
     in_hand = {case.accused[0] for case in trials.values() if called(case)}
     for key, case in trials.items():
-        unseen = not called(case) and case.hearing is None and case.accused[0] not in upheld
-        if unseen and (case.accused[0] not in in_hand or state.height >= case.opened + WIDENING_BLOCKS):
+        due = case.accused[0] not in in_hand or state.height >= case.opened + WIDENING_BLOCKS
+        if case.accused[0] in upheld:
+            state.cases[key] = replace(case, examiners=())
+        elif due and not called(case) and case.hearing is None:
             state.cases[key] = replace(case, examiners=_examiners(state, case, voters))
             in_hand.add(case.accused[0])

@@ -16,7 +16,7 @@ from swarmgrad.protocol.weighing import weigh
 
 ROTA_BLOCKS = 3
 """A juror gives up its gradient in one block of so many, so that every step keeps enough contributors."""
-MIN_ROTA_VOTERS = 32
+MIN_ROTA_VOTERS = 16
 
 
 @dataclass
@@ -103,7 +103,7 @@ class Juror:
         return case.charge is Charge.GRADIENT and untried and ready and ctx.me in juries.judges(case)
 
     def _next(self) -> _Trial | None:
-        if self._working and self._working.open:
+        if self.busy:
             return None
         due = [trial for trial in self._trials.values() if self._needs_defence(trial) or self._is_due(trial)]
         # An examiner is one of three, and a juror one of thirty.
@@ -126,6 +126,10 @@ class Juror:
         excused, self._overdue = on_rota and not auditing, on_rota and auditing
         self._may_work = excused or (trial is not None and self._is_urgent(trial))
         return excused
+
+    @property
+    def busy(self) -> bool:
+        return self._working is not None and self._working.open
 
     def work(self) -> None:
         """Call after my own gradient has been asked for, so that it goes first."""
