@@ -28,6 +28,7 @@ from swarmgrad.lab.attacks import Scene, drift_direction, parts_for
 from swarmgrad.lab.attacks.gradients import Drift
 from swarmgrad.lab.attacks.harness import Workshop
 from swarmgrad.lab.simulator import Host, Profile, Simulation
+from swarmgrad.node.engine import Engine
 from swarmgrad.node.history import commits
 from swarmgrad.node.shell import Parts
 from swarmgrad.node.store import Store
@@ -140,7 +141,7 @@ def begins_for(trial: Trial) -> list[int]:
 
 
 def count_lies(trial: Trial) -> dict[str, Any]:
-    begins, work, suspected = begins_for(trial), Counter[type](), dict[int, int]()
+    begins, work, suspected = begins_for(trial), Counter[str](), dict[int, int]()
     profiles = swarm(trial.peers, begins, 0.1, trial.slices, trial.busy)
     if trial.start.startswith("sacrifice"):
         profiles[len(begins) - 1].parts = parts_for(
@@ -149,10 +150,13 @@ def count_lies(trial: Trial) -> dict[str, Any]:
     simulation = Simulation(profiles, trial.seed, steps=NEVER, options={"floats": 2048})
     witness, liars = simulation.hosts[-1], {peer for peer, begin in enumerate(begins) if begin != NEVER}
 
+    def counted(engine: Engine, parameters: Vector, step: int, peer: int, effort: int) -> Vector:
+        state = witness.peer.ctx.view.state
+        if not (state.cases or state.banned):
+            work["calm_gradients" if simulation.hosts[peer].engine is engine else "calm_audits"] += 1
+        return compute(engine, parameters, step, peer, effort)
+
     def observe(host: Host, effect: Effect) -> None:
-        seen = host.peer.ctx.view
-        if isinstance(effect, Perform) and not (seen.alert or seen.state.banned):
-            work[type(effect.job)] += 1
         if (
             isinstance(effect, Perform)
             and isinstance(job := effect.job, jobs.Measure)
@@ -164,8 +168,10 @@ def count_lies(trial: Trial) -> dict[str, Any]:
                 suspected.setdefault(signed.signer, step)
 
     simulation.observers.append(observe)
-    if not simulation.run_until(lambda: liars <= witness.peer.ctx.view.state.banned, 3600):
-        raise RuntimeError(f"a liar was never banned in {trial}")
+    compute = Engine.gradient
+    with patch.object(Engine, "gradient", counted):
+        if not simulation.run_until(lambda: liars <= witness.peer.ctx.view.state.banned, 3600):
+            raise RuntimeError(f"a liar was never banned in {trial}")
     state = witness.peer.ctx.view.state
     return {
         **asdict(trial),
@@ -175,8 +181,7 @@ def count_lies(trial: Trial) -> dict[str, Any]:
         ),
         "blocks_without_a_step": state.height - state.step,
         "honest_banned": sum(peer >= len(begins) for peer in state.banned),
-        "calm_audits": work[jobs.Recompute],
-        "calm_gradients": work[jobs.Contribute],
+        **work,
     }
 
 
@@ -221,6 +226,7 @@ def main() -> None:
         "--starts", nargs="+", default=starts[:2], choices=starts, help="lies: how liars begin"
     )
     parser.add_argument("--trials", type=int, default=20)
+    parser.add_argument("--seed", type=int, default=0, help="lies: of the first trial")
     parser.add_argument("--gap", type=int, default=40, help="lies: steps between liars that start in turn")
     parser.add_argument("--slices", type=int, default=0, help="lies: lie in only this many slices")
     parser.add_argument("--busy", action="store_true", help="lies: gradients take most of each step")
@@ -235,7 +241,7 @@ def main() -> None:
             for start in args.starts:
                 trials = [
                     Trial(args.peers, start, seed, args.slices, args.busy, args.gap)
-                    for seed in range(args.trials)
+                    for seed in range(args.seed, args.seed + args.trials)
                 ]
                 print(summarize(list(pool.map(count_lies, trials))), flush=True)
             return

@@ -45,7 +45,7 @@ class Policy:
 
 
 VETO = Policy(alert=True, veto="late too")
-CURRENT = replace(VETO, share=0.135, prompt=0.85, volunteers=0.55, always_bench=True)
+CURRENT = replace(VETO, share=0.13, prompt=0.85, volunteers=0.55, always_bench=True)
 FULL_BUDGET = replace(CURRENT, share=1 / 7)
 MIXED_ROTA = replace(FULL_BUDGET, targets="rota", independent=1 / 8)
 POLICIES = {

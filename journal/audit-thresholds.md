@@ -68,17 +68,49 @@ Two changes followed:
 |---|---|---|---|
 | bit-reproducible | 0 | 1e-9 | |
 | smooth | 20 times the larger of the two measured errors, and at least 5e-5 | 0.1 | 45 for `text`; 25 for DistilGPT2, at 2.5e-4 |
-| kinked | 0.2 | 0.5 | 2.2 at 32 columns, 8 at 4 |
+| kinked, at first | 0.2 | 0.5 | 2.2 at 32 columns, 8 at 4 |
+| kinked, now | 1e-3, plus 1.5 times that gradient's wobble | 0.5 | see below |
 
 Auditors accuse at three times a threshold. So on `text` a bias of 0.1% is caught, on DistilGPT2 one of 1% is but
-0.1% is not, and on a kinked model only gross lies are.
+0.1% is not. On a kinked model the first threshold let a bias of 60% of a slice pass.
+
+## A tolerance for each gradient
+
+The tail that forced 0.2 is rare: of 8,000 more gradients of the two ReLU models, 87 had a gap over 1e-4, 46 over
+1e-3 and 7 over 1e-2.
+
+**Convicting on several gradients** was the plan, and lost on paper. Honest peers would be tried in one audit of two
+hundred, the jury would often find nothing because the jump was the auditor's, and that suspends an honest accuser.
+
+**Asking the gradient itself** won. If rounding can tip an activation, a larger nudge of the parameters tips it too,
+in one of its two senses. So when a gap is over the threshold, the checker recomputes at nudged parameters. The
+most that the slice moves is its *wobble*. The table counts the 87 jumps that exceed 1.5 wobbles by over 5e-4, in the
+worst of 32 columns (`honest_gaps.py`).
+
+| Nudge, relative to each parameter | 1 direction | 2 | 3 | Median wobble with 3: `text` | shapes |
+|---|---|---|---|---|---|
+| 3e-7 | 18 | 2 | 1 | 2e-6 | 2e-6 |
+| 1e-6 | 7 | 0 | 0 | 4e-4 | 6e-6 |
+| 3e-6 | 3 | 0 | 0 | 1.4e-3 | 2e-5 |
+| **1e-5** | 0 | 0 | **0** | 3.1e-3 | 1.6e-4 |
+
+A direction misses when it happens to move that activation less than rounding did. By the first column that is about
+1% at 1e-5, so three miss about one jump in a million, and jumps are one gradient in a hundred. The margin matters,
+because a hostile accuser can search all honest gradients for a miss. Directions of each juror's own would stop that
+search, but jurors would then disagree about liars near the threshold, at their honest accuser's cost.
+
+An auditor now accuses at 3 x (1e-3 + 1.5 x 3.1e-3) = 1.7% of a slice on `text`, and at 0.4% on shapes. Bans need no
+wobble, so `verify` is unchanged. The self-test allows the same wobble, or one jump in the reference gradient would
+turn away a whole kind of machine.
+
+It costs up to six gradients, in under one honest audit of two hundred, and for each juror of a real case. An
+attacker can keep its bias just inside its wobble, and so make each of its auditors pay that, unpunished.
 
 ## Limits
 
 - Only x86 processors were compared: no GPU and no ARM.
-- The kinked margin is thin and the tail is heavy. A long run on a small ReLU model may suspend an honest peer.
-  Convicting only on several gradients of one peer would allow a far lower threshold, as flips are rare and a
-  bias is not. Not built.
+- The wobble covers rounding of about 1e-7. A device that multiplies with fewer bits tips kinks that no nudge
+  reaches. Its self-test should fail, but that was not tried.
 - The gap is relative to the slice's length, but rounding error does not shrink with the gradient. A noise-free
   least-squares fit had an honest gap of 0 at 1e-4 from its optimum, and of 2e-2 at 1e-6. So the gap's
   denominator now has a floor, 0.3% of the first radius (commit 05a6cfa). A lie in a gradient shorter than that

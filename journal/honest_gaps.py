@@ -45,7 +45,27 @@ def start(spec, folder, threads, environment):
 
 def gaps(columns, sent, recomputed, seed):
     codec = Codec(len(sent), columns, Precision())
-    return [codec.gap(j, recomputed, packed, seed) for j, packed in enumerate(codec.encode(sent, seed))]
+    return [
+        codec.gap(j, codec.take(j, recomputed), packed, seed)
+        for j, packed in enumerate(codec.encode(sent, seed))
+    ]
+
+
+def report_wobbles(task, parameters, batch, own, found):
+    """For each nudge and number of directions, how far the worst column's gap exceeds 1.5 wobbles."""
+    codec, trainable = Codec(len(own), len(found), Precision()), len(own) - task.buffer_floats
+    scale = np.abs(parameters[:trainable]) + np.sqrt(np.mean(parameters[:trainable] ** 2)) / 10
+    lengths = np.linalg.norm(codec.take_all(own), axis=1)
+    for nudge in 3e-7, 1e-6, 3e-6, 1e-5:
+        wobbles = np.zeros(len(found))
+        for direction in range(3):
+            signs = np.random.default_rng(direction).choice(np.float32([-1, 1]), trainable)
+            for side in nudge, -nudge:
+                point = parameters.copy()
+                point[:trainable] += np.float32(side) * signs * scale
+                moved = np.linalg.norm(codec.take_all(task.gradient(point, *batch) - own), axis=1)
+                wobbles = np.maximum(wobbles, moved / lengths)
+            print(f"nudge {nudge}, {direction + 1} directions: excess {max(found - 1.5 * wobbles):.1e}")
 
 
 def main(folder, name, options, rate, steps, out, *data):
@@ -70,6 +90,8 @@ def main(folder, name, options, rate, steps, out, *data):
             length = np.linalg.norm(own)
             row = [step, share, np.linalg.norm(own - theirs) / length]
             row += [max(gaps(columns, theirs, own, seed)) for columns in (4, 32)]
+            if row[-1] > 1e-4:
+                report_wobbles(task, parameters, (seed, share), own, gaps(32, theirs, own, seed))
             for bias in 1e-3, 1e-2:
                 lie = own + np.float32(bias * length) * direction
                 row.append(np.median(gaps(4, lie, own, seed)) if step % 10 == 0 else np.nan)

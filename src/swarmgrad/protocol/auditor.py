@@ -17,7 +17,7 @@ from swarmgrad.protocol.view import SAFE_DUTY, View, ticket_lot
 
 IDLE_SHARE, WATCHFUL_IDLE_SHARE = 0.3, 0.6
 """So many peers with an idle processor audit, drawn or not. Nobody waits for the undrawn."""
-FRUGAL_VOTERS, FRUGAL_SHARE = 100, 0.135
+FRUGAL_VOTERS, FRUGAL_SHARE = 100, 0.13
 """In a calm swarm of this size, audits stay under an eighth of all the gradients computed."""
 MIN_THRIFTY_VOTERS = 32
 """A smaller swarm draws a large share, so it gives up gradients only where they are nearly all of a step."""
