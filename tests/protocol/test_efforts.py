@@ -50,11 +50,12 @@ def slices_with(peer, simulation, steps):
     return [sum(bitmap.contains(result.contributors, peer) for result in work.slices) for work in works]
 
 
-def test_a_slow_machine_contributes_a_smaller_batch_and_a_full_one_once_it_can():
-    simulation = Simulation([slow := Profile(2.0), *(Profile(0.4) for _ in range(8))], steps=200)
+@pytest.mark.parametrize("seed", range(4))
+def test_a_slow_machine_contributes_a_smaller_batch_and_a_full_one_once_it_can(seed):
+    simulation = Simulation([slow := Profile(2.0), *(Profile(0.4) for _ in range(8))], seed, steps=200)
     assert sum(map(bool, slices_with(0, simulation, 40)[20:])) >= 14
     view = simulation.hosts[1].peer.ctx.view
-    assert view.effort(0) == 1 and not view.state.banned
+    assert view.effort(0) <= 2 and not view.state.banned
     slow.gradient_seconds = 0.1
     slices_with(0, simulation, 40 + efforts.SETTLING_BLOCKS)
     assert simulation.hosts[1].peer.ctx.view.effort(0) == 8

@@ -17,6 +17,8 @@ COMPUTE_BOUND_SHARE = 0.35
 DOMINANCE = 4
 MIN_DOMINANT_SECONDS = 0.5
 """Shorter steps jitter by as much as an audit takes, and are not worth giving up gradients for."""
+MAX_MISSES = 6
+"""An audit or a trial can make any peer miss a few steps. Shrinking for that would hurry all the others."""
 TIMELY_SHARE = 0.5
 """A gradient that takes at most this share of a step is not what makes its peer late."""
 HOPEFUL_SHARE = 0.9
@@ -94,7 +96,8 @@ class Contributor:
         ctx = self._ctx
         used = sum(bitmap.contains(result.contributors, ctx.me) for result in work.slices)
         self._misses = 0 if 2 * used >= len(work.slices) else self._misses + 1
-        late, effort = self._misses >= 2, ctx.view.effort(ctx.me)
+        patience = 2 if self._seconds > ctx.step_seconds else MAX_MISSES
+        late, effort = self._misses >= patience, ctx.view.effort(ctx.me)
         room = (TIMELY_SHARE if late else HOPEFUL_SHARE) * ctx.step_seconds
         fitting = max((e for e in efforts.LEVELS if e * ctx.pace.typical("gradient", 0) <= room), default=1)
         wanted = fitting < effort if late else fitting > effort and used and self._seconds
