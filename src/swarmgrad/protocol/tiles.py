@@ -98,6 +98,7 @@ class TileOwner:
                 self._attested = True
                 ctx.pace.record("attest", ctx.now - self._asked[signed.signer])
                 members = stage.grid.column_members[stage.column]
-                stage.post([peer for peer in members if peer != ctx.me], signed)
+                # To myself as well: the auditor may have used up its own room in my column with false ones.
+                stage.post(members, signed)
                 if self._unsent:
                     stage.post(members, self._tile, self._unsent)
