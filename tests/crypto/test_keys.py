@@ -42,7 +42,7 @@ def test_bls_agrees_with_blspy():
     both = Verifier().bls_combine([ALICE.bls_sign(b"m"), BOB.bls_sign(b"m")])
     assert holds(alice + bob, b"m", b"SIG", both)
     assert not holds(alice, b"m", b"SIG", both)
-    assert holds(alice, ALICE.bls_key, b"POP", ALICE.bls_proof)
+    assert holds(alice, ALICE.bls_key + ALICE.key, b"POP", ALICE.bls_proof)
 
 
 @pytest.mark.parametrize("expected", [0, 100, 120])
@@ -83,14 +83,20 @@ def test_one_signer_cannot_count_twice():
 
 
 def test_a_signature_is_not_a_proof_of_possession():
-    assert Verifier().verify_possession(ALICE.bls_key, ALICE.bls_proof)
-    assert not Verifier().verify_possession(ALICE.bls_key, ALICE.bls_sign(ALICE.bls_key))
-    assert not Verifier().verify_possession(ALICE.bls_key, BOB.bls_proof)
+    assert Verifier().verify_possession(ALICE.key, ALICE.bls_key, ALICE.bls_proof)
+    assert not Verifier().verify_possession(
+        ALICE.key, ALICE.bls_key, ALICE.bls_sign(ALICE.bls_key + ALICE.key)
+    )
+    assert not Verifier().verify_possession(ALICE.key, ALICE.bls_key, BOB.bls_proof)
+
+
+def test_a_copied_proof_of_possession_holds_for_nobody_else():
+    assert not Verifier().verify_possession(BOB.key, ALICE.bls_key, ALICE.bls_proof)
 
 
 @pytest.mark.parametrize(("key", "signature"), [(INFINITY_G2, INFINITY_G1), (OUTSIDE_G2, OUTSIDE_G1)])
 def test_degenerate_points_are_refused(key, signature):
-    assert not Verifier().verify_possession(key, signature)
+    assert not Verifier().verify_possession(ALICE.key, key, signature)
     assert not Verifier().bls_verify([key], b"m", signature)
     assert not Verifier().bls_verify([ALICE.bls_key, key], b"m", ALICE.bls_sign(b"m"))
     assert Verifier().bls_combine([ALICE.bls_sign(b"m"), signature]) is None
@@ -109,7 +115,7 @@ GARBAGE = st.one_of(st.binary(), *(st.binary(min_size=size, max_size=size) for s
 @given(GARBAGE | st.sampled_from([ALICE.key, ALICE.bls_key]), GARBAGE)
 def test_garbage_is_false_and_never_raises(key, signature):
     assert not Verifier().verify(key, b"m", signature)
-    assert not Verifier().verify_possession(key, signature)
+    assert not Verifier().verify_possession(ALICE.key, key, signature)
     assert not Verifier().bls_verify([key], b"m", signature)
     assert not Verifier().bls_verify_each([key], b"m", [signature])
     assert Verifier().bls_combine([signature]) in (None, signature)

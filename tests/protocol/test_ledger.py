@@ -9,7 +9,17 @@ from swarmgrad.lab.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.node.history import commits
 from swarmgrad.protocol import bitmap, ledger, membership
-from swarmgrad.protocol.blocks import Block, Certificate, Commit, Phase, decode_block, encode
+from swarmgrad.protocol.blocks import (
+    Block,
+    Certificate,
+    Commit,
+    Outcome,
+    Phase,
+    SliceResult,
+    Work,
+    decode_block,
+    encode,
+)
 from swarmgrad.protocol.statements import AuditNote, Certified, Presence, read
 
 
@@ -206,7 +216,12 @@ def test_probation_is_capped_and_gives_no_vote_until_audits_pass():
     chain.wait(3)
     assert 8 in chain.view.grid.place and 8 not in chain.view.grid.voters
     draft = chain.state.draft()
-    news = [membership.count_audit(draft, 8) for _ in range(membership.PROBATION_AUDITS)]
+    absent, present = (
+        Work(1, (SliceResult(b"", bitmap.pack(peers), bytes(32), Outcome(bytes(32), 0, 0), 0),), ())
+        for peers in (range(8), range(9))
+    )
+    assert not any(membership.count_audit(draft, 8, absent) for _ in range(10))
+    news = [membership.count_audit(draft, 8, present) for _ in range(membership.PROBATION_AUDITS)]
     assert [len(items) for items in news] == [0, 0, 1] and not draft.probation
 
 

@@ -2,6 +2,7 @@
 
 BLS follows the IETF proof-of-possession scheme with signatures in G1 (48 bytes) and keys in G2
 (96 bytes): a peer adds up keys that it has already parsed, but must parse each new signature.
+The one departure is that a proof of possession also signs the Ed25519 key.
 """
 
 from collections.abc import Iterable, Sequence
@@ -48,7 +49,7 @@ class Identity:
 
     @cached_property
     def bls_proof(self) -> bytes:
-        return self._bls_sign(self.bls_key, POSSESSION_TAG)
+        return self._bls_sign(self.bls_key + self.key, POSSESSION_TAG)
 
     def sign(self, message: bytes) -> bytes:
         return crypto_sign(message, self._secret)[:_SIGNATURE_BYTES]
@@ -87,10 +88,10 @@ class Verifier:
             return False
         return True
 
-    def verify_possession(self, bls_key: bytes, proof: bytes) -> bool:
-        """Anyone can copy a key together with its proof, so admit each BLS key only once."""
+    def verify_possession(self, key: bytes, bls_key: bytes, proof: bytes) -> bool:
+        """The proof names its holder's Ed25519 `key` too, so that nobody can copy it and apply first."""
         try:
-            return _pairs(_parse_key(bls_key), bls_key, POSSESSION_TAG, _parse_signature(proof))
+            return _pairs(_parse_key(bls_key), bls_key + key, POSSESSION_TAG, _parse_signature(proof))
         except ValueError:
             return False
 

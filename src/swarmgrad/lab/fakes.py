@@ -50,7 +50,7 @@ class FakeVerifier(Verifier):
     def verify(self, key: bytes, message: bytes, signature: bytes) -> bool:
         return signature == _stamp(key, message)
 
-    def verify_possession(self, bls_key: bytes, proof: bytes) -> bool:
+    def verify_possession(self, key: bytes, bls_key: bytes, proof: bytes) -> bool:
         return proof == bytes(48)
 
     def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:

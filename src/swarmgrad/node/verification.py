@@ -66,7 +66,7 @@ class _Verification:
         founders = self._run.founders
         require(len({member.bls_key for member in founders}) == len(founders), "two founders share a key")
         for peer, member in enumerate(founders):
-            proved = view.verifier.verify_possession(member.bls_key, member.bls_proof)
+            proved = view.verifier.verify_possession(member.key, member.bls_key, member.bls_proof)
             require(proved, f"founder {peer} has no proof of its key")
         snapshot = parse(msgspec.msgpack.Decoder(State), data) if (data := store.get(SNAPSHOT)) else None
         promises = parse(msgspec.msgpack.Decoder(Promises), data) if (data := store.get(PROMISES)) else None

@@ -147,7 +147,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     state.radius = min(max(radius, calibration.radius_floor), calibration.radius_cap)
     state.step, state.redraws, state.vetoes = state.step + 1, 0, 0
     membership.note_deliveries(view, state, work)
-    return [news for target in sorted(targets) for news in membership.count_audit(state, target)]
+    return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
 
 
 def extend(view: View, data: bytes, *, vouched: bool = False) -> View:

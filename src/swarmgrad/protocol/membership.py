@@ -52,7 +52,9 @@ def admit(view: View, state: State, application: Application) -> list[News]:
         require(view.run.rules.admission == "open", "this run admits peers by invitation only")
         _check_room_on_probation(state)
     require(verifier.verify(member.key, message, application.signature), "a forged application")
-    require(verifier.verify_possession(member.bls_key, member.bls_proof), "no proof of the BLS key")
+    require(
+        verifier.verify_possession(member.key, member.bls_key, member.bls_proof), "no proof of the BLS key"
+    )
 
     peer = PeerId(len(state.members))
     state.members.append(member)
@@ -88,8 +90,10 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
     return [News("left" if presence.leaving else "readmitted", peer)]
 
 
-def count_audit(state: State, target: PeerId) -> list[News]:
-    if target not in state.probation:
+def count_audit(state: State, target: PeerId, work: Work) -> list[News]:
+    """An ally will vouch for anything, so the newcomer must also have put work before the honest auditors."""
+    used = sum(bitmap.contains(result.contributors, target) for result in work.slices)
+    if target not in state.probation or 2 * used < len(work.slices):
         return []
     state.probation[target] -= 1
     if state.probation[target]:

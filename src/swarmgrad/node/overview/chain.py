@@ -29,7 +29,7 @@ class _Trusting(Verifier):
     def verify(self, key: bytes, message: bytes, signature: bytes) -> bool:
         return True
 
-    def verify_possession(self, bls_key: bytes, proof: bytes) -> bool:
+    def verify_possession(self, key: bytes, bls_key: bytes, proof: bytes) -> bool:
         return True
 
     def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
