@@ -17,6 +17,6 @@ its last sum of keys and corrects it, which gains most when the same peers are p
 Combining was the surprise. Nearly all of it is parsing, with a subgroup check that pyblst cannot skip. Parsed
 signatures are cached, so a leader can pay for each as it arrives, and a search for a bad one does not pay again.
 
-A proof of possession shows that somebody holds the key, not that the applicant does. Anyone can copy a
-member's key and proof, and then double its signatures. `bls_verify` refuses a repeated key, and admission
-must refuse one too.
+The standard proof of possession shows that somebody holds the key, not that the applicant does. Anyone could
+copy a member's key and proof, and then double its signatures, or copy an applicant's and get in first. So the
+proof also signs the Ed25519 key. `bls_verify` and admission still refuse a repeated key.

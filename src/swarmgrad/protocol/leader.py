@@ -188,7 +188,14 @@ class Leader:
 
     def _plan(self) -> None:
         stage, kept = self._stage, self._flowing()
-        columns: tuple[TileList, ...] | None = kept.columns if kept else self.planner.plan()
+        columns: tuple[TileList, ...] | None = self.planner.plan()
+        # A hostile predecessor may have named, in a column that I cannot see, a tile that nobody holds.
+        if (
+            columns
+            and kept
+            and all(set(old) <= set(new) for old, new in zip(kept.columns, columns, strict=True))
+        ):
+            columns = kept.columns
         if columns:
             self._planned, self._keys = stage.round, [plan_digest(tiles) for tiles in columns]
             stage.ctx.send([stage.ctx.me], stage.ctx.sign(Plan(stage.height, stage.round, columns)))
