@@ -36,7 +36,9 @@ def _idle_share(view: View) -> float:
         return 1.0
     if view.watching:
         return WATCHFUL_IDLE_SHARE
-    return IDLE_SHARE if voters < FRUGAL_VOTERS else FRUGAL_SHARE - len(view.on_duty) / voters
+    # A sham case switches vetoes off, which is worth doing only if lies are to follow.
+    frugal = voters >= FRUGAL_VOTERS and view.trusting
+    return FRUGAL_SHARE - len(view.on_duty) / voters if frugal else IDLE_SHARE
 
 
 class Auditor:
