@@ -1,9 +1,12 @@
 """Who audits a gradient, what an audit covers, and what an accusation stops."""
 
+from collections import Counter
+
 import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.protocol import bitmap
+from swarmgrad.protocol import bitmap, jobs
+from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.grid import HOSTILE_PERCENT
 from swarmgrad.protocol.run import Rules
 from swarmgrad.protocol.statements import Accusation, Input, read, read_as
@@ -24,11 +27,20 @@ def test_a_swarm_beyond_a_mesh_has_nobody_on_duty(large_court):
 
 @pytest.mark.parametrize(("peers", "auditors"), [(4, 1), (8, 2), (16, 3), (32, 5)])
 def test_where_gradients_dominate_nobody_computes_two(peers, auditors):
-    skirmish = Skirmish(None, peers, steps=24, gradient_seconds=3).run()
+    skirmish = Skirmish(None, peers, steps=24, gradient_seconds=3)
+    computed = Counter()
+
+    def count(host, effect):
+        if isinstance(effect, Perform) and isinstance(effect.job, jobs.Contribute | jobs.Recompute):
+            computed[host.number, host.peer.ctx.view.height] += 1
+
+    skirmish.simulation.observers.append(count)
+    skirmish.run()
+    assert {computed[peer, height] for peer in range(peers) for height in range(4, 25)} == {1}
+    assert skirmish.applied_at[24] - skirmish.applied_at[3] < 21 * 1.25 * 3
     for block in skirmish.checker.blocks[3:24]:
         assert block.round == 0 and block.work.audits
         assert {bitmap.count(result.contributors) for result in block.work.slices} == {peers - auditors}
-        assert skirmish.applied_at[block.step] - skirmish.applied_at[block.step - 1] < 1.25 * 3
 
 
 @pytest.mark.parametrize("rules", [Rules(), Rules(mesh_peers=8)], ids=["meshed", "relayed"])

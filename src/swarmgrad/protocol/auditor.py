@@ -202,7 +202,9 @@ class Auditor:
                     self._followed.add((audit, fingerprint))
                     self._wanted.setdefault(fingerprint, []).append(audit)
                     # Not the owner alone, which may be the target's ally.
-                    holders = [peer for peer in stage.grid.column_members[column] if ctx.is_lively(peer)]
+                    holders = sorted(
+                        ctx.links.intersection(stage.grid.column_members[column]) - stage.view.quiet
+                    )
                     asked = ctx.random.sample(holders, min(2, len(holders)))
                     ctx.send(asked, WantHeader(stage.height, fingerprint))
 

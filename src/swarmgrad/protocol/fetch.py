@@ -116,7 +116,7 @@ class Fetcher:
         choices = [peer for peer in pull.preferred if peer in ctx.links and peer not in pull.tried]
         picky = not pull.exclusive and pull.sweeps % PICKY_SWEEPS != PICKY_SWEEPS - 1
         if picky:
-            choices = [peer for peer in choices if self._is_responsive(peer)]
+            choices = [peer for peer in choices if self._is_responsive(peer) or self._is_untried(peer)]
         if not choices and not pull.exclusive and len(pull.tried) < len(pull.preferred) + 4:
             choices = sorted(ctx.links - pull.tried)
             if picky and any(map(self._is_responsive, ctx.links)):
@@ -126,6 +126,12 @@ class Fetcher:
 
     def _is_responsive(self, peer: PeerId) -> bool:
         return self._ctx.is_lively(peer) and not self._ctx.strikes["fetch", peer]
+
+    def _is_untried(self, peer: PeerId) -> bool:
+        """A peer outside my row and column, such as an accuser, has had no reason to send me anything."""
+        ctx, grid = self._ctx, self._ctx.view.grid
+        distant = ctx.seated and peer in grid.place and peer not in grid.neighbours(ctx.me)
+        return distant and peer not in ctx.view.quiet and not ctx.strikes["fetch", peer]
 
     def _ask(self, pull: _Pull) -> None:
         ctx = self._ctx
