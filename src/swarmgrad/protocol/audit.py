@@ -35,13 +35,18 @@ class Audit:
         self.found: list[HeldTile] = []
         """The tiles of my own column in which I have found the target."""
         self._attempt: Scope | None = None
-        self._gradient: Floats | None = None
+        self._gradient: dict[int, Floats] | None = None
+        """By column."""
+        self._awaited: list[int] = []
+        """The columns whose inputs I have asked for and not yet received."""
+        self._ended = False
         self._inputs: list[tuple[int, Signed, Blob]] = []
         self._withheld: dict[bytes, Accusation] = {}
 
     def recompute(self) -> None:
         def recomputed(gradient: Floats | None) -> None:
-            self._gradient = gradient
+            if gradient is not None:
+                self._gradient = dict(enumerate(gradient)) if self.wide else {stage.column: gradient}
             self._compare()
 
         stage = self._stage
@@ -79,6 +84,7 @@ class Audit:
             demand(tile.bundle, len(tile.inputs), partial(self._court.reaudit, held.signed, attestation))
 
         def compare(blob: Blob) -> None:
+            self._awaited.remove(tile.column)
             self._inputs.append((tile.column, tile.inputs[index], blob))
             self.recompute()
             self._compare()
@@ -91,6 +97,7 @@ class Audit:
             # The owner has listed an input that nobody signed, and its bundle will prove the tile wrong.
             return second_audit()
         self.recompute()
+        self._awaited.append(tile.column)
         return demand(given.digest, 1, compare)
 
     def _compare(self) -> None:
@@ -100,10 +107,18 @@ class Audit:
                 Accusation(self._stage.height, Charge.GRADIENT, signed),
                 [blob],
                 self._passed if column == self._stage.column else None,
-                self._gradient[column] if self.wide else self._gradient,
+                self._gradient[column],
             )
             if not (self.wide or self._inputs):
                 self._attempt = self._gradient = None
+        if self._ended and self._gradient:
+            # Copies, since a view would keep the whole gradient in memory.
+            self._gradient = {column: self._gradient[column].copy() for column in self._awaited}
+
+    def end(self) -> None:
+        """No more tiles will turn up, so keep only the columns whose inputs are still to come."""
+        self._ended = True
+        self._compare()
 
     def challenge(self) -> None:
         """An owner that has kept its inputs from me must show them to others. I may have one such case."""

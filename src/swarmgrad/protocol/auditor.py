@@ -218,6 +218,11 @@ class Auditor:
                 if audit.target in _senders([held]):
                     audit.inspect(held, None, thorough=False)
 
+    def end(self) -> None:
+        """Call when the height is over."""
+        for audit in self._audits:
+            audit.end()
+
     def retire(self) -> None:
         self._scope.after(4 * self._stage.ctx.step_seconds, self._scope.close)
         for audit in self._audits:

@@ -63,6 +63,7 @@ class Height:
 
     def close(self) -> None:
         self.stage.close()
+        self.auditor.end()
         self._column.close()
 
     def touch(self) -> None:
