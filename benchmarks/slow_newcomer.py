@@ -1,6 +1,6 @@
 """A real newcomer on a link that barely carries the aggregates, among peers that keep the least history.
 
-python benchmarks/slow_newcomer.py DIR --mbit 44
+python benchmarks/slow_newcomer.py DIR --mbit 26
 """
 
 import argparse
@@ -21,7 +21,8 @@ SHOWN = ("downloading", "loaded", "joined", "resumed")
 def scenario(mbit: float) -> str:
     """The first event restarts the founders without a disk budget."""
     return (
-        f"[rules]\ncheckpoint_steps = 8\n[[peer]]\ngradient_seconds = {GRADIENT_SECONDS}\n"
+        "[precision]\nslice_bits = 2\n[rules]\ncheckpoint_steps = 8\n"
+        f"[[peer]]\ngradient_seconds = {GRADIENT_SECONDS}\n"
         f"[[peer]]\nnumber = {PEERS}\ndownload_mbit = {mbit}\n"
         f'[[event]]\naction = "restart"\nnumbers = {list(range(PEERS))}\nstep = 3\n'
         f'[[event]]\naction = "join"\nnumber = {PEERS}\nstep = {JOIN_AT}\n'
@@ -31,7 +32,7 @@ def scenario(mbit: float) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dir", type=Path)
-    parser.add_argument("--mbit", type=float, default=44, help="each step's aggregate is 32 Mbit")
+    parser.add_argument("--mbit", type=float, default=26, help="each step's aggregate is 16 Mbit")
     parser.add_argument("--steps", type=int, default=220)
     options = parser.parse_args()
     options.dir.mkdir(parents=True)
