@@ -4,11 +4,13 @@ from collections import deque
 from collections.abc import Callable, Iterable
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol import stripes
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.fetch import Fetcher
 from swarmgrad.protocol.jobs import CHUNK_BYTES, SaveBlobs
 
-PIECES_AHEAD = 8
+MANIFEST_BYTES = 1 << 16
+"""Room for the manifest of a model whose pieces are smaller than this."""
 
 
 class Download:
@@ -23,7 +25,8 @@ class Download:
         self._ctx, self._fetcher, self._scope, self._on_piece = ctx, fetcher, scope, on_piece
         self.step, self.manifest = checkpoint
         self._queue: deque[bytes] = deque()
-        self._pending = 0
+        self._pending, self._window = 0, stripes.pieces_at_once(ctx.view.run)
+        self._sizes = range(min(CHUNK_BYTES, max(4 * ctx.view.run.calibration.floats, MANIFEST_BYTES)) + 1)
         self._progress_at = ctx.now
 
     @property
@@ -34,11 +37,11 @@ class Download:
         self._queue.extend(digests)
 
     def pump(self) -> None:
-        while self._queue and self._pending < PIECES_AHEAD:
+        while self._queue and self._pending < self._window:
             if not self._pending:
                 self._progress_at = self._ctx.now
             self._pending += 1
-            self._fetcher.get(self._queue.popleft(), range(CHUNK_BYTES + 1), self._scope, self._store)
+            self._fetcher.get(self._queue.popleft(), self._sizes, self._scope, self._store, bulk=True)
 
     def stuck_for(self, seconds: float) -> bool:
         return self._pending > 0 and self._ctx.now - self._progress_at > seconds

@@ -24,9 +24,12 @@ class _Pull:
     then: Callable[[Blob], None]
     preferred: Sequence[PeerId]
     exclusive: bool
+    bulk: bool
     tried: set[PeerId] = field(default_factory=set)
     source: PeerId | None = None
     asked_at: float = 0
+    asked_after: int = 0
+    """The bulk bytes that had come by then."""
     attempt: int = 0
     timeouts: int = 0
     sweeps: int = 0
@@ -38,6 +41,7 @@ class Fetcher:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._pulls: dict[bytes, list[_Pull]] = {}
+        self._bulk_bytes = 0
         self.asked: set[PeerId] = set()
 
     def get(
@@ -50,12 +54,16 @@ class Fetcher:
         *,
         delay: float = 0,
         exclusive: bool = False,
+        bulk: bool = False,
     ) -> None:
-        """`delay` lets a blob that is probably on its way arrive. `exclusive` asks only `preferred`."""
+        """`delay` lets a blob that is probably on its way arrive. `exclusive` asks only `preferred`.
+
+        `bulk` pulls may fill my link, so each is overdue only once there has been time for them all.
+        """
         sizes = size if isinstance(size, range) else range(size, size + 1)
         if (blob := self._ctx.held(digest)) and blob.size in sizes:
             return then(blob)
-        pull = _Pull(digest, sizes, scope, then, preferred, exclusive)
+        pull = _Pull(digest, sizes, scope, then, preferred, exclusive, bulk)
         self._pulls.setdefault(digest, []).append(pull)
         return self._retry(pull, delay)
 
@@ -80,8 +88,11 @@ class Fetcher:
     def arrived(self, sender: PeerId, blob: Blob) -> None:
         for pull in self._pulls.pop(blob.digest, ()):
             pull.attempt = -1
+            self._bulk_bytes += blob.size * pull.bulk
             if pull.source == sender:
-                self._ctx.pace.record("fetch", (self._ctx.now - pull.asked_at) / (blob.size + (1 << 18)))
+                size = self._bulk_bytes - pull.asked_after if pull.bulk else blob.size
+                seconds_per_byte = (self._ctx.now - pull.asked_at) / (size + (1 << 18))
+                self._ctx.pace.record("bulk" if pull.bulk else "fetch", seconds_per_byte)
                 self._ctx.strikes.pop(("fetch", sender), None)
             if pull.scope.open and blob.size in pull.size:
                 pull.then(blob)
@@ -104,9 +115,12 @@ class Fetcher:
         def fire() -> None:
             if pull.attempt == attempt:
                 if pull.source is not None and delay:
+                    if pull.bulk and self._ctx.now < pull.asked_at + self.bulk_patience():
+                        return pull.scope.after(delay, fire)
                     self._ctx.strikes["fetch", pull.source] += 1
                     pull.timeouts += 1
                 self._ask(pull)
+            return None
 
         pull.scope.after(delay, fire)
 
@@ -141,13 +155,19 @@ class Fetcher:
             pull.sweeps += 1
             return self._retry(pull, min(2.0, 0.02 * 2 ** min(pull.sweeps, 8)))
         pull.tried.add(source)
-        pull.asked_at = ctx.now
+        pull.asked_at, pull.asked_after = ctx.now, self._bulk_bytes
         self.asked.add(source)
         ctx.send([source], Want(pull.digest))
-        return self._retry(pull, self.patience(pull.size[-1]) * 1.5 ** min(pull.timeouts, 6))
+        patience = self._patience("bulk" if pull.bulk else "fetch", pull.size[-1])
+        return self._retry(pull, patience * 1.5 ** min(pull.timeouts, 6))
 
-    def patience(self, size: int) -> float:
-        return 0.1 + 3 * self._ctx.pace.typical("fetch", 1e-6) * (size + (1 << 18))
+    def bulk_patience(self) -> float:
+        """Asking a second peer too soon would make a slow link carry everything twice."""
+        pulls = (pull for pulls in self._pulls.values() for pull in pulls if pull.bulk and pull.scope.open)
+        return self._patience("bulk", sum(pull.size[-1] for pull in pulls if pull.source is not None))
+
+    def _patience(self, kind: str, size: int) -> float:
+        return 0.1 + 3 * self._ctx.pace.typical(kind, 1e-6) * (size + (1 << 18))
 
 
 class Server:

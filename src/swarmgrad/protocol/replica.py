@@ -10,7 +10,7 @@ from swarmgrad.protocol.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.download import Download
 from swarmgrad.protocol.fetch import Fetcher
-from swarmgrad.protocol.jobs import CHUNK_BYTES, Apply, ModelState, Restore, Tidy
+from swarmgrad.protocol.jobs import Apply, ModelState, Restore, Tidy
 from swarmgrad.protocol.state import State
 from swarmgrad.protocol.vault import Vault
 
@@ -100,7 +100,7 @@ class Replica:
         if download := self._download:
             if free and download.idle and self._held >= download.step:
                 self._restore(download)
-            elif self._held + 2 * STEPS_AHEAD >= self._saved.step:
+            elif self._held + STEPS_AHEAD >= self._saved.step:
                 download.pump()
         elif self.model and free and self.model.step < self._held:
             self._apply_held(self.model.step + 1)
@@ -122,8 +122,9 @@ class Replica:
     def _better_checkpoint(self) -> tuple[int, bytes] | None:
         """Work in hand is given up only if it is stuck, or hopelessly far behind."""
         ctx, state, download, run = self._ctx, self._saved, self._download, self._ctx.view.run
-        piece_bytes = min(CHUNK_BYTES, 4 * run.calibration.floats)
-        patience = max(STALLED_SECONDS, 2 * ctx.step_seconds, self._fetcher.patience(piece_bytes))
+        if state.checkpoint[0] <= (download.step if download else self._held):
+            return None
+        patience = max(STALLED_SECONDS, 2 * ctx.step_seconds, 2 * self._fetcher.bulk_patience())
         if stripes.first_step(run, state.checkpoint[0]) > self._held:
             behind = state.step - max(self._held, self._reached)
             far = behind > max(LIMITATION_BLOCKS, run.rules.checkpoint_steps)

@@ -12,12 +12,20 @@ from swarmgrad.protocol.run import Run
 
 SPREAD = 4
 """A checkpoint is taken within this fraction of its interval, since loading it replays those steps."""
+DELAY_STEPS = 8
 
 
 def cut(floats: int) -> list[slice]:
     """Each stripe's range."""
     width = CHUNK_BYTES // 4
     return [slice(start, start + width) for start in range(0, floats, width)]
+
+
+def pieces_at_once(run: Run) -> int:
+    """How many to ask for together. Aggregates queue behind them, and must not fall far behind."""
+    floats = run.calibration.floats
+    aggregate_bytes = floats * run.precision.slice_bits // 8
+    return max(2, min(8, DELAY_STEPS * aggregate_bytes // min(CHUNK_BYTES, 4 * floats)))
 
 
 def _count(run: Run) -> int:

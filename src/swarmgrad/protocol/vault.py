@@ -59,9 +59,10 @@ class Vault:
             if len(deposit.blobs) == len(columns):
                 return finish(None)
             size = ctx.view.codec(len(work.slices)).size("slice")
+            behind = step <= ctx.view.state.step
             for digest in [digest for digest in columns if digest not in deposit.blobs]:
                 sources, delay = hint(columns[digest], digest) if hint and not ctx.held(digest) else ([], 0)
-                self._fetcher.get(digest, size, deposit.scope, collect, sources, delay=delay)
+                self._fetcher.get(digest, size, deposit.scope, collect, sources, delay=delay, bulk=behind)
             return None
 
         return fetch([]) if hint else deposit.scope.run(ReadBlobs(list(columns)), fetch)
