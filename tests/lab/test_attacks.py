@@ -90,6 +90,17 @@ def test_an_honest_owner_answers_the_latest_possible_challenge():
     assert opened
 
 
+@pytest.mark.parametrize("name", ["challenger", "cry-wolf"])
+def test_cases_at_the_end_of_a_run_allow_for_slow_links_and_gradients(name):
+    """Blocks without a step need neither, so they could outrun an exhibit or a jury."""
+    skirmish = Skirmish(name, PEERS, steps=3, gradient_seconds=60, task_options={"floats": 3000})
+    for host in skirmish.simulation.hosts:
+        host.profile.upload_bytes_per_second = 100
+    assert_unharmed(skirmish.run())
+    assert any(block.entries for block in skirmish.checker.blocks)
+    assert skirmish.banned.keys() == (skirmish.attackers if name == "cry-wolf" else set())
+
+
 def test_a_lie_in_the_last_step_is_still_tried():
     skirmish = Skirmish("two-versions", PEERS, steps=2).run()
     assert skirmish.banned.keys() == skirmish.attackers
