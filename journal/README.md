@@ -20,6 +20,7 @@ scripts are too.
 | [Gradient audit timing](gradient-audit-timing.md) | Audit after one's own gradient, or instead of it? |
 | [Tile audit](tile-audit.md) | One auditor for a tile, or secret chunks? |
 | [Evidence and juries](evidence-and-juries.md) | Who may accuse, and what stops a storm of accusations? |
+| [Trial cost](trial-cost.md) | How few can judge a case, and who must wait? |
 | **Checking the protocol** | |
 | [Model checking](model-checking.md) | Do the locking and membership rules hold? |
 | [Recovery](recovery.md) | When may a peer that lost its disk vote again? |

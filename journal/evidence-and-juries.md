@@ -25,7 +25,7 @@ ledger sees a challenge only if the owner will not show its inputs.
 The design let only a drawn auditor accuse. But a tile's attester, a column member who sees a wrong slice, and
 the examiner of a challenge all find lies without a ticket, and later so did idle volunteers. The ticket was
 meant to ration accusations. A false gross accusation costs a ban, which rations them better. The cost is that
-all 150 attackers can accuse in one block, so trials start at max(2, n/64) a block, oldest first.
+all 150 attackers can accuse in one block, so [trials wait in line](trial-cost.md).
 
 ## One signature for each slice
 
@@ -59,8 +59,8 @@ Two gaps in this showed up on reading it as an attacker:
 ## A fresh gross accusation vetoes the step
 
 A verdict takes two blocks, and what is committed meanwhile stays in the model. So a gross accusation about the
-step at hand lets the leader commit an empty block. The accused is benched, everybody audits for 8 blocks, and
-the step is redone. That is also a way to stall, so it is rationed:
+step at hand lets the leader commit an empty block. The accused is benched, and the step is redone while
+everybody audits. That is also a way to stall, so it is rationed:
 
 | Limit | Stops |
 |---|---|

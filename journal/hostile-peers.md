@@ -42,9 +42,18 @@ withholding (0.031 against 0.032 standard deviations of a batch), because there 
 scaled. We would have missed it without the text task, where it is 0.177 against 0.033. Scaling each gradient by
 its share of a batch brought it to 0.091 in a trial. Fixing each peer's size in advance would leave only withholding.
 
-## What accusations cost
+## Liars that were never banned
 
-A trial costs each juror one gradient, and below 60 peers everybody is a juror. So the cost of a storm depends on
-whether processors are idle. With 50 ms gradients it is hidden. With 1 s gradients, 40 peers and 6 accusers it took
-13% of a 40-step run, once, and then all six were banned. We did not make jurors skip their own gradient as auditors
-do: the whole of a small swarm would skip.
+In one run of 101 steps at 1,000 peers, 3 of 51 attackers of provable kinds kept their seats. "Provable" was a label on
+the kind, and nothing recorded whether a peer had in fact lied. Attackers now log each lie, and the matrix compares the
+banned with those.
+
+| Kind | Why it can stay | Now |
+|---|---|---|
+| `two-blocks` | one peer in 1,000 leads one of 101 blocks with a chance of a tenth, so it has signed nothing false | not counted as a liar |
+| `backdoor`, `decoy` | each lies in one slice of 33, and an auditor compared one: by arithmetic 1.3% a step | [some audits cover every slice](audit-policy.md) |
+
+The matrix found one fault at once. After 150 bans at 1,000 peers, `verify` confirmed 142: the run had ended while the
+witness was still fetching the last exhibits. A peer now finishes only once it has them.
+
+[What accusations cost](trial-cost.md) has its own entry.

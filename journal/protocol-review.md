@@ -19,6 +19,7 @@ The attackers are in `lab/attacks/exploits.py`, and run as `swarmgrad.lab.attack
 | visitors that never read | Each had its own queue of 64 MiB | 1.3 GB queued for 20, of a possible 256 | one shared budget |
 | `Sprawl` | A plan could name rows that do not exist | 589,824 requests in 20 steps at 14 peers | under 100 |
 | `Ballast` | Early blocks and relayed bytes counted against no quota | 50 MB kept for one neighbour, of a possible 256 | 2 MB at most |
+| `Bequest` | A leader inherited its predecessor's plan if its own column's part worked | 10 of 123 blocks took a third leader, at 32 peers over three seeds | 2 of 123 |
 | `Echo` | Anybody could repeat an owner's request and use up its second auditor's quota | goodput 92 at 27 peers, against 112 for silent auditors | 111 |
 
 **`Dynasty` was the one road to a fork or an honest ban.** A beacon that cannot be ground is no help if its holder
@@ -38,6 +39,10 @@ the 16 KiB at which the path changes. Any path that depends on size needs an att
 
 **`Filibuster` was shown on a scale model,** with 2 attackers and 2 entries to a block. The real limit of 128 takes
 about 850 peers. Trials now go first, and a peer that announces often goes last.
+
+**`squat` had a second form.** An auditor's false attestations used up its room in the owner's own column, and the owner
+passed the true one to everybody but itself. It then lacked its own tile and began the next step late: 11% of goodput
+at 14 peers. The test's limit of 10% caught it only once other changes had moved the draws.
 
 `BulkyProof`, `squat` and `Echo` share one cause: a place or quota that the attacker could use up in an honest
 peer's name.
@@ -65,19 +70,19 @@ By reading only:
 - **Grinding a jury** by choosing the accuser, or by having allies banned. The odds are under 1e-15 for each try.
 - **Crashing the dialler** with a hostile address. Each failure of parsing or lookup is caught.
 
+## Closed without an attacker
+
+| Found by reading | Now |
+|---|---|
+| Memory, upload and processor time grew with the number of hostile links | links that a peer did not ask for [share one budget](link-layer.md) |
+| Hostile auditors could vouch for probationers that had computed nothing | an audit counts only in a step that used the newcomer's gradient in half of its slices |
+| Whoever may join could copy an applicant's BLS key and get in first | the proof of possession also signs the Ed25519 key |
+
 ## Still open
 
-None of these was reproduced.
+Neither was reproduced.
 
-- A member may send blobs as large as three whole inputs, and 3 open and 8 early ones are held for each link.
-  Memory under attack therefore grows with the model times the number of attackers that dial one peer.
-- Any seated member gets held blobs in the step's lane, three times a minute each, even if it is no neighbour.
-- 256 visitors may each send 5,000 frames a second, which is more than one process can handle.
-- A hostile leader's unworkable plan is inherited once, and it can replay old claims to its successors. At worst
-  that costs three rounds and a redraw.
-- With open admission, hostile auditors can vouch for probationers that have computed nothing.
-- A proof of possession does not name the Ed25519 key. Whoever may join can copy an applicant's BLS key and get in
-  first, and the applicant must then make a new key.
+- A hostile leader can replay old claims to its successors. At worst that costs three rounds and a redraw.
 - A peer resumed twice from one snapshot of its memory keeps its start-up number, and can be banned for it.
 
 ## The libraries
