@@ -88,20 +88,25 @@ def in_simulator(cell: Cell, folder: Path) -> Outcome:
         gradient_seconds=cell.gradient_seconds, task_options={"floats": cell.floats}, archive=True,
     )  # fmt: skip
 
+    liars: set[int] = set()
+    """Those who had lied when the last step was chosen. One who begins after that is given no time."""
+
     def nearly_done() -> bool:
         """The blocks after the last step finish the open cases, and cost less to simulate than steps."""
+        liars.update(skirmish.lies)
         if cell.min_steps - 2 not in skirmish.applied_at:
             return False
         state = skirmish.checker.view.state
         parties = {peer for case in state.cases.values() for peer in (case.accuser, *case.accused)}
-        return skirmish.lies.keys() <= state.banned | parties
+        return liars <= state.banned | parties
 
     skirmish.run_until(nearly_done, further=2)
+    lies = {peer: told for peer, told in skirmish.lies.items() if peer in liars or peer in skirmish.banned}
     checks.export(skirmish.simulation, folder / "witness")
     shifts = checks.measure_shifts(simulated_records(skirmish.simulation), cell.attackers)
     return Outcome(
         skirmish.steps, skirmish.goodput_through(cell.min_steps), set(skirmish.banned),
-        set(skirmish.suspended), skirmish.lies, shifts, folder / "witness", [],
+        set(skirmish.suspended), lies, shifts, folder / "witness", [],
     )  # fmt: skip
 
 

@@ -74,6 +74,8 @@ within a step reaches two examiners within sixteen.
 
 Counting steps alone would leave cases open for ever once training ends. So idle blocks still count, but they slow down
 while a case is open and an expiry in one punishes nobody. Redraws do not count.
+That opened a hole, which the matrix found within minutes: `sham` attackers reopened their cases for ever, and the run never
+finished. Now nothing signed after training has ended can be accused.
 
 In 1,500 fault schedules, 11 suspended an honest peer, each time an owner for an unanswered challenge. An owner holds
 its inputs in memory only, and writing them would add half a byte for each parameter to every step. But the attester

@@ -98,7 +98,12 @@ def test_cases_at_the_end_of_a_run_allow_for_slow_links_and_gradients(name):
         host.profile.upload_bytes_per_second = 100
     assert_unharmed(skirmish.run())
     assert any(block.entries for block in skirmish.checker.blocks)
-    assert skirmish.banned.keys() == (skirmish.attackers if name == "cry-wolf" else set())
+    assert skirmish.banned.keys() == skirmish.lies.keys() and bool(skirmish.lies) == (name == "cry-wolf")
+
+
+def test_sham_cases_cannot_keep_a_run_from_finishing():
+    skirmish = Skirmish("sham", 27, steps=10).run()
+    assert len(skirmish.checker.blocks) < 10 + 3 * cases.LIMITATION_BLOCKS
 
 
 def test_a_lie_in_the_last_step_is_still_tried():

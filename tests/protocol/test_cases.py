@@ -367,6 +367,14 @@ def test_an_unanswered_challenge_suspends_once_and_never_bans(court):
     refused(court, "suspended already", challenge(court, 5))
 
 
+def test_only_work_from_before_the_last_step_can_be_accused_after_it(court):
+    given = court.input(1)[0]
+    court.commit()
+    court.wait(2, idle=True)
+    refused(court, "without training", court.accusation(0, court.input(1)[0]))
+    assert court.commit(court.accusation(0, given)) == [("accused", 1)]
+
+
 def test_quick_empty_blocks_cost_nobody_its_role(court):
     court.commit(challenge(court), court.accusation(2, court.input(3)[0]))
     assert court.wait(2 * LIFE, redraw=True) == [] and len(court.state.cases) == 2

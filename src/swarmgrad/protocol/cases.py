@@ -74,6 +74,8 @@ def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> N
     """The accused chose these numbers, and they decide what a trial costs each juror."""
     age = state.height - subject.height
     require(0 <= age <= limit and age < len(state.recent_columns), "a statement too old to accuse")
+    # Or allies could accuse each other without end after the last step, and the run would never finish.
+    require(not state.idle_blocks or age > state.idle_blocks, "a statement from a time without training")
     require(state.recent_columns[-1 - age] == subject.columns, "another grid")
     if not isinstance(subject, Recipe):
         require(subject.step > 0 and 0 <= state.step + 1 - subject.step <= age, "a step from another time")
@@ -190,6 +192,7 @@ def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[News]:
     that expires in one punishes nobody.
     """
     news: list[News] = []
+    state.idle_blocks = state.idle_blocks + 1 if idle else 0
     voters = sorted(view.grid.voters - state.banned) if state.cases else []
     for key, case in list(state.cases.items()):
         if case.accused[0] in state.banned:

@@ -113,6 +113,8 @@ class State(Struct, kw_only=True):
     watch_until: int = 0
     wary_until: int = 0
     vetoes: int = 0
+    idle_blocks: int = 0
+    """How many blocks in a row have been made while the swarm did not train."""
 
     def draft(self) -> Self:
         """A copy that the next block may change."""

@@ -57,6 +57,12 @@ class CryWolf(_Petitioner):
         self._hoard: deque[tuple[int, Signed]] = deque(maxlen=self.age + 1)
         self._wanted: dict[bytes, Signed] = {}
 
+    def on_height(self) -> None:
+        """An accusation that no leader takes up leaves no proof."""
+        self.lied = any(
+            case.gross and case.accuser == self.ctx.me for case in self.ctx.view.state.cases.values()
+        )
+
     def hears(self, received: Received) -> bool:
         if received.blob and (signed := self._wanted.pop(received.blob.digest, None)):
             self._choose(signed, received.blob)
@@ -82,7 +88,6 @@ class CryWolf(_Petitioner):
             self.ctx.hold(blob, height + self.age + KEPT_BLOCKS)
         self._hoard.append((height, signed))
         if height - self._hoard[0][0] >= self.age:
-            self.lied = self.gross
             self.petition(self.accusation(Charge.GRADIENT, self._hoard[0][1], gross=self.gross))
 
 
