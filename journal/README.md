@@ -18,6 +18,7 @@ scripts are too.
 | [Audit policy](audit-policy.md) | Whom to audit, how often, and can lies be undone? |
 | [Audit thresholds](audit-thresholds.md) | How far apart are honest gradients? |
 | [Gradient audit timing](gradient-audit-timing.md) | Audit after one's own gradient, or instead of it? |
+| [Batch size](batch-size.md) | Who chooses the size of a batch? |
 | [Tile audit](tile-audit.md) | One auditor for a tile, or secret chunks? |
 | [Evidence and juries](evidence-and-juries.md) | Who may accuse, and what stops a storm of accusations? |
 | [Trial cost](trial-cost.md) | How few can judge a case, and who must wait? |
