@@ -1,0 +1,76 @@
+"""What a flood from strangers costs a swarm: this starts one, and then calls at every peer with fresh keys.
+
+python benchmarks/visitors.py --visitors 0 8 32
+"""
+
+import argparse
+import asyncio
+import json
+import multiprocessing
+import secrets
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import uvloop
+
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.node.home import Home
+from swarmgrad.node.transport import Transport
+from swarmgrad.protocol.blocks import encode
+from swarmgrad.protocol.messages import Status
+
+PEERS, STEPS = 4, 60
+
+
+class Deaf:
+    def limits(self, key):
+        return 2**22, 0
+
+    def __getattr__(self, name):
+        return lambda *arguments: None
+
+
+async def flood(home, count):
+    peers = {member.key: member.address for member in home.run().founders}
+    visitors = [
+        Transport(Identity(secrets.token_bytes(32)), home.run_blob().digest, Deaf()) for _ in range(count)
+    ]
+    junk = encode(Status("tell", 0))
+    for visitor in visitors:
+        visitor.want(peers)
+    while True:
+        for visitor in visitors:
+            for key in list(peers) * 250:
+                visitor.send(key, junk)
+            await asyncio.sleep(0.05 / count)
+
+
+def run_flood(folder, count):
+    while not (started := list(folder.glob("peers/*/pid"))):
+        time.sleep(0.01)
+    uvloop.run(flood(Home(started[0].parent), count))
+
+
+def measure(count):
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = Path(scratch, "run")
+        flooder = multiprocessing.Process(target=run_flood, args=(folder, count), daemon=True)
+        if count:
+            flooder.start()
+        options = f"--task synthetic --peers {PEERS} --floats 1000000 --steps {STEPS}".split()
+        command = [sys.executable, "-m", "swarmgrad", "local", *options, "--dir", folder]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        if count:
+            flooder.kill()
+        report = json.loads((folder / "report.json").read_text())
+    print(f"{count} visitors: goodput {report['goodput']:.1f}, p99 step {report['p99_step_seconds']:.2f} s")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--visitors", type=int, nargs="+", default=[0, 8, 32])
+    for count in parser.parse_args().visitors:
+        measure(count)
