@@ -71,9 +71,11 @@ class Column:
         on_grid = tile.row < grid.rows and tile.column < grid.columns
         if not on_grid or signed.signer != grid.owner(tile.row, tile.column):
             return False
-        senders = {given.signer for given in tile.inputs if stage.admits(given, tile.column)}
+        senders = {given.signer for given in tile.inputs}
         allowed = set(grid.row_members[tile.row]) - stage.view.benched
-        return len(senders) == len(tile.inputs) and senders <= allowed
+        return (
+            len(senders) == len(tile.inputs) and senders <= allowed and stage.admits(tile.inputs, tile.column)
+        )
 
     def _has_room(self, kind: str, row: int, fingerprint: bytes) -> bool:
         self._versions[kind, row] += 1

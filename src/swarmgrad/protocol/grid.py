@@ -93,6 +93,7 @@ class Grid:
                 self.column_members[seat % self.columns].append(peer)
         self.column_voters = [[p for p in members if p in self.voters] for members in self.column_members]
         self._owners = [self._choose_owners(layout, column, unfit) for column in range(self.columns)]
+        self._rows_owned: dict[PeerId, tuple[int, ...]] = {}
 
     def _choose_owners(self, layout: Layout, column: int, unfit: frozenset[PeerId]) -> list[PeerId]:
         seated = layout.seats[column :: self.columns]
@@ -115,8 +116,11 @@ class Grid:
     def owner(self, row: int, column: int) -> PeerId:
         return self._owners[column][row]
 
-    def rows_owned(self, peer: PeerId) -> list[int]:
-        return [row for row, owner in enumerate(self._owners[self.place[peer][1]]) if owner == peer]
+    def rows_owned(self, peer: PeerId) -> tuple[int, ...]:
+        if peer not in self._rows_owned:
+            owners = self._owners[self.place[peer][1]]
+            self._rows_owned[peer] = tuple(row for row, owner in enumerate(owners) if owner == peer)
+        return self._rows_owned[peer]
 
     def hubs(self, peer: PeerId) -> set[PeerId]:
         """The owners along a peer's row and column. It reaches everybody else through them."""

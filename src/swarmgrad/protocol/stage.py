@@ -10,7 +10,7 @@ from swarmgrad.protocol.effects import Expire
 from swarmgrad.protocol.jobs import ModelState
 from swarmgrad.protocol.messages import Message
 from swarmgrad.protocol.routing import Router
-from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.statements import Input, Statement
 
 REMEMBERED_PER_SIGNER = 64
@@ -78,17 +78,25 @@ class Stage:
     def model_matches(self, block: Block) -> bool:
         return (block.state_hash, block.checkpoint) == (self.model.state_hash, self.model.checkpoint)
 
-    def admits(self, given: Signed, column: int) -> bool:
-        """Whether this is an input to a column at this step, with its signer's announced effort.
+    def admits(self, inputs: Iterable[Signed], column: int) -> bool:
+        """Whether these are inputs to a column at this step, each with its signer's announced effort.
 
-        Only the digest at its end is the signer's to choose, so it needs no decoding.
+        Only the digest at an input's end is the signer's to choose, so it needs no decoding.
         """
-        effort = self.view.effort(given.signer)
+        unusual, usual = self.view.state.efforts, self._input_head(column, FULL_EFFORT)
+        for given in inputs:
+            signer = given.signer
+            head = self._input_head(column, self.view.effort(signer)) if signer in unusual else usual
+            if given.body[:-32] != head:
+                return False
+        return True
+
+    def _input_head(self, column: int, effort: int) -> bytes:
         if (column, effort) not in self._input_heads:
             model = self.model.state_hash
             blank = Input(self.height, self.step, column, self.grid.columns, effort, model, bytes(32))
             self._input_heads[column, effort] = encode(blank)[:-32]
-        return given.body[:-32] == self._input_heads[column, effort]
+        return self._input_heads[column, effort]
 
     def mark(self, name: str) -> None:
         self.marks.setdefault(name, self.elapsed)

@@ -31,7 +31,7 @@ class TileOwner:
     def on_input(self, signed: Signed, given: Input, blob: Blob) -> None:
         stage = self._stage
         fits = given.digest == blob.digest and blob.size == stage.codec.size("input")
-        if signed.signer not in self._senders or not (fits and stage.admits(signed, stage.column)):
+        if signed.signer not in self._senders or not (fits and stage.admits([signed], stage.column)):
             return
         stage.verify(signed, given)
         if not self.gather.closed:

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import islice
 from math import sqrt
 
 from swarmgrad.crypto import draws
@@ -64,10 +65,18 @@ class View:
     def grid(self) -> Grid:
         return self.grid_for(self.state.layout)
 
+    @cached_property
+    def _hidden(self) -> set[PeerId]:
+        return {PeerId(peer) for peer, member in enumerate(self.state.members) if not member.address}
+
     def grid_for(self, layout: Layout) -> Grid:
         state = self.state
-        hidden = {peer for peer in layout.seats if not state.members[peer].address}
-        unfit = hidden | state.suspended("owner") | state.away | state.resting.keys()
+        unfit = (
+            self._hidden.intersection(layout.seats)
+            | state.suspended("owner")
+            | state.away
+            | state.resting.keys()
+        )
         unfit |= self._upheld(Charge.TILE)
         return grid_of(layout, frozenset(state.banned), frozenset(unfit))
 
@@ -125,16 +134,16 @@ class View:
 
     @cached_property
     def _leaders(self) -> tuple[list[PeerId], list[PeerId]]:
-        state, voters = self.state, sorted(self.grid.voters)
-        dialable = [peer for peer in voters if state.members[peer].address] or voters
-        able = [peer for peer in dialable if peer not in state.away] or dialable
+        state, voters = self.state, self.grid.voters
+        dialable = voters - self._hidden or voters
+        able = sorted(dialable - state.away or dialable)
         # The last leader knew the beacon as it chose its block. So each peer has a rank of its own, which
         # no change to the list can move, and being left out of a few certificates costs it no turn.
         seed = derive("leaders", state.beacon)
         able.sort(key=lambda peer: digest(seed + peer.to_bytes(8)))
         oldest = max(0, state.height - LIVELY_BLOCKS)
-        alive = [peer for peer in able if state.seen[peer] > oldest] or able
-        return alive[:FAVOURED_ROUNDS], able
+        alive = (peer for peer in able if state.seen[peer] > oldest)
+        return list(islice(alive, FAVOURED_ROUNDS)) or able[:FAVOURED_ROUNDS], able
 
     def leader(self, round: int) -> PeerId:
         """Recent voters lead first, so the dead rarely do. Later rounds go through everybody."""
