@@ -38,6 +38,7 @@ scripts are too.
 | [Cost model](cost-model.md) | What does a step cost at sizes that we cannot run? |
 | [BLS costs](bls-costs.md) | What do certificates cost at 1,000 peers? |
 | [Link layer](link-layer.md) | Where does the CPU go, and how do votes pass tensors? |
+| [Message path](message-path.md) | What does a step cost at 1,000 peers, whatever the model? |
 | [Pack files](pack-files.md) | How are tensors saved? |
 | **Commands** | |
 | [Joining and leaving](joining-and-leaving.md) | What is in an invitation, and when may a peer go? |

@@ -33,6 +33,31 @@ We expected to need `encrypt_into` and a reused send buffer. It saves 3 us of 41
 loop keeps a reference to whatever the socket did not take, so the buffer could not be shared. Sending
 allocates. Receiving does decrypt straight into the blob.
 
+In a whole swarm of 128 peers and 10M floats, writing to sockets took 7.0% of all CPU and reading 3.0%. We
+looked there for fresh buffers to reuse. But page faults were 1.3%, and nine tenths of the zeroing was of the
+kernel's own socket buffers, inside `writev`, which no buffer of ours affects. Nothing was changed.
+
+## Links that we did not ask for
+
+Each link had its own allowance, and keys are free, so the sum had no useful bound. A member could park 3 open
+and 8 early blobs of three gradients each, and 256 visitors could each send 5,000 frames a second.
+
+Only neighbours now have an allowance each, since the grid bounds their number. All others share one, and what
+is counted is processor time, because one frame may cost a microsecond or a pairing. A shared bucket with a timer
+for each link would let the rudest win each refill, so links wait in one line. Handshakes, visitors and distant
+members have a line each, so that a flood of one kind does not hold up the others.
+
+Goodput of 4 peers with 1M floats, from `benchmarks/visitors.py`, one run each on a busy machine:
+
+| Visitors that flood every peer | Before | After |
+|---|---|---|
+| 0 | 68 | 61 |
+| 8 | 37 | 57 |
+| 32 | 14 | 42 |
+
+We first allowed a link one largest blob in all its lanes together. A test in which a step's blob overtakes a
+background one then lost its link, so the bound is two.
+
 ## Votes behind tensors
 
 Lanes in the process are not enough, because the kernel accepts megabytes. With receivers of 10 Mbit/s, a
