@@ -41,6 +41,7 @@ from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.registry import load_task
 
 EVALUATION_SHARE = 0.05
+LOAD_SECONDS = 1.0
 _LANES = {"control": Lane.CONTROL, "step": Lane.STEP, "background": Lane.BACKGROUND}
 
 
@@ -111,7 +112,7 @@ class Shell:
         self._guest_ids = itertools.count(-2, -1)
         self._timer: tuple[float, asyncio.TimerHandle] | None = None
         self._complaints: dict[str, float] = {}
-        self._evaluate_at = 0.0
+        self._evaluate_at = self._sampled_at = 0.0
         self._process = psutil.Process()
         self._known = 0
         self._learn_members()
@@ -201,6 +202,7 @@ class Shell:
         elif name == "resumed":
             threading.Thread(target=self._scrubber.patrol, args=(self._repaired,), daemon=True).start()
         elif name == "applied":
+            self._sample_load()
             name = "applied" if fields["step"] > self._logged_step else "replayed"
             fields |= {
                 "cpu_seconds": time.process_time(),
@@ -214,6 +216,12 @@ class Shell:
         if name in ("resumed", "computed", "finished") and self.settings.evaluate:
             self._evaluate(always=name != "computed")
         self.note(name, **fields)
+
+    def _sample_load(self) -> None:
+        """Over whole steps, and over long enough for the system's ticks to tell."""
+        if (now := time.monotonic()) >= self._sampled_at + LOAD_SECONDS:
+            self._sampled_at = now
+            self._loop.call_soon(self.feed, fx.Load(psutil.cpu_percent() / 100))
 
     def _evaluate(self, *, always: bool) -> None:
         def report(result: tuple[int, float] | None) -> None:

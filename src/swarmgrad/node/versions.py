@@ -30,7 +30,9 @@ class Versions:
     def __init__(self, model: Model, history: History, precision: Precision) -> None:
         self.model, self._history, self._precision = model, history, precision
         self.current = Version(model.step, model.state_hash(), model.parameters)
-        self._spare: Version | None = None
+        # Writing both buffers now spares the first two steps their page faults, while others wait.
+        self._spare: Version | None = self.current._replace(parameters=model.parameters.copy())
+        np.copyto(model.parameters, self._spare.parameters)
         self._pinned: Version | None = None
         self._preview: tuple[tuple[bytes, ...], float, Preview] | None = None
 

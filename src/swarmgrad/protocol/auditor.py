@@ -17,6 +17,8 @@ from swarmgrad.protocol.view import SAFE_DUTY, View, ticket_lot
 
 IDLE_SHARE, WATCHFUL_IDLE_SHARE = 0.3, 0.6
 """So many peers with an idle processor audit, drawn or not. Nobody waits for the undrawn."""
+BUSY_SHARE = 0.6
+"""A machine that is busier than this has no idle processor, however short my own gradient is."""
 FRUGAL_VOTERS, FRUGAL_SHARE = 100, 0.13
 """In a calm swarm of this size, audits stay under an eighth of all the gradients computed."""
 MIN_THRIFTY_VOTERS = 32
@@ -62,7 +64,8 @@ class Auditor:
         self.pressed = contributor.compute_bound if few else contributor.dominant
         self._thrifty = slow or (self.pressed and not view.alert)
         """One gradient more than my share would hold up this step, or make me late for the next."""
-        self._volunteering = not (slow or contributor.compute_bound) and self._lot < _idle_share(view)
+        idle = ctx.busy < BUSY_SHARE and not (slow or contributor.compute_bound)
+        self._volunteering = idle and self._lot < _idle_share(view)
         first_in_line = ctx.me in view.on_duty if view.meshed else self._drawn
         self.replaces_gradient = self._thrifty and first_in_line and not slow and len(stage.grid.voters) > 3
         """I audit instead of contributing."""

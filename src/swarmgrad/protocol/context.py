@@ -61,6 +61,8 @@ class Context:
         self.loopback: deque[tuple[Message, Blob | None]] = deque()
         self.random = random.Random(derive("choices", options.secret))
         self.pace = Pace()
+        self.busy = 0.0
+        """As the last `Load` gave it."""
         self.links: set[PeerId] = set()
         self.down: set[PeerId] = set()
         """Peers whose link was seen to fail. Nobody waits for them."""

@@ -111,8 +111,15 @@ class Tick:
     """`Peer.deadline` has passed."""
 
 
+@dataclass(frozen=True)
+class Load:
+    """The share of this machine's processors that all its programs have lately used."""
+
+    busy: float
+
+
 class Leave:
     """Give up my seat."""
 
 
-Event = Start | Received | LinkUp | LinkDown | Done | Need | Tick | Leave
+Event = Start | Received | LinkUp | LinkDown | Done | Need | Tick | Load | Leave

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
-from swarmgrad.protocol.jobs import ReadBlobs
+from swarmgrad.protocol.jobs import CHUNK_BYTES, ReadBlobs
 from swarmgrad.protocol.messages import Give, Lack, Want
 from swarmgrad.protocol.run import PeerId
 
@@ -178,6 +178,19 @@ class Server:
         self._served: Counter[tuple[PeerId, bytes]] = Counter()
         self._reading: Counter[PeerId] = Counter()
         self._since = 0.0
+        self._spent: Counter[PeerId] = Counter()
+        self._ration_of = -1, 0.0
+        """The height and the time at which the rations were last renewed."""
+
+    def _has_ration(self, peer: PeerId) -> bool:
+        """A peer that votes is not catching up, and so needs no more of me than about an aggregate a step."""
+        ctx, view = self._ctx, self._ctx.view
+        if self._ration_of[0] != view.height or ctx.now > self._ration_of[1] + ctx.step_seconds:
+            self._ration_of = view.height, ctx.now
+            self._spent.clear()
+        aggregate = view.grid.columns * view.codec().size("slice")
+        voting = peer in view.grid.voters and peer not in view.quiet
+        return not voting or self._spent[peer] < max(aggregate, CHUNK_BYTES)
 
     def allow(self, peer: PeerId, what: bytes) -> bool:
         if self._ctx.now - self._since > 60:
@@ -190,7 +203,8 @@ class Server:
         ctx = self._ctx
 
         def answer(blob: Blob | None, *, fresh: bool) -> None:
-            if blob and self.allow(sender, digest):
+            if blob and self._has_ration(sender) and self.allow(sender, digest):
+                self._spent[sender] += blob.size
                 ctx.send([sender], Give(), blob, "step" if fresh else "background")
             else:
                 ctx.send([sender], Lack(digest))
@@ -201,7 +215,9 @@ class Server:
 
         if (blob := ctx.held(digest)) or self._reading[sender] >= READS_PER_PEER:
             answer(blob, fresh=self._is_neighbour(sender) and digest not in ctx.unhurried)
-        elif self._served[sender, digest] >= REPEATS and not self.allow(sender, digest):
+        elif not self._has_ration(sender) or (
+            self._served[sender, digest] >= REPEATS and not self.allow(sender, digest)
+        ):
             answer(None, fresh=False)
         else:
             self._reading[sender] += 1

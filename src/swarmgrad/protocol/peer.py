@@ -145,6 +145,8 @@ class Peer:
             case fx.Need(digest):
                 obtained = lambda blob: ctx.effects.append(fx.Obtained(blob))  # noqa: E731
                 self.fetcher.get(digest, range(CHUNK_BYTES + 1), ctx.forever, obtained)
+            case fx.Load(busy):
+                ctx.busy = busy
             case fx.Leave():
                 self._petitions.leaving = True
                 self._petitions.check_departure()
