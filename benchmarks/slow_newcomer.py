@@ -1,6 +1,6 @@
 """A real newcomer on a link that barely carries the aggregates, among peers that keep the least history.
 
-python benchmarks/slow_newcomer.py DIR --mbit 26
+python benchmarks/slow_newcomer.py DIR --mbit 21
 """
 
 import argparse
@@ -32,8 +32,8 @@ def scenario(mbit: float) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dir", type=Path)
-    parser.add_argument("--mbit", type=float, default=26, help="each step's aggregate is 16 Mbit")
-    parser.add_argument("--steps", type=int, default=220)
+    parser.add_argument("--mbit", type=float, default=21, help="each step's aggregate is 16 Mbit")
+    parser.add_argument("--steps", type=int, default=330)
     options = parser.parse_args()
     options.dir.mkdir(parents=True)
     run, links = options.dir / "run", options.dir / "links.toml"

@@ -39,6 +39,8 @@ scripts are too.
 | [BLS costs](bls-costs.md) | What do certificates cost at 1,000 peers? |
 | [Link layer](link-layer.md) | Where does the CPU go, and how do votes pass tensors? |
 | [Message path](message-path.md) | What does a step cost at 1,000 peers, whatever the model? |
+| [Checkpoints](checkpoints.md) | When to write one, and how does a slow newcomer get it? |
+| [Ledger growth](ledger-growth.md) | Why is the ledger not pruned? |
 | [Pack files](pack-files.md) | How are tensors saved? |
 | **Commands** | |
 | [Joining and leaving](joining-and-leaving.md) | What is in an invitation, and when may a peer go? |

@@ -72,7 +72,8 @@ Each change was undone or attacked with a broken build, to learn whether the tes
 | A whole ledger that the rules reject is an error | the system, and it was fixed | The old test demanded the cut that erased sound ledgers. The new one damaged only the last block | Any height again |
 | The veto reaches one step back, and a wary swarm benches | neither: [the policy](audit-policy.md) changed | A window one step wider is caught. The bench's length was imported, so any length passed | The length is pinned |
 
-Keeping a checkpoint for a slow newcomer was not built. Packs are pruned oldest first and `verify` relies on that,
+Keeping a checkpoint for a slow newcomer was not built, and [it turned out to be needless](checkpoints.md).
+Packs are pruned oldest first and `verify` relies on that,
 so keeping one means keeping all later history, beyond the owner's budget and at a stranger's request.
 
 A test with one hung leader among 10 peers once lost a round for want of an audit note, and passed after the

@@ -67,11 +67,48 @@ vote needs the same round to be led twice. Random instants almost never do that.
 event: `ambush` cuts off the few that have seen a certificate, and `relapse` wipes a voter as its vote leaves and
 restarts the rest. That build then failed at the second seed.
 
+## A restart in three steps
+
+The simulator had a restarted peer back in its second step, and real ones took 4 to 6. We blamed replay. A
+profile of one among 100 showed no single cause:
+
+| Cost | Cure |
+|---|---|
+| Half of its dials waited 250 ms for the other side, which had long since backed off | A peer without links dials at once |
+| Each replayed step went through an event loop that was busy with 99 handshakes | Held steps are queued together |
+| Each stored aggregate was read and hashed twice | Assume that it is there, and look only if applying it fails |
+| Each missed block cost up to seven pairings | Two: the commit certificate vouches for the rest |
+
+The process's CPU time until `resumed` fell from 0.58 s to 0.30, on a busy machine. Much of what is left is
+handshakes. Replaying before the `started` event would have improved the figure and not the peer, so we did not.
+
+A start also hashed every pack and read every block. Nothing depended on that, since every read checks its hash:
+it only heals the folder. A patrol in the background alone would let a short run end with its damage still
+there. So a start checks the newest packs, and all of them if one is bad, and the patrol does the rest.
+
+## Hangs
+
+One real joiner had hung after its admission, and left no log. We cannot say which of these it was.
+
+| Found by | Hang | Cure |
+|---|---|---|
+| A real test, under load | The only peer that could be dialled was suspended as an owner. Its tiles went to peers behind NAT, which have no links to each other | It serves on |
+| Reading | A starting peer kept each voter's first answer. If that named a block which the voter then lost in a crash, a small swarm waited for ever | A later, lower answer replaces it |
+| Seed 5326, 390 s | A dead and an idle peer owned four of seven rows, through three redraws. Each wait that ended in a redraw was recorded as a normal wait, so patience grew from 10 s to 88 and 345 | Timeouts no longer compound (3637a98) |
+| [A slow link](checkpoints.md#not-done) | A peer that can follow, and no more, is admitted and never takes part | None |
+
+After the first two cures, 134 real peers joined 51 small swarms on an overloaded machine. None hung, and no
+block took over 3.8 s.
+
+Other seeds of one test showed that a column of under five rested nobody, so a dead owner cost its row a slice
+until eviction. An owner that has also cast no vote for four blocks now rests there too. That alone made its
+stand-in wait twice for the dead peer's input, which another test caught. So a silent peer's missed tiles now
+count against its inputs.
+
 ## Not done
 
 - Peers that lose power leave their links open for 14 s (10 in the simulator), and gathers need two strikes each to drop
   them. A tenth of 100 peers lost that way cost 3.4 to 5.8 steps, against under 1 for a kill.
-- Timeouts can stay long after a fault: 20 to 40 s after a pause before the first step was timed. The slowest
-  schedules take 100 to 400 s to heal, against a median of 2 s.
-- A checkpoint that takes longer to download than the others keep history is never finished. A lease would
-  cure that, and would let a stranger overrun everybody's disk budget.
+- Timeouts can stay long after a fault. The slowest schedules take about 100 s to heal, against a median of 2 s.
+- A start still reads each pack's index, at 35 microseconds a pack. Loading them lazily would need every reader
+  to tell "absent" from "not yet known".
