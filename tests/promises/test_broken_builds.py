@@ -13,62 +13,116 @@ from checker.verdict import broken
 import swarmgrad
 
 
-class Mutant(NamedTuple):
+class Edit(NamedTuple):
     file: str
-    edits: dict[str, str]
+    old: str
+    new: str
+
+
+class Mutant(NamedTuple):
+    edits: list[Edit]
     trial: Callable
     breaks: set[str]
 
 
+FAILING_PROPOSALS = Edit(
+    "protocol/agreement.py",
+    "if candidate and free and",
+    "if candidate and not (candidate.block.work and stage.height % 8 == 0) and free and",
+)
+"""Every eighth step fails after the peers have looked ahead. That costs time, and breaks no promise."""
+LENIENT_AUDITS = Edit("protocol/weighing.py", "finding_for(gap / margin, calibration)", "Finding.INNOCENT")
+"""Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
+GRADIENT = "self.own_gradient(job, version.parameters)"
+FIRST = "vars(self).setdefault('first', {})"
+
 MUTANTS = {
     "ledger_not_synced": Mutant(
-        "node/records.py", {"synchronous = FULL": "synchronous = OFF"}, trials.power_cuts, {"on-disk"}
+        [Edit("node/records.py", "synchronous = FULL", "synchronous = OFF")], trials.power_cuts, {"on-disk"}
     ),
     "packs_not_synced": Mutant(
-        "node/packs.py", {"os.fsync(descriptor)": "pass"}, trials.power_cuts, {"on-disk"}
+        [Edit("node/packs.py", "os.fsync(descriptor)", "pass")], trials.power_cuts, {"on-disk"}
     ),
     "majority_for_quorum": Mutant(
-        "protocol/grid.py", {"2 * count // 3 + 1": "count // 2 + 1"}, trials.narrow_partition, {"two-thirds"}
+        [Edit("protocol/grid.py", "2 * count // 3 + 1", "count // 2 + 1")],
+        trials.narrow_partition,
+        {"two-thirds"},
     ),
     "gradients_passed_unseen": Mutant(
-        "protocol/auditor.py",
-        {
-            "self._attempt.run(Recompute(": "self._gradient = () if True else (Recompute(",
-            "self._auditor.court.examine(": "passed() if True else (",
-        },
+        [
+            Edit(
+                "protocol/audit.py",
+                "self._attempt.run(Recompute(",
+                "self._gradient = {} if 1 else (Recompute(",
+            ),
+            Edit("protocol/audit.py", "self._court.examine(", "self._passed() if 1 else ("),
+        ],
         trials.wrong_gradients,
         {"gradient-audit"},
     ),
     "tiles_passed_unseen": Mutant(
-        "protocol/evidence.py",
-        {"if _tile_is_right(": "if True or _tile_is_right("},
+        [Edit("protocol/evidence.py", "if _tile_is_right(", "if True or _tile_is_right(")],
         trials.wrong_tiles,
         {"tile-audit"},
     ),
     "jurors_convict_unseen": Mutant(
-        "protocol/court.py",
-        {"evidence.finding_for(gap, ctx.view.run.calibration))": "Finding.GUILTY)"},
+        [Edit("protocol/juror.py", "self._cast(trial, found)", "self._cast(trial, Finding.GUILTY)")],
         trials.false_accusations,
         {"no-honest-ban", "ban-evidence", "verify"},
+    ),
+    "stale_gradient_reused": Mutant(
+        [
+            FAILING_PROPOSALS,
+            LENIENT_AUDITS,
+            Edit(
+                "node/engine.py",
+                GRADIENT,
+                f"{FIRST}[version.step] if version.step in {FIRST} "
+                f"else {FIRST}.setdefault(version.step, {GRADIENT})",
+            ),
+        ],
+        trials.quiet,
+        {"trains-on-state"},
+    ),
+    "stale_gradient_signed": Mutant(
+        [
+            FAILING_PROPOSALS,
+            LENIENT_AUDITS,
+            Edit("node/engine.py", GRADIENT, f"{FIRST}.setdefault(version.step, {GRADIENT})"),
+        ],
+        trials.quiet,
+        {"signs-its-gradient"},
     ),
 }
 
 
-def build(mutant, folder):
+def build(edits, folder):
     package = folder / "swarmgrad"
     shutil.copytree(Path(swarmgrad.__file__).parent, package)
-    source = (package / mutant.file).read_text()
-    for old, new in mutant.edits.items():
-        assert old in source, f"{mutant.file} has changed: move this edit to where its rule is now"
-        source = source.replace(old, new)
-    (package / mutant.file).write_text(source)
+    for file, old, new in edits:
+        source = (package / file).read_text()
+        assert old in source, f"{file} has changed: move this edit to where its rule is now"
+        (package / file).write_text(source.replace(old, new))
     return folder
+
+
+def run(trial, edits, folder):
+    with Swarm(folder, build(edits, folder / "build")) as swarm:
+        verdicts = trial(swarm)
+    print(*verdicts, sep="\n")
+    return verdicts
 
 
 @pytest.mark.parametrize("name", MUTANTS)
 def test_the_checker_catches(name, tmp_path):
     mutant = MUTANTS[name]
-    with Swarm(tmp_path, build(mutant, tmp_path / "build")) as swarm:
-        verdicts = mutant.trial(swarm)
-    print(*verdicts, sep="\n")
-    assert broken(verdicts) >= mutant.breaks
+    assert broken(run(mutant.trial, mutant.edits, tmp_path)) >= mutant.breaks
+
+
+def test_a_gradient_from_a_failed_proposal_is_thrown_away(tmp_path):
+    verdicts = run(trials.quiet, [FAILING_PROPOSALS], tmp_path)
+    assert not broken(verdicts)
+    assert {verdict.promise for verdict in verdicts if verdict.observations} >= {
+        "only-ahead",
+        "signs-its-gradient",
+    }

@@ -6,6 +6,7 @@ from checker.swarm import Swarm
 from checker.verdict import broken
 
 ALWAYS = {"same-state", "two-thirds", "progress", "export", "verify", "trains-on-state", "gradient-audit"}
+ARCHIVED = {"tile-audit", "shift", "signs-its-gradient"}
 TRIED = {
     trials.signals: {"saved-steps", "durable", "pause-says-why", "status-says-why"},
     trials.even_partition: {"pause-says-why"},
@@ -14,10 +15,10 @@ TRIED = {
     trials.disks: {"saved-steps", "durable"},
     trials.churn: {"saved-steps"},
     trials.power_cuts: {"saved-steps", "durable", "on-disk"},
-    trials.wrong_tiles: {"tile-audit", "shift", "ban-evidence"},
-    trials.wrong_gradients: {"tile-audit", "shift", "ban-evidence"},
-    trials.shared_seats: {"tile-audit", "shift", "ban-evidence"},
-    trials.false_accusations: {"no-honest-ban", "ban-evidence"},
+    trials.wrong_tiles: {*ARCHIVED, "ban-evidence"},
+    trials.wrong_gradients: {*ARCHIVED, "ban-evidence"},
+    trials.shared_seats: {*ARCHIVED, "ban-evidence"},
+    trials.false_accusations: {*ARCHIVED, "no-honest-ban", "ban-evidence"},
 }
 """What each trial must really put to the test, so that none passes for want of observations."""
 

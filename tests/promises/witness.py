@@ -7,6 +7,7 @@ batches they really recompute.
 import json
 import os
 import time
+from pathlib import Path
 
 import numpy as np
 from blake3 import blake3
@@ -27,6 +28,10 @@ class Bowl(Task):
     def initial(self):
         return np.zeros(FLOATS, np.float32)
 
+    @classmethod
+    def slope(cls, parameters, seed):
+        return parameters - cls.bottom + _uniform(seed)
+
     def gradient(self, parameters, seed, share):
         line = {
             "event": "gradient",
@@ -37,7 +42,11 @@ class Bowl(Task):
         }
         with open(os.environ["WITNESS_FILE"], "a") as file:
             file.write(json.dumps(line) + "\n")
-        return parameters - self.bottom + _uniform(seed)
+        if (folder := os.environ.get("WITNESS_STATES")) and not Path(folder, line["parameters"]).exists():
+            draft = Path(folder, str(os.getpid()))
+            parameters.tofile(draft)
+            draft.replace(Path(folder, line["parameters"]))
+        return self.slope(parameters, seed)
 
     def loss(self, parameters):
         return float(np.mean((parameters - self.bottom) ** 2))

@@ -1,15 +1,13 @@
-"""The promises that need more than logs: the peers' disks, the archives, and the witness task's notes."""
+"""The promises that need more than logs: the peers' disks and their archives."""
 
 import json
 import re
-from collections import defaultdict
-from itertools import takewhile
 
 import numpy as np
 from blake3 import blake3
 from safetensors import safe_open
 
-from checker.history import HOLDING, History, read_events
+from checker.history import HOLDING, History
 from checker.swarm import Swarm
 from checker.verdict import Verdict
 from swarmgrad.lab.records import open_records
@@ -51,31 +49,6 @@ def ledgers(swarm: Swarm, history: History) -> list[Verdict]:
     for peer in sorted({event["peer"] for _, event in history.of("banned")}):
         evidence.expect(peer in confirmed, f"no honest peer's disk proves the ban of peer {peer}")
     return [accepted, evidence]
-
-
-def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
-    """Honest peers compute only on published states, and each step waits for a real recomputation."""
-    trained, audited = Verdict("trains-on-state"), Verdict("gradient-audit")
-    pids, hashes = swarm.pids(), history.hashes
-    notes = read_events(swarm.witness_file)
-    # The founder calibrates first, on the initial parameters. Each peer repeats a batch of it as a self-test.
-    calibration = list(takewhile(lambda note: note["pid"] not in pids, notes))
-    hashes[0] = calibration[0]["parameters"] if calibration else ""
-    rehearsed = {note["seed"] for note in calibration}
-    published = set(hashes.values())
-    batches: dict[str, dict[str, dict[int, float]]] = defaultdict(lambda: defaultdict(dict))
-    for note in notes:
-        if (peer := pids.get(note["pid"])) is not None and note["seed"] not in rehearsed:
-            batches[note["parameters"]][note["seed"]].setdefault(peer, note["time"])
-            if peer not in history.attackers:
-                trained.expect(note["parameters"] in published, f"peer {peer} used unpublished parameters")
-    for step, applied in sorted(history.earliest("step", *HOLDING).items()):
-        computers = batches[hashes.get(step - 1, "")].values()
-        audited.expect(
-            any(sum(time < applied for time in peers.values()) > 1 for peers in computers),
-            f"step {step} was applied before any peer had recomputed another's gradient",
-        )
-    return [trained, audited]
 
 
 def archives(swarm: Swarm, history: History) -> list[Verdict]:

@@ -44,6 +44,8 @@ class Swarm:
         """`build` holds another copy of the package for the peers. The checker's commands never use it."""
         self.folder, self.directory = folder, folder / "run"
         self.witness_file = folder / "witness.jsonl"
+        self.states = folder / "states"
+        """In an archived run, the witness task keeps here all parameters that it is handed, by their hash."""
         self.build = build
         self.down: set[int] = set()
         self.crashes: list[str] = []
@@ -75,6 +77,9 @@ class Swarm:
         options = {"peers": self.founders, "task": "witness:make", "steps": steps, "attack": f"{attack}:1"}
         options |= {"scenario": scenario, "dir": self.directory}
         arguments = [f"--{name}={value}" for name, value in options.items()] + ["--archive"] * archive
+        if archive:
+            self.states.mkdir()
+            environment = (environment or {}) | {"WITNESS_STATES": str(self.states)}
         with (self.folder / "output.log").open("ab") as output:
             self._launcher = psutil.Popen(
                 [sys.executable, "-m", "swarmgrad", "local", *arguments],

@@ -4,7 +4,7 @@ import random
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from checker import stores
+from checker import gradients, stores
 from checker.history import History
 from checker.logs import check_logs
 from checker.power import Power
@@ -22,9 +22,14 @@ def conclude(swarm: Swarm) -> list[Verdict]:
         *check_logs(history),
         *stores.exports(swarm, history),
         *stores.ledgers(swarm, history),
-        *stores.witnessed(swarm, history),
+        *gradients.witnessed(swarm, history),
         stores.report(swarm, history),
     ]
+
+
+def conclude_archived(swarm: Swarm) -> list[Verdict]:
+    verdicts, history = conclude(swarm), swarm.history()
+    return [*verdicts, *stores.archives(swarm, history), gradients.signed(swarm, history)]
 
 
 def _paused(history: History, peer: int) -> bool:
@@ -129,7 +134,13 @@ def _archived(swarm: Swarm, attack: str, founders: int = 8) -> list[Verdict]:
     swarm.founders = founders
     faults = fault("restart", 3, 0.03, 1), fault("pause", 6, 0.03, 2), fault("resume", 6, 1, 2)
     swarm.start(40, attack, *faults, archive=True)
-    return [*conclude(swarm), *stores.archives(swarm, swarm.history())]
+    return conclude_archived(swarm)
+
+
+def quiet(swarm: Swarm) -> list[Verdict]:
+    """For a build that brings its own faults."""
+    swarm.start(24, "accomplice", archive=True)
+    return conclude_archived(swarm)
 
 
 def wrong_tiles(swarm: Swarm) -> list[Verdict]:

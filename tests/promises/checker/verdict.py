@@ -18,7 +18,7 @@ class Verdict:
 
     def __str__(self) -> str:
         word = "BROKEN" if self.breaches else "kept" if self.observations else "untried"
-        lines = [f"{word:8}{self.promise:16}{len(self.breaches)} of {self.observations} observations fail"]
+        lines = [f"{word:8}{self.promise:20}{len(self.breaches)} of {self.observations} observations fail"]
         return "\n".join(lines + [f"          {breach}" for breach in self.breaches[:5]])
 
 

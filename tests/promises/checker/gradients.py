@@ -1,0 +1,110 @@
+"""The promises about gradients, held against what the witness task was really asked to compute."""
+
+from collections import defaultdict
+from itertools import product, takewhile
+
+import numpy as np
+from witness import Bowl
+
+from checker.history import HOLDING, Event, History, Life, read_events
+from checker.swarm import Swarm
+from checker.verdict import Verdict
+from swarmgrad.lab.records import open_records
+
+FULL_EFFORT = 8
+
+
+class Notes:
+    """The witness task's notes, each with the peer that computed it and whose batch of which step it was."""
+
+    def __init__(self, swarm: Swarm, history: History) -> None:
+        pids, notes = swarm.pids(), read_events(swarm.witness_file)
+        # The founder calibrates first, on the initial parameters. Each peer repeats a batch as a self-test.
+        calibration = list(takewhile(lambda note: note["pid"] not in pids, notes))
+        rehearsed = {note["seed"] for note in calibration}
+        self.hashes = history.hashes | {0: calibration[0]["parameters"] if calibration else ""}
+        with open_records(swarm.directory) as records:
+            # A newcomer's place in the ledger need not be its folder's number, but it is below their count.
+            batches = {
+                records.run.batch_seed(step, place).hex(): {"step": step, "place": place}
+                for step, place in product(range(1, history.last_step + 3), range(max(pids.values()) + 1))
+            }
+        self.all = [
+            note | {"peer": pids[note["pid"]]} | batches.get(note["seed"], {"step": 0, "place": None})
+            for note in notes
+            if note["pid"] in pids and note["seed"] not in rehearsed
+        ]
+        self._founders = history.founders
+
+    def of(self, life: Life) -> list[Event]:
+        return [note for note in self.all if note["pid"] == life.start["pid"]]
+
+    def on_state(self, note: Event) -> bool:
+        return note["parameters"] == self.hashes.get(note["step"] - 1)
+
+    def place(self, life: Life) -> int | None:
+        """A founder's is its number. A newcomer's is that of the batches it computes most."""
+        places = [note["place"] for note in self.of(life)]
+        if life.peer < self._founders:
+            return life.peer
+        newcomers = [place for place in places if place is not None and place >= self._founders]
+        return max(set(newcomers), key=newcomers.count, default=None)
+
+
+def _step_at(life: Life, time: float) -> int | None:
+    steps = [event["step"] for event in life.of(*HOLDING, "loaded") if event["time"] <= time]
+    return steps[-1] if steps else None
+
+
+def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
+    """Honest peers contribute and audit only on published states, and each step waits for a recomputation.
+
+    The one exception is a peer's own next batch, while the step before it is undecided. If that step
+    turns out otherwise, the peer must compute the batch again before it contributes.
+    """
+    trained, ahead, audited = Verdict("trains-on-state"), Verdict("only-ahead"), Verdict("gradient-audit")
+    notes = Notes(swarm, history)
+    for life in history.each_life():
+        mine, place = notes.of(life), notes.place(life)
+        for note in mine:
+            if not notes.on_state(note):
+                ahead.expect(
+                    note["place"] == place and _step_at(life, note["time"]) == note["step"] - 2,
+                    f"peer {life.peer} used unpublished parameters, and not to look ahead: {note}",
+                )
+        for event in life.of("computed"):
+            batch = event["step"], place
+            tries = [n for n in mine if (n["step"], n["place"]) == batch and n["time"] <= event["time"]]
+            trained.expect(
+                tries and notes.on_state(tries[-1]),
+                f"peer {life.peer}'s gradient for step {event['step']} is not from the published parameters",
+            )
+    computers: dict[int, dict[int, dict[int, float]]] = defaultdict(lambda: defaultdict(dict))
+    for note in filter(notes.on_state, notes.all):
+        computers[note["step"]][note["place"]].setdefault(note["peer"], note["time"])
+    for step, applied in sorted(history.earliest("step", *HOLDING).items()):
+        audited.expect(
+            any(sum(time < applied for time in peers.values()) > 1 for peers in computers[step].values()),
+            f"step {step} was applied before any peer had recomputed another's gradient",
+        )
+    return [trained, ahead, audited]
+
+
+def signed(swarm: Swarm, history: History) -> Verdict:
+    """Each honest input that was used is, byte for byte, its batch's gradient on the published parameters."""
+    verdict, hashes = Verdict("signs-its-gradient"), Notes(swarm, history).hashes
+    with open_records(swarm.directory) as records:
+        for step in records.steps():
+            state = hashes[step.step - 1]
+            parameters = np.fromfile(swarm.states / state, np.float32)
+            for part in step.slices:
+                for given in part.inputs:
+                    if given.peer not in history.attackers:
+                        seed = records.run.batch_seed(step.step, given.peer)
+                        share = np.float32(step.view.effort(given.peer) / FULL_EFFORT)
+                        right = step.codec.encode(Bowl.slope(parameters, seed) * share, seed)[part.column]
+                        verdict.expect(
+                            bytes(given.packed) == bytes(right) and given.statement.state_hash.hex() == state,
+                            f"peer {given.peer} signed another gradient for step {step.step}",
+                        )
+    return verdict
