@@ -234,7 +234,8 @@ PyMODINIT_FUNC PyInit__kernels(void) {
     builds[build_count++] = &scalar_kernels;
     builds[build_count++] = &vector128_kernels;
 #ifdef __x86_64__
-    if (__builtin_cpu_supports("avx2")) builds[build_count++] = &avx2_kernels;
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
+        builds[build_count++] = &avx2_kernels;
     if (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512bw") &&
         __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl")) {
         builds[build_count++] = &avx512_kernels;

@@ -22,7 +22,12 @@ INLINE Floats butterflies(Floats values, int distance) {
     Floats partners;
     UNROLLED_FOR(int i = 0; i < WIDTH; i++) partners[i] = values[i ^ distance];
     Words upper = (Words)((lane_numbers(0) & (uint32_t)distance) != 0);
+#ifdef MULTIPLY_ADD
+    /* A product with 1 or -1 is exact, so fusing it changes no byte. */
+    return MULTIPLY_ADD(values, (Floats)(float_bits(1) | upper << 31), partners);
+#else
     return partners + (Floats)((Words)values ^ upper << 31);
+#endif
 }
 
 INLINE void hadamard(float *block) {

@@ -133,6 +133,9 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, bool 
         restore_run(&update->aggregate, run, values);
         const float *weights = update->before + start;
         int64_t trained = run_length(layout, start, update->trainable);
+        if (trained) fetch_ahead(update->moments + start, 2048, sizeof values);
+        if (moves_weights) fetch_ahead(weights, 2048, sizeof values);
+        if (moves_weights) fetch_ahead(update->after + start, 2048, sizeof values);
         if (trained && update->adamw) {
             adamw(rates, values, trained, weights, update->moments + start, draw(key, (uint64_t)run),
                   moves_weights, moves_moments);
