@@ -40,7 +40,8 @@ was 13.2 bytes per parameter, with one array serving as both gradient and parame
 
 - Hashing each chunk of parameters while it is in cache could save 2.8 ms (8.4 against 11.2). But BLAKE3 lives in
   another library, so it would take the GIL 320 times a step, and a busy event loop can hold it 5 ms each time.
-- Prefetching the optimizer's three arrays changed nothing. Prefetching did help the encoder, and clipping, where a
+  [Larger pieces](data-path.md#hashing-in-cache) later made it pay.
+- Prefetching the optimizer's three arrays changed nothing then. It did help the encoder, and clipping, where a
   quarter of the second pass waited for the first byte of a block.
 
 The hash is now a fifth of the cost, and the slice grows with rows/columns.

@@ -29,6 +29,11 @@ so the rates say little about a disk that is limited by its bandwidth.
 The store's rows include creating its database. `fallocate` gains no throughput. `O_DIRECT` saves CPU but is
 slower, needs a copy into aligned memory that the table leaves out, and sends every later read to the disk.
 
+A later trial had 64 processes write one 5 MB aggregate each at the same moment, as in a step, with the copy
+included. Through the page cache that took 0.13 to 0.19 s and 2.2 ms of CPU each. With `O_DIRECT` it took 0.21 to
+0.28 s, and 4.4, 2.9 or 2.1 ms with an aligned buffer of 256 KB, 1 MB or 6 MB. Peers now
+[preview the step](data-path.md#previewing-a-step) during that wait.
+
 Overwriting has a trap. If the rename that retired a pack is not yet durable, a power cut brings back its
 name with half of another pack's data. A spare is therefore used only after some later write has synced the
 directory, which costs no extra fsync.
