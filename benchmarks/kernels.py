@@ -1,4 +1,4 @@
-"""The CPU time of one peer's arithmetic in one step: an encode, two tiles, a slice and an apply.
+"""The CPU time of one peer's arithmetic in one step: an encode, two tiles, a slice and a preview.
 
     python benchmarks/kernels.py --floats 10000000 --rows 21 --columns 6 --processes 32
 
@@ -18,7 +18,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
-STEP = {"encode": 1, "tile": 2, "slice": 1, "apply": 1}
+STEP = {"encode": 1, "tile": 2, "slice": 1, "preview": 1}
 """How often a peer makes each call in a step."""
 RADIUS = 1e9
 
@@ -30,17 +30,24 @@ def run_peer(args: argparse.Namespace, start: Barrier) -> dict[str, list[float]]
         _kernels.use_build(args.build)
     codec = Codec(args.floats, args.columns, Precision(*map(int, args.bits)))
     gradient = np.random.default_rng(0).standard_normal(args.floats, np.float32)
-    model = Model(OptimizerSpec(), args.floats, gradient.copy())
+    model, twin = (Model(OptimizerSpec(), args.floats, gradient.copy()) for _ in range(2))
     inputs = [codec.encode(gradient, b"%d" % peer)[0] for peer in range(args.columns)]
     tiles = [codec.tile(0, inputs, RADIUS, b"%d" % row).data for row in range(args.rows)]
     weights = [args.columns] * args.rows
     slices = [bytearray(codec.slice(0, tiles, weights, RADIUS, b"").data) for _ in range(args.columns)]
-    model.apply(codec, slices, RADIUS)
+    spare = gradient.copy()
+
+    def preview() -> None:
+        nonlocal spare
+        ahead, spare = model.preview(codec, slices, RADIUS, spare), model.parameters
+        model.adopt(ahead)
+
     calls = {
         "encode": lambda: codec.encode(gradient, b""),
         "tile": lambda: codec.tile(0, inputs, RADIUS, b""),
         "slice": lambda: codec.slice(0, tiles, weights, RADIUS, b""),
-        "apply": lambda: model.apply(codec, slices, RADIUS),
+        "preview": preview,
+        "apply": lambda: twin.apply(codec, slices, RADIUS),
         "hash alone": model.state_hash,
         "gap": lambda: codec.gap(0, codec.take(0, gradient), inputs[0], b"0"),
     }
