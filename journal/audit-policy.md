@@ -111,11 +111,78 @@ measurable, and is the only thing tried that takes the first lone liar to a tent
 For a group, keeping lies out already gives a fifteenth of the yardstick's drift. Replay is the thing to build if
 the first liar's ten steps matter, as they may for a backdoor.
 
+## A second pass
+
+The first lone liar still got 11.4 lies, later ones 6.0 to 7.8 where gradients take most of a step, and a liar in one
+slice of five about 50. Figures below are from the simulator with 100 peers unless they say otherwise.
+
+**Withdrawing a proposal** (commit 78f7300). An accusation missed its step by about 10 ms, so the lie that was found
+was committed anyway. Waiting longer for audits would slow every step. But the votes take time too, and a leader that
+hears an accusation meanwhile can resign, at no cost to a calm swarm. Lies once audited fell from 1.12 to 0.43
+(36 peers). The first draft had a hole: a false accuser could tell the leader alone, and end a round at no risk. So
+the leader now carries the accusation into the ledger itself.
+
+**Idle processors, always** (commit 06838dd). With 30% of idle peers auditing, the first lone liar got 3.6 ± 0.4. That
+is 28% of all gradients computed, though only a few percent of the processors' time. We took it back for swarms of 100
+or more: the limit is on gradients, and a peer on a shared machine is less idle than it thinks. Smaller swarms keep it.
+
+**Sampling without replacement** was tried again in the model, with the whole budget of 1/7 and withdrawals:
+
+| Policy | Together | First, alone | In turn |
+|---|---|---|---|
+| independent draws, 13% (chosen) | 0.8 | 8.8 | 2.1 |
+| independent draws, 1/7 | 0.7 | 7.9 | 2.0 |
+| public wards | 0.6 | 5.1 | 1.3 |
+| a secret rota | 0.7 | 4.7 | 1.2 |
+| the rota, with an eighth of its audits independent, so that no lie is free | 0.7 | 5.0 | 1.1 |
+| the same, against a liar that learns its turn | 4.5 | **65** | **17** |
+
+So a rota meets the target of 5 against a liar that looks away. But a liar learns its turn the first time that an ally
+audits it, or serves its input to an auditor, and need only tell the truth until then. Seven times the lies for an
+attacker who thinks is too much to pay for half the lies of one who does not.
+
+**Secret collisions** would beat the bound of 7.3. If each peer drew its batch in secret from a pool, two that drew the
+same would check *each other*, and an eighth of waste would cover a fifth of the gradients: 3.8 lies. But an ally that
+sees a slice can tell which batch it is, so a liar that sends last knows whether it is safe. That takes a round of
+commitments before every step, and duplicates would count twice. Not built.
+
+**Watch.** A conviction now raises the drawn share to 20%, which costs a compute-bound swarm 9% of its gradients and
+took liars in turn from 7.8 to 2.9. A sham case does not, or false accusers would cost over a tenth of goodput. The
+price is 6.6 lies after a sacrifice there. Idle peers on watch audit at 60%:
+
+| Idle peers on watch | Lies, in turn | 64 real peers x 10M floats with `drift:3`, two runs: CPU-s a step | Gradients/s |
+|---|---|---|---|
+| 35% | 2.4 ± 0.2 | 0.186, 0.167 | 61, 71 |
+| 60% (chosen) | 1.8 ± 0.2 | 0.172, 0.187 | 78, 69 |
+
+Only 60% reaches a tenth of the yardstick's 20.6. Its cost was lost in the noise of a busy machine, over 22 steps of
+which many were on alert.
+
+**Benching until the verdict** looked necessary: after a sacrifice, 4.0 lies came after the first audit. The cause was
+elsewhere. Examiners had never heard from a distant accuser, took it for silent and asked it last for the exhibit, so
+the three blocks of benching ran out. With that mended it is 2.2, and honest peers are benched no longer than before.
+
+**Every slice.** An auditor has the whole gradient, and lacked only the target's other inputs. Once the plan is out it
+asks two members of each other column for the planned tile's header, and the owner for the input. Asking earlier would
+show who is safe while tiles are still open. It costs a packed gradient to download and a whole one to hold, so not all
+auditors do it. Beyond 100 peers an auditor has the links only for targets in its own row. With 128 peers, 13% of
+gradients and 5.2% of slices are then checked at each step, against 1.9% of slices with one column each.
+
+## Why undoing is not the default
+
+An audit's chance does not depend on when a lie is told. So a liar that lies once in every window of W steps expects
+(1 - p) / p lies before the first is found, as a steady one does, and every one of them is older than W by then. With
+p = 0.107 that is 8.3. Replay over 32 steps would cut a *steady* first liar to 0.2, and a patient one by nothing. It needs
+only 300 steps of patience. Keeping the found lie out, which withdrawal does, is all that a bounded undo could add.
+
+An unbounded undo needs every input ever sent, which is n times the ledger's aggregates. And a tenth of the yardstick by
+audits alone needs p = 0.32, or 31% of all compute. So for the first liar the target cannot be met inside the budget.
+What can be had is the coalition's total: 15 liars leave a tenth of the yardstick if they start together, or in turn
+where processors are idle. Liars that wait out each watch of 8,192 blocks get the first liar's figure each.
+
 ## What the counts hide
 
-- An auditor compares only its own column's slice. A liar in one slice of C is audited C times less often: its
-  total of false slices is the same, but all land in one place. This showed up as a backdoor, confined to 8 floats,
-  that was still in every step of an 8-step run with 100 peers.
-- A gap under three times the ban threshold is not gross, so it brings no veto, alert or volunteers, and a
-  suspension ends. On a transformer a small bias therefore gets several times as many lies as on an exact task, and
-  with ReLU it is never caught. docs/robustness.md has the figures.
+- A gap under three times the ban threshold is not gross, so it brings no veto, alert or watch, and a suspension ends. On
+  a transformer a small bias therefore gets several times as many lies as on an exact task. docs/robustness.md has the
+  figures.
+- A calm swarm with idle processors and a model over 2M floats still checks one slice for each audit, to save memory.

@@ -17,7 +17,7 @@ All figures are from `benchmarks/steering.py --steps 500`: 20 peers, 3 attackers
 | the same, but a part of a batch counts for that part | 0.091 | still the best of eight |
 | whole batches only | 0 by definition | a slow machine would never contribute |
 | a size announced one step ahead, and batches seeded by the last state hash | not built | see below |
-| **a size in the ledger, which lasts, and a part counts for that part** | CHERRY | |
+| **a size in the ledger, which lasts, and a part counts for that part** | **0.008** ± 0.005, foreseeing 16 steps; 0.007 for 2 | |
 
 **Hiding the batch.** Seeds come from (run, step, peer), so a peer knows all its batches from the start, and
 yesterday's parameters predict tomorrow's gradient well. Announcing one step ahead would therefore change nothing
