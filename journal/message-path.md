@@ -60,6 +60,11 @@ it gets a core, and jobs and timers cause half of its wake-ups.
 On an idle machine, three alternating pairs of runs gave 121, 108 and 98 ms without the first and third of
 these, and 97, 96 and 90 with them. The first and last of those three also had the scheduler settings above.
 
+**The target is missed.** Against 85ecfec, with all other changes since then included, four alternating pairs
+gave 114, 100, 100 and 119 ms before, and 93, 92, 100 and 103 after. The first pair was a warm-up, and in the last
+the host was busy. The table's 70.5 is from another machine, in a run whose slower steps left cores idle, so it
+serves only to compare the variants.
+
 ## Signatures that cannot be skipped
 
 An authenticated link shows who sent a tile, but only a signature shows it to a jury.
