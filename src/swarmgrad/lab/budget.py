@@ -34,8 +34,8 @@ def check_memory(peers: int, floats: int) -> None:
 
 
 def claim_descriptors(peers: int) -> None:
-    """The launcher holds a port for each peer, and a peer may link to all. Peers inherit the limit."""
-    needed, (soft, hard) = 2 * peers + DESCRIPTORS, resource.getrlimit(resource.RLIMIT_NOFILE)
+    """The launcher holds two sockets for each peer, and a peer may link to all. Peers inherit the limit."""
+    needed, (soft, hard) = 3 * peers + DESCRIPTORS, resource.getrlimit(resource.RLIMIT_NOFILE)
     for limit in (hard, needed):
         with suppress(ValueError, OSError):
             if limit > soft != resource.RLIM_INFINITY:

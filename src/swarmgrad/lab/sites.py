@@ -4,13 +4,14 @@ import random
 import secrets
 import socket
 from collections.abc import Sequence
+from contextlib import ExitStack, suppress
 from typing import Protocol
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 
 LOOPBACK_PORTS = range(16384, 32768)
-"""Below the ports that the system gives to outgoing connections."""
+"""Below the ports that most systems give to outgoing connections."""
 SPREAD_PORTS = range(10000, 16384)
 
 
@@ -37,7 +38,8 @@ class Loopback:
     linger_seconds = 0.0
 
     def __init__(self) -> None:
-        self._claims: dict[int, socket.socket] = {}
+        self._ports: dict[int, int] = {}
+        self._claims = ExitStack()
         self._candidates = iter(random.sample(LOOPBACK_PORTS, len(LOOPBACK_PORTS)))
 
     def holds(self, number: int) -> bool:
@@ -48,29 +50,30 @@ class Loopback:
 
     def address(self, number: int, before: str = "") -> str:
         """The address from `before` if its port is free."""
-        if number not in self._claims and not (before and self._claim(number, int(before.split(":")[-1]))):
+        if number not in self._ports and not (before and self._claim(number, int(before.split(":")[-1]))):
             while not self._claim(number, port := next(self._candidates, 0)):
                 if not port:
                     raise UserError("this machine has too few free ports: use fewer peers")
-        return f"{self.listen_host}:{self._claims[number].getsockname()[1]}"
+        return f"{self.listen_host}:{self._ports[number]}"
 
     def _claim(self, number: int, port: int) -> bool:
-        """Holding the UDP port keeps other launchers off the TCP port, even while its peer is down."""
+        """The UDP port keeps other launchers off the TCP port, even while its peer is down.
+
+        The TCP port stays bound too: its peer can still take it, and an outgoing link cannot.
+        """
         if not port:
             return False
-        claim = socket.socket(type=socket.SOCK_DGRAM)
-        try:
-            claim.bind((self.listen_host, port))
-            socket.create_server((self.listen_host, port)).close()
-        except OSError:
-            claim.close()
-            return False
-        self._claims[number] = claim
-        return True
+        with ExitStack() as held, suppress(OSError):
+            held.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind((self.listen_host, port))
+            reserved = held.enter_context(socket.socket())
+            reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reserved.bind((self.listen_host, port))
+            self._claims.push(held.pop_all())
+            self._ports[number] = port
+        return number in self._ports
 
     def close(self) -> None:
-        for claim in self._claims.values():
-            claim.close()
+        self._claims.close()
 
 
 class Spread:
