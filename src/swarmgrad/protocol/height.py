@@ -271,6 +271,9 @@ class Height:
         self._pacemaker.check_round(sitting_out, resigned=self._resigned == stage.round)
         self._leader.review()
         self.agreement.review(may_vote=may_vote)
+        if stage.scope.open:
+            # My prevote starts a new wait. Left untimed in calm steps, it would get a first guess's patience.
+            self._pacemaker.expect(self._awaited(), self._cell.worked)
         if candidate and stage.scope.open and self._doubts_model(candidate):
             services.distrust()
 
