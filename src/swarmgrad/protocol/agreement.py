@@ -53,6 +53,8 @@ class Agreement:
         """The last round in which I may have voted for each block."""
         self.candidate: Candidate | None = None
         self.decided: Certified | None = None
+        self.divided_round = -1
+        """The last round whose leader has proposed two blocks."""
 
     @property
     def promises(self) -> Promises:
@@ -95,7 +97,11 @@ class Agreement:
         if signed.signer != stage.view.leader(proposal.round) or proposal.round > stage.round:
             return
         stage.verify(signed, proposal)
-        if proposal.round < stage.round or self.candidate:
+        if proposal.round < stage.round:
+            return
+        if self.candidate:
+            if subject != self.candidate.subject:
+                self._on_rival(self.candidate.signed, signed)
             return
         block, after = decode_block(proposal.block), ledger.extend(stage.view, proposal.block)
         if proof := proposal.justification:
@@ -110,6 +116,17 @@ class Agreement:
         stage.mark("proposal")
         stage.router.spread(signed.signer, signed)
         self._on_change()
+
+    def _on_rival(self, first: Signed, second: Signed) -> None:
+        """Two proposals split the votes. Whoever sees both tells others, so that all give up at once."""
+        stage = self._stage
+        if self.divided_round < stage.round:
+            self.divided_round = stage.round
+            witnesses = stage.ctx.some_links(3)
+            for signed in first, second:
+                stage.ctx.send(witnesses, signed)
+            stage.router.spread(second.signer, second)
+            self._on_change()
 
     def on_certified(self, certified: Certified) -> None:
         stage, phase = self._stage, certified.phase

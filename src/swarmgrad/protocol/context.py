@@ -21,6 +21,8 @@ from swarmgrad.protocol.view import View
 
 R = TypeVar("R")
 NOBODY = PeerId(-1)
+STRIKE, MAX_STRIKES = 2, 6
+"""Being late adds this many points and being in time takes one off, so that alternating does not pay."""
 
 
 @dataclass(frozen=True)
@@ -69,7 +71,7 @@ class Context:
         self.heard: dict[PeerId, int] = {}
         """The height at which each peer last sent me anything."""
         self.strikes: Counter[tuple[str, PeerId]] = Counter()
-        """How many times in a row a peer was late for a duty."""
+        """Points against a peer for being late with a duty."""
         self.forgers: set[PeerId] = set()
         self.nonce = derive("nonce", options.secret)[:8]
         self.timers: list[tuple[float, int, Scope, Callable[[], None]]] = []
@@ -114,6 +116,17 @@ class Context:
         """Random linked peers, of which those heard from lately come first."""
         peers = self.random.sample(sorted(self.links), min(3 * count, len(self.links)))
         return sorted(peers, key=lambda peer: not self.is_lively(peer))[:count]
+
+    def strike(self, duty: str, peer: PeerId) -> None:
+        self.strikes[duty, peer] = min(self.strikes[duty, peer] + STRIKE, MAX_STRIKES)
+
+    def forgive(self, duty: str, peer: PeerId, *, struck: bool = False) -> None:
+        """`struck` also takes back a strike that was given before the peer's time was up."""
+        if (left := self.strikes.pop((duty, peer), 0) - 1 - STRIKE * struck) > 0:
+            self.strikes[duty, peer] = left
+
+    def is_tardy(self, duty: str, peer: PeerId) -> bool:
+        return self.strikes[duty, peer] > STRIKE
 
     def is_lively(self, peer: PeerId) -> bool:
         return peer in self.links and self.heard.get(peer, -2) >= self.view.height - 1

@@ -93,7 +93,7 @@ class Fetcher:
                 size = self._bulk_bytes - pull.asked_after if pull.bulk else blob.size
                 seconds_per_byte = (self._ctx.now - pull.asked_at) / (size + (1 << 18))
                 self._ctx.pace.record("bulk" if pull.bulk else "fetch", seconds_per_byte)
-                self._ctx.strikes.pop(("fetch", sender), None)
+                self._ctx.forgive("fetch", sender, struck=pull.timeouts > 0)
             if pull.scope.open and blob.size in pull.size:
                 pull.then(blob)
 
@@ -117,7 +117,7 @@ class Fetcher:
                 if pull.source is not None and delay:
                     if pull.bulk and self._ctx.now < pull.asked_at + self.bulk_patience():
                         return pull.scope.after(delay, fire)
-                    self._ctx.strikes["fetch", pull.source] += 1
+                    self._ctx.strike("fetch", pull.source)
                     pull.timeouts += 1
                 self._ask(pull)
             return None

@@ -2,10 +2,9 @@
 
 from collections.abc import Callable, Iterable
 
-from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.context import STRIKE, Context, Scope
 from swarmgrad.protocol.run import PeerId
 
-STRIKES = 2
 JITTER_SECONDS = 0.04
 MOST = 0.8
 
@@ -35,8 +34,9 @@ class Gather:
         self.closed = False
         reachable = [peer for peer in peers if peer not in ctx.down]
         tardy = sorted(
-            (p for p in reachable if p != ctx.me and self._strikes(p) >= STRIKES), key=self._strikes
+            (p for p in reachable if p != ctx.me and self._strikes(p) > STRIKE), key=self._strikes
         )
+        self._expected = set(reachable)
         self._missing = set(reachable).difference(tardy[::-1][: (len(reachable) + 1) // 3])
         self._others = len(self._missing - {ctx.me})
         scope.after(0, self._review)
@@ -52,13 +52,14 @@ class Gather:
 
     def arrive(self, peer: PeerId) -> None:
         """Also call this after the close: it is how a tardy peer is found punctual again."""
-        if self._deadline is None or self._ctx.now <= self._deadline:
-            self._ctx.strikes.pop((self._duty, peer), None)
+        if peer not in self._arrived and (self._deadline is None or self._ctx.now <= self._deadline):
+            self._ctx.forgive(self._duty, peer, struck=self.closed)
         self._arrived.add(peer)
         self._missing.discard(peer)
         self._review()
 
     def excuse(self, peer: PeerId) -> None:
+        self._expected.discard(peer)
         if peer in self._missing:
             self._missing.remove(peer)
             self._others -= peer != self._ctx.me
@@ -95,6 +96,6 @@ class Gather:
             self._missing.clear()
             return
         self.closed = True
-        for peer in self._missing:
-            self._ctx.strikes[self._duty, peer] += 1
+        for peer in self._expected - self._arrived:
+            self._ctx.strike(self._duty, peer)
         self._then()

@@ -268,7 +268,8 @@ class Height:
         if stage.doomed or len(self._proposed_in - {stage.round}) >= ledger.REDRAW_ROUND:
             self._leader.give_up()
         sitting_out = services.census.sitting_out(stage.round) | (set() if may_vote else {stage.ctx.me})
-        self._pacemaker.check_round(sitting_out, resigned=self._resigned == stage.round)
+        forfeit = stage.round in (self._resigned, self.agreement.divided_round)
+        self._pacemaker.check_round(sitting_out, forfeit=forfeit)
         self._leader.review()
         self.agreement.review(may_vote=may_vote)
         if stage.scope.open:

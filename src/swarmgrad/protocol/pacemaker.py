@@ -110,13 +110,13 @@ class Pacemaker:
         silent = unseen and leader != ctx.me and not ctx.is_lively(leader)
         return self._lost(leader) or (stage.round == 0 and silent)
 
-    def check_round(self, sitting_out: set[PeerId], *, resigned: bool) -> None:
+    def check_round(self, sitting_out: set[PeerId], *, forfeit: bool) -> None:
         """A round that cannot succeed gets no timeout: its leader, a column or a quorum is missing."""
         stage, ctx = self._stage, self._stage.ctx
         if self._collector is not None:
             if self._lost(self._collector) and not self._lost(self._collectors()[0]):
                 self._wish()
-        elif resigned or self._leaderless() or (stage.round < REDRAW_ROUND and stage.doomed):
+        elif forfeit or self._leaderless() or (stage.round < REDRAW_ROUND and stage.doomed):
             self._wish()
         elif sitting_out:
             known = stage.grid.voters & {ctx.me, *ctx.links, *ctx.down}

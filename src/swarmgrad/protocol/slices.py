@@ -16,6 +16,7 @@ class Slices:
         self._stage = stage
         self.offers: dict[int, bytes] = {}
         self._pushes: Counter[int] = Counter()
+        self._awaited: set[int] = set()
 
     def _from_owner(self, sender: PeerId, column: int) -> bool:
         grid = self._stage.grid
@@ -32,7 +33,7 @@ class Slices:
             if self._pushes[push.column] <= PUSHES_PER_COLUMN:
                 stage.ctx.hold(blob, stage.height)
             if self.offers.setdefault(push.column, blob.digest) == blob.digest:
-                stage.ctx.strikes.pop(("push", sender), None)
+                stage.ctx.forgive("push", sender, struck=push.column in self._awaited)
 
     def hint(self, column: int, digest: bytes) -> tuple[list[PeerId], float]:
         """Who else may have a slice that a proposal names, and how long its usual source deserves."""
@@ -43,8 +44,9 @@ class Slices:
         sources = makers if len(makers) > 1 else grid.column_members[stage.column]
         if column == stage.column:
             return sources, JITTER_SECONDS + stage.elapsed / 2
-        unreliable = not ctx.is_lively(owner) or ctx.strikes["push", owner] >= 2
-        ctx.strikes["push", owner] += 1
+        unreliable = not ctx.is_lively(owner) or ctx.is_tardy("push", owner)
+        ctx.strike("push", owner)
+        self._awaited.add(column)
         if unreliable or self.offers.get(column, digest) != digest:
             return sources, 0
         return sources, JITTER_SECONDS + stage.elapsed / (2 if column in self.offers else 3)

@@ -77,7 +77,7 @@ class TileOwner:
         if self._attested or not untried:
             return
         for late in self._asked:
-            ctx.strikes["attest", late] += 1
+            ctx.strike("attest", late)
         auditor = min(untried, key=self._unreliability)
         self._asked[auditor] = ctx.now
         stage.post([auditor], Inspect(stage.height, tile), bundle)
@@ -93,7 +93,7 @@ class TileOwner:
         stage, ctx = self._stage, self._stage.ctx
         if self._tile and attestation.tile == self._tile.digest and signed.signer in self._asked:
             stage.verify(signed, attestation)
-            ctx.strikes.pop(("attest", signed.signer), None)
+            ctx.forgive("attest", signed.signer, struck=len(self._asked) > 1)
             if not self._attested:
                 self._attested = True
                 ctx.pace.record("attest", ctx.now - self._asked[signed.signer])
