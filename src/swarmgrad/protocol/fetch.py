@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.blocks import MAX_BLOCK_BYTES
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.jobs import CHUNK_BYTES, ReadBlobs
 from swarmgrad.protocol.messages import Give, Lack, Want
@@ -198,6 +199,12 @@ class Server:
             self._since = self._ctx.now
         self._served[peer, what] += 1
         return self._served[peer, what] <= REPEATS
+
+    def allow_page(self, peer: PeerId, start: int) -> bool:
+        """A page of the ledger counts like a blob of the largest size that it may have."""
+        allowed = self._has_ration(peer) and self.allow(peer, b"page" + start.to_bytes(8))
+        self._spent[peer] += allowed * MAX_BLOCK_BYTES
+        return allowed
 
     def want(self, sender: PeerId, digest: bytes) -> None:
         ctx = self._ctx

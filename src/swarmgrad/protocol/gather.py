@@ -33,9 +33,7 @@ class Gather:
         self._arrived: set[PeerId] = set()
         self.closed = False
         reachable = [peer for peer in peers if peer not in ctx.down]
-        tardy = sorted(
-            (p for p in reachable if p != ctx.me and self._strikes(p) > STRIKE), key=self._strikes
-        )
+        tardy = sorted((p for p in reachable if p != ctx.me and self._strikes(p) > STRIKE), key=self._strikes)
         self._expected = set(reachable)
         self._missing = set(reachable).difference(tardy[::-1][: (len(reachable) + 1) // 3])
         self._others = len(self._missing - {ctx.me})

@@ -117,7 +117,8 @@ class Inbox:
             if status.mode == "hello" or status.height > mine:
                 self._sync.say("tell", [sender])
             if status.mode != "hello" and status.height < mine:
-                self._sync.send_commits(sender, status.height)
+                if status.height + 1 == mine or self._services.server.allow_page(sender, status.height):
+                    self._sync.send_commits(sender, status.height)
             elif status.mode == "follow":
                 self._sync.add_follower(sender)
             elif status.height == mine and (height := self._height()):
