@@ -5,7 +5,8 @@ from checker import trials
 from checker.swarm import Swarm
 from checker.verdict import broken
 
-ALWAYS = {"same-state", "two-thirds", "progress", "export", "verify", "trains-on-state", "gradient-audit"}
+ALWAYS = {"same-state", "two-thirds", "progress", "export", "verify"}
+WITNESSED = {"trains-on-state", "gradient-audit"}
 ARCHIVED = {"tile-audit", "shift", "signs-its-gradient"}
 TRIED = {
     trials.signals: {"saved-steps", "durable", "pause-says-why", "status-says-why"},
@@ -15,6 +16,11 @@ TRIED = {
     trials.disks: {"saved-steps", "durable"},
     trials.churn: {"saved-steps"},
     trials.power_cuts: {"saved-steps", "durable", "on-disk"},
+    trials.striped_power_cuts: {"saved-steps", "durable", "on-disk"},
+    trials.striped_disks: {"saved-steps", "durable"},
+    trials.slow_machine: {*ARCHIVED, "effort"},
+    trials.local_steps: {"tile-audit", "shift", "ban-evidence"},
+    trials.storm: {*ARCHIVED, "no-honest-ban", "ban-evidence"},
     trials.wrong_tiles: {*ARCHIVED, "ban-evidence"},
     trials.wrong_gradients: {*ARCHIVED, "ban-evidence"},
     trials.shared_seats: {*ARCHIVED, "ban-evidence"},
@@ -29,4 +35,5 @@ def test_promises_are_kept(trial, tmp_path):
         verdicts = trial(swarm)
     print(*verdicts, sep="\n")
     assert not broken(verdicts)
-    assert {verdict.promise for verdict in verdicts if verdict.observations} >= ALWAYS | TRIED[trial]
+    due = ALWAYS | TRIED[trial] | (set() if trial is trials.local_steps else WITNESSED)
+    assert {verdict.promise for verdict in verdicts if verdict.observations} >= due

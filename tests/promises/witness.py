@@ -17,20 +17,21 @@ from swarmgrad.tasks import Setup, Task, task_factory
 FLOATS = 20_000
 
 
-def _uniform(seed: bytes) -> np.ndarray:
-    return np.frombuffer(blake3(seed).digest(length=FLOATS), np.int8).astype(np.float32) / np.float32(128)
+def _uniform(seed: bytes, floats: int) -> np.ndarray:
+    return np.frombuffer(blake3(seed).digest(length=floats), np.int8).astype(np.float32) / np.float32(128)
 
 
 class Bowl(Task):
     bit_reproducible = True
-    bottom = _uniform(b"bottom")
+
+    def __init__(self, floats):
+        self.bottom = _uniform(b"bottom", floats)
 
     def initial(self):
-        return np.zeros(FLOATS, np.float32)
+        return np.zeros_like(self.bottom)
 
-    @classmethod
-    def slope(cls, parameters, seed):
-        return parameters - cls.bottom + _uniform(seed)
+    def slope(self, parameters, seed):
+        return parameters - self.bottom + _uniform(seed, len(parameters))
 
     def gradient(self, parameters, seed, share):
         line = {
@@ -38,6 +39,7 @@ class Bowl(Task):
             "pid": os.getpid(),
             "parameters": blake3(parameters.tobytes()).hexdigest(),
             "seed": seed.hex(),
+            "share": share,
             "time": time.time(),
         }
         with open(os.environ["WITNESS_FILE"], "a") as file:
@@ -54,4 +56,4 @@ class Bowl(Task):
 
 @task_factory
 def make(setup: Setup) -> Task:
-    return Bowl()
+    return Bowl(setup.options.get("floats", FLOATS))

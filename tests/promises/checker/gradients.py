@@ -11,7 +11,7 @@ from checker.swarm import Swarm
 from checker.verdict import Verdict
 from swarmgrad.lab.records import open_records
 
-FULL_EFFORT = 8
+FULL_EFFORT, SETTLING_BLOCKS = 8, 64
 
 
 class Notes:
@@ -76,7 +76,7 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
             batch = event["step"], place
             tries = [n for n in mine if (n["step"], n["place"]) == batch and n["time"] <= event["time"]]
             trained.expect(
-                tries and notes.on_state(tries[-1]),
+                tries and notes.on_state(tries[-1]) and tries[-1]["share"] == event["effort"] / FULL_EFFORT,
                 f"peer {life.peer}'s gradient for step {event['step']} is not from the published parameters",
             )
     computers: dict[int, dict[int, dict[int, float]]] = defaultdict(lambda: defaultdict(dict))
@@ -102,9 +102,33 @@ def signed(swarm: Swarm, history: History) -> Verdict:
                     if given.peer not in history.attackers:
                         seed = records.run.batch_seed(step.step, given.peer)
                         share = np.float32(step.view.effort(given.peer) / FULL_EFFORT)
-                        right = step.codec.encode(Bowl.slope(parameters, seed) * share, seed)[part.column]
+                        right = step.codec.encode(
+                            Bowl(len(parameters)).slope(parameters, seed) * share, seed
+                        )[part.column]
                         verdict.expect(
                             bytes(given.packed) == bytes(right) and given.statement.state_hash.hex() == state,
                             f"peer {given.peer} signed another gradient for step {step.step}",
                         )
+    return verdict
+
+
+def efforts(swarm: Swarm) -> Verdict:
+    """Nobody's part of a batch is used unless the ledger had it, and none grows soon after a change."""
+    verdict, last = Verdict("effort"), {}
+    with open_records(swarm.directory) as records:
+        for step in records.steps():
+            for given in (given for part in step.slices for given in part.inputs):
+                peer, effort, due = given.peer, given.statement.effort, step.view.effort(given.peer)
+                if min(effort, due) < FULL_EFFORT:
+                    verdict.expect(effort == due, f"step {step.step} used effort {effort} of peer {peer}")
+            height = step.view.height
+            for peer in range(swarm.founders):
+                # Blocks without a step are not in the records, so a change is dated as early as it can be.
+                effort, since, seen = last.get(peer, (FULL_EFFORT, 0, 0))
+                if (now := step.view.effort(peer)) > effort:
+                    verdict.expect(
+                        height - since > SETTLING_BLOCKS,
+                        f"peer {peer}'s batch grew again at step {step.step}",
+                    )
+                last[peer] = now, since if now == effort else seen, height
     return verdict

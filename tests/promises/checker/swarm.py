@@ -19,24 +19,24 @@ from checker.history import History, read_events, read_local
 PATIENCE_S = 150
 """For each wait. It only turns a hang into a failure."""
 TASKS = Path(__file__).parent.parent
+Table = tuple[str, dict[str, Any]]
+"""Of a scenario: its heading, and its keys."""
 
 
-def toml(tables: Iterable[tuple[str, dict[str, Any]]]) -> str:
+def toml(tables: Iterable[Table]) -> str:
     return "".join(
         f"{heading}\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
         for heading, table in tables
     )
 
 
-def fault(
-    action: str, step: int, seconds: float = 0, *numbers: int, **more: Any
-) -> tuple[str, dict[str, Any]]:
+def fault(action: str, step: int, seconds: float = 0, *numbers: int, **more: Any) -> Table:
     named = {"numbers": numbers} if numbers else {}
     return "[[event]]", {"action": action, "step": step, "seconds": seconds, **named, **more}
 
 
 class Swarm:
-    """The last founder attacks. Seven is the fewest among whom one is under 15%."""
+    """The last 15% of the founders attack. Seven is the fewest among whom that is one."""
 
     founders = 7
 
@@ -57,6 +57,10 @@ class Swarm:
     def __exit__(self, *_: object) -> None:
         self.kill()
 
+    @property
+    def attackers(self) -> set[int]:
+        return set(range(self.founders - self.founders * 15 // 100, self.founders))
+
     def _environment(self, *paths: Path | None) -> dict[str, str]:
         search = [*paths, TASKS, os.environ.get("PYTHONPATH")]
         return os.environ | {
@@ -68,14 +72,14 @@ class Swarm:
         self,
         steps: int,
         attack: str,
-        *tables: tuple[str, dict[str, Any]],
+        *tables: Table,
         archive: bool = False,
         environment: dict[str, str] | None = None,
     ) -> None:
         scenario = self.folder / "scenario.toml"
         scenario.write_text(toml(tables))
-        options = {"peers": self.founders, "task": "witness:make", "steps": steps, "attack": f"{attack}:1"}
-        options |= {"scenario": scenario, "dir": self.directory}
+        options = {"peers": self.founders, "task": "witness:make", "steps": steps}
+        options |= {"attack": f"{attack}:{len(self.attackers)}", "scenario": scenario, "dir": self.directory}
         arguments = [f"--{name}={value}" for name, value in options.items()] + ["--archive"] * archive
         if archive:
             self.states.mkdir()
@@ -115,7 +119,7 @@ class Swarm:
         return (self.folder / "output.log").read_text()[-2000:]
 
     def history(self) -> History:
-        history = read_local(self.directory, self.founders, {self.founders - 1})
+        history = read_local(self.directory, self.founders, self.attackers)
         history.down, history.crashes = self.down, self.crashes
         return history
 

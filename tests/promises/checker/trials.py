@@ -8,28 +8,35 @@ from checker import gradients, stores
 from checker.history import History
 from checker.logs import check_logs
 from checker.power import Power
-from checker.swarm import Swarm, fault
+from checker.swarm import Swarm, Table, fault
 from checker.verdict import Verdict, broken
 
 SILENCE_S = 20
 """Longer than the 14 s after which docs/wire.md says that a silent link closes."""
+STRIPES = ("[task]", {"floats": 2_200_000}), ("[rules]", {"checkpoint_steps": 16})
+"""A checkpoint of three stripes, taken over three steps."""
 
 
-def conclude(swarm: Swarm) -> list[Verdict]:
+def conclude(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
     swarm.finish()
     history = swarm.history()
     return [
         *check_logs(history),
         *stores.exports(swarm, history),
         *stores.ledgers(swarm, history),
-        *gradients.witnessed(swarm, history),
+        *(gradients.witnessed(swarm, history) if witnessed else ()),
         stores.report(swarm, history),
     ]
 
 
 def conclude_archived(swarm: Swarm) -> list[Verdict]:
     verdicts, history = conclude(swarm), swarm.history()
-    return [*verdicts, *stores.archives(swarm, history), gradients.signed(swarm, history)]
+    return [
+        *verdicts,
+        *stores.archives(swarm, history),
+        gradients.signed(swarm, history),
+        gradients.efforts(swarm),
+    ]
 
 
 def _paused(history: History, peer: int) -> bool:
@@ -113,11 +120,10 @@ def churn(swarm: Swarm) -> list[Verdict]:
     return conclude(swarm)
 
 
-def power_cuts(swarm: Swarm) -> list[Verdict]:
-    """All peers lose power at once, three times. The last two cuts come around a checkpoint."""
+def _cut_power(swarm: Swarm, steps: int, cuts: tuple[int, ...], *tables: Table) -> list[Verdict]:
     power, draw = Power(swarm.folder), random.Random(0)
-    for step in (8, 31, 64):
-        swarm.start(110, "drift", environment=power.environment)
+    for step in cuts:
+        swarm.start(steps, "drift", *tables, environment=power.environment)
         swarm.wait_for_step(step)
         time.sleep(draw.random() / 10)
         swarm.kill()
@@ -125,8 +131,49 @@ def power_cuts(swarm: Swarm) -> list[Verdict]:
             power.cut(swarm.home(peer))
         if broken(verdicts := stores.exports(swarm, swarm.history())):
             return verdicts
-    swarm.start(110, "drift", environment=power.environment)
+    swarm.start(steps, "drift", *tables, environment=power.environment)
     return conclude(swarm)
+
+
+def power_cuts(swarm: Swarm) -> list[Verdict]:
+    """All peers lose power at once, three times. The last two cuts come around a checkpoint."""
+    return _cut_power(swarm, 110, (8, 31, 64))
+
+
+def striped_power_cuts(swarm: Swarm) -> list[Verdict]:
+    """Each cut comes while a checkpoint is partly taken or partly written."""
+    return _cut_power(swarm, 75, (14, 31, 48, 62), *STRIPES)
+
+
+def striped_disks(swarm: Swarm) -> list[Verdict]:
+    """Peers too far behind for the aggregates fetch a checkpoint in stripes, and one restarts soon after."""
+    swarm.start(
+        130,
+        "false-history",
+        *STRIPES,
+        fault("copy-disk", 15, 0.02, 1),
+        fault("lose-disk", 47, 0, 2),
+        fault("restart", 47, 0.7, 2),
+        fault("restore-disk", 63, 0.03, 1),
+        fault("corrupt-disk", 79, 0.02, 4),
+        fault("truncate-disk", 94, 0.05, 3),
+        fault("restart", 111, 0.04, *range(swarm.founders)),
+    )
+    return conclude(swarm)
+
+
+def slow_machine(swarm: Swarm) -> list[Verdict]:
+    """One peer can compute only part of a batch in time, and restarts, while the attacker picks its size."""
+    speeds = ("[[peer]]", {"gradient_seconds": 0.1}), ("[[peer]]", {"number": 1, "gradient_seconds": 0.8})
+    swarm.start(90, "cherry-pick", *speeds, fault("restart", 40, 0.03, 1), archive=True)
+    return conclude_archived(swarm)
+
+
+def local_steps(swarm: Swarm) -> list[Verdict]:
+    """The task sees each peer's own parameters between exchanges, so its notes prove nothing here."""
+    faults = fault("restart", 3, 0.03, 1), fault("pause", 6, 0.03, 2), fault("resume", 6, 1, 2)
+    swarm.start(40, "sign-flip", ("[task]", {"local_steps": 4}), *faults, archive=True)
+    return [*conclude(swarm, witnessed=False), *stores.archives(swarm, swarm.history())]
 
 
 def _archived(swarm: Swarm, attack: str, founders: int = 8) -> list[Verdict]:
@@ -153,6 +200,11 @@ def wrong_gradients(swarm: Swarm) -> list[Verdict]:
 
 def false_accusations(swarm: Swarm) -> list[Verdict]:
     return _archived(swarm, "cry-wolf")
+
+
+def storm(swarm: Swarm) -> list[Verdict]:
+    """Three accuse at once, so cases wait for examiners, and only some voters are called as jurors."""
+    return _archived(swarm, "cry-wolf", founders=20)
 
 
 def shared_seats(swarm: Swarm) -> list[Verdict]:
