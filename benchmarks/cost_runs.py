@@ -11,6 +11,7 @@ import json
 import subprocess
 import sys
 import tempfile
+from itertools import chain
 from pathlib import Path
 
 import cost_model
@@ -31,8 +32,9 @@ SERIES = {
     ],
     "test": [
         Job(12, 20 * M), Job(48, 5 * M), Job(100, M), Job(128, 10 * M), Job(1000, M),
-        Job(12, 2 * M, mbit=(4, 20)), Job(40, M, mbit=(2, 10)), Job(100, M // 2, mbit=(2, 10)),
-        Job(30, M, mbit=(8, 10), seed=8), Job(16, 10 * M, mbit=(20, 100), seed=9),
+        Job(12, 2 * M, mbit=(4, 20), seed=10), Job(40, M, mbit=(2, 10), seed=11),
+        Job(100, M // 2, mbit=(2, 10), seed=12), Job(30, M, mbit=(8, 10), seed=13),
+        Job(16, 10 * M, mbit=(20, 100), seed=14),
     ],
 }  # fmt: skip
 
@@ -67,7 +69,8 @@ def main() -> None:
             if options.peers[0] <= job.peers <= options.peers[1] and options.cost in (None, cost):
                 with tempfile.TemporaryDirectory() as folder:
                     record = Record(use, job, measure(job, Path(folder)))
-                kept = [old for old in cost_model.read_runs() if old.note or old.job != job]
+                others = [other for other in chain(*SERIES.values()) if other != job]
+                kept = [old for old in cost_model.read_runs() if old.note or old.job in others]
                 cost_model.RUNS.write_bytes(msgspec.json.Encoder().encode_lines([*kept, record]))
     cost_model.print_errors(cost_model.read_runs())
 
