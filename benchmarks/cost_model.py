@@ -121,8 +121,7 @@ TERMS: dict[str, Callable[[Job], dict[str, float]]] = {
         "payload byte": job.payload_bytes,
         "neighbour": job.rows + job.columns,
     },
-    # The largest peak is a leader's, which hears from every peer.
-    "memory": lambda job: {"process": 1, "float": job.floats, "peer": job.peers},
+    "memory": lambda job: {"process": 1, "float": job.floats},
     "disk": lambda job: {"aggregate byte": job.aggregate_bytes},
     "step": lambda job: {
         "one-way delay": fmean(job.delay_ms) / 1000,

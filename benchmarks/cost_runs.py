@@ -1,6 +1,6 @@
 """Measure the runs behind the cost model on this machine, and show how well the refitted model does.
 
-    python benchmarks/cost_runs.py              # all of them: 15 minutes, 60 GB, and best on an idle machine
+    python benchmarks/cost_runs.py              # all of them: about 20 minutes, and best on an idle machine
     python benchmarks/cost_runs.py --peers 1 40 --cost cpu
 
 Each result replaces its predecessor in cost_runs.jsonl. Lines with a note come from elsewhere, and stay.

@@ -54,8 +54,9 @@ all. A kind of machine now gets one factor, from a small run on it. A term for e
 hashing and copies, took the leave-one-out error only from 15% to 14%. A term for each peer of the swarm made it
 worse.
 
-**The leader's memory.** The largest peak grows by about 25 KB for each peer. Without that, the model was 20% low
-at 1,000 peers x 1M.
+**Not the leader's memory.** One series was 20% low on the peak at 1,000 peers x 1M, and 25 KB for each peer mended
+that. On the next series the same weight came out negative, so the term went again. The largest peak of a run is
+noisy: 181 MB and 224 MB in two runs of 5M floats.
 
 ## `scale` alone simulates another protocol
 
