@@ -19,7 +19,9 @@ class Foresight:
         stage, work = self._stage, candidate.block.work
         if work is None or work.digests == self._previewed or not stage.model_matches(candidate.block):
             return
-        slices = [blob for digest in work.digests if (blob := stage.ctx.held(digest))]
+        # Nobody has vouched for these digests yet, and the leader may have named any blob that I hold.
+        held, size = map(stage.ctx.held, work.digests), stage.codec.size("slice")
+        slices = [blob for blob in held if blob and blob.size == size]
         if len(slices) == len(work.slices):
             self._previewed = work.digests
             stage.scope.run(
