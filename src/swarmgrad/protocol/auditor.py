@@ -64,8 +64,8 @@ class Auditor:
         self.pressed = contributor.compute_bound if few else contributor.dominant
         self._thrifty = slow or (self.pressed and not view.alert)
         """One gradient more than my share would hold up this step, or make me late for the next."""
-        idle = ctx.busy < BUSY_SHARE and not (slow or contributor.compute_bound)
-        self._volunteering = idle and self._lot < _idle_share(view)
+        self._idle = ctx.busy < BUSY_SHARE and not (slow or contributor.compute_bound)
+        self._volunteering = self._idle and self._lot < _idle_share(view)
         first_in_line = ctx.me in view.on_duty if view.meshed else self._drawn
         self.replaces_gradient = self._thrifty and first_in_line and not slow and len(stage.grid.voters) > 3
         """I audit instead of contributing."""
@@ -98,7 +98,10 @@ class Auditor:
         roomy = self.replaces_gradient or view.watching or stage.codec.floats <= SMALL_MODEL_FLOATS
         if view.meshed:
             # With hardly any volunteers, a column without an auditor on duty would be known to be safe.
-            return stage.ctx.me in view.on_duty and (roomy or len(stage.grid.voters) >= FRUGAL_VOTERS)
+            alone = len(view.on_duty) >= SAFE_DUTY and not self._idle
+            return stage.ctx.me in view.on_duty and (
+                roomy or alone or len(stage.grid.voters) >= FRUGAL_VOTERS
+            )
         return roomy and self._lot < min(view.audit_share(0) / 3, MAX_WIDE_SHARE)
 
     def review(self) -> None:
@@ -164,9 +167,15 @@ class Auditor:
         return audit
 
     def _inspect(self, audit: Audit, tiles: Iterable[HeldTile]) -> None:
-        thorough = draws.fraction(derive("second", self._secret)) < self._second_audit_share
         if held := next((held for held in tiles if audit.target in _senders([held])), None):
-            audit.inspect(held, self._column.attestation_of(held), thorough=thorough)
+            audit.inspect(held, self._column.attestation_of(held), thorough=self._is_thorough(held.tile))
+
+    def _is_thorough(self, tile: Tile) -> bool:
+        """Besides my own column, one that is secret: everybody knows where those on duty sit."""
+        stage = self._stage
+        columns = stage.column, draws.below(stage.grid.columns, derive("second column", self._secret))
+        drawn = draws.fraction(derive("second", self._secret)) < self._second_audit_share
+        return drawn and tile.column in columns
 
     @property
     def _second_audit_share(self) -> float:
@@ -176,7 +185,7 @@ class Auditor:
             return 0.25
         if self._needed:
             return 0.75 if view.watching else 0.5
-        if len(view.on_duty) < SAFE_DUTY and self._lot < view.audit_share(0):
+        if self._lot < view.audit_share(0):
             return 0.25
         return 0.1 if view.watching else 0
 
@@ -219,7 +228,7 @@ class Auditor:
             held = HeldTile(signed, tile)
             for audit in self._wanted.pop(fingerprint):
                 if audit.target in _senders([held]):
-                    audit.inspect(held, None, thorough=False)
+                    audit.inspect(held, None, thorough=self._is_thorough(tile))
 
     def end(self) -> None:
         """Call when the height is over."""
