@@ -6,7 +6,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import cases, juries, ledger
+from swarmgrad.protocol import cases, evidence, juries, ledger
 from swarmgrad.protocol.agreement import Agreement, prevote_phase
 from swarmgrad.protocol.blocks import Block, Certificate, Entry, Finding, Phase, Signed, Verdict, Work, encode
 from swarmgrad.protocol.gather import JITTER_SECONDS
@@ -14,6 +14,7 @@ from swarmgrad.protocol.planner import Planner
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.signing import NO_SUBJECT
 from swarmgrad.protocol.stage import Stage
+from swarmgrad.protocol.state import Case
 from swarmgrad.protocol.statements import (
     AuditNote,
     Ballot,
@@ -37,6 +38,12 @@ AUDIT_SLACK = 0.2
 def idle_seconds(stage: Stage) -> float:
     """A leader's rest before a block without a step. Terms count blocks, and jurors need time to compute."""
     return max(IDLE_SECONDS, stage.ctx.step_seconds / 2 if stage.view.state.cases else 0)
+
+
+def _dated(case: Case) -> int:
+    """The earlier of the heights by which an accusation lapses. The accuser and its ally can choose both."""
+    accusation = cases.accusation_of(case)
+    return min(accusation.height, evidence.subject_of(accusation).height)
 
 
 class Leader:
@@ -180,8 +187,9 @@ class Leader:
             return
         self._considered = len(self._entries)
         _, news = ledger.select_entries(view, self._entries)
-        if grounds := [item.case for item in news if item.case and cases.justifies_veto(view, [item])]:
-            # Or an accuser could tell me alone, and end my round at no risk.
+        vetoes = (item.case for item in news if item.case and cases.justifies_veto(view, [item]))
+        # It must outlast this height and reach a jury, or an accuser could end my round at no risk.
+        if grounds := [case for case in vetoes if _dated(case) >= view.state.height]:
             self._carry(grounds[0].accusation)
             self._withdrawn = True
             self.resign()
