@@ -1,0 +1,40 @@
+"""Each test replays an attack that once worked. journal/second-protocol-review.md has the figures."""
+
+import pytest
+
+from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.protocol import auditor
+from swarmgrad.protocol.cases import LIMITATION_BLOCKS
+from swarmgrad.protocol.effects import Load
+
+LOOPHOLE = "swarmgrad.lab.attacks.loopholes:"
+MESH = 48
+"""Enough for the auditors on duty to spare all others."""
+
+
+def test_a_proposal_that_names_blobs_of_another_size_crashes_nobody():
+    skirmish = Skirmish(LOOPHOLE + "Misfit", 14, steps=20).run()
+    assert any(block.round for block in skirmish.checker.blocks)
+
+
+def mesh(attack, machines, monkeypatch):
+    skirmish = Skirmish(LOOPHOLE + attack, MESH, steps=100, gradient_seconds=0.005)
+    monkeypatch.setattr(auditor, "SMALL_MODEL_FLOATS", 0)
+    for host in skirmish.simulation.hosts:
+        host.profile.gradient_seconds = 1 if machines == "computing" else 0.005
+        skirmish.simulation.feed(host, Load(1 if machines == "busy" else 0))
+    return skirmish
+
+
+@pytest.mark.parametrize("machines", ["idle", "busy", "computing"])
+@pytest.mark.parametrize("attack", ["BlindSpot", "Shade"])
+def test_no_column_is_known_to_be_safe_for_a_lie(attack, machines, monkeypatch):
+    skirmish = mesh(attack, machines, monkeypatch)
+    skirmish.run_until(lambda: bool(skirmish.banned), further=1)
+    assert skirmish.banned
+
+
+@pytest.mark.parametrize("aged", ["statement_age", "accusation_age"])
+def test_an_accusation_that_will_lapse_untried_deposes_no_leader(aged):
+    skirmish = Skirmish(LOOPHOLE + "Backdate", 14, steps=80, settings={aged: LIMITATION_BLOCKS}).run()
+    assert not any(block.round for block in skirmish.checker.blocks)
