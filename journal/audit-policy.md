@@ -168,6 +168,11 @@ show who is safe while tiles are still open. It costs a packed gradient to downl
 auditors do it. Beyond 100 peers an auditor has the links only for targets in its own row. With 128 peers, 13% of
 gradients and 5.2% of slices are then checked at each step, against 1.9% of slices with one column each.
 
+**What a second reader found.** Naming auditors in public had left two free lies. In a calm mesh of 34 to 100 only those on
+duty audited tiles again, each in its own column, so an owner knew when forging was safe: 59 forged tiles in 100 steps, and no
+ban. The same held for a large model's gradients once busy machines stopped volunteering. And a backdated accusation could
+make a leader withdraw, and then be too old to try. Whatever is public about an auditor must say nothing of what it checks.
+
 ## Why undoing is not the default
 
 An audit's chance does not depend on when a lie is told. So a liar that lies once in every window of W steps expects
@@ -185,4 +190,4 @@ where processors are idle. Liars that wait out each watch of 8,192 blocks get th
 - A gap under three times the ban threshold is not gross, so it brings no veto, alert or watch, and a suspension ends. On
   a transformer a small bias therefore gets several times as many lies as on an exact task. docs/robustness.md has the
   figures.
-- A calm swarm with idle processors and a model over 2M floats still checks one slice for each audit, to save memory.
+- A calm swarm with idle processors and a model over 2M floats mostly checks one slice for each audit, to save memory.
