@@ -56,4 +56,8 @@ banned with those.
 The matrix found one fault at once. After 150 bans at 1,000 peers, `verify` confirmed 142: the run had ended while the
 witness was still fetching the last exhibits. A peer now finishes only once it has them.
 
+Two more came from reading its goodputs. `twin-blocks` had fallen to 47% at 20 peers, because the wait after a prevote
+was never timed in calm steps and so kept its first guess of a second. Timing it gave 75%. And on rented machines two thirds of
+the 100-peer cells failed to start: outgoing links took ports on which other peers had yet to listen.
+
 [What accusations cost](trial-cost.md) has its own entry.

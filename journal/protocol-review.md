@@ -80,8 +80,9 @@ By reading only:
 
 ## Still open
 
-Neither was reproduced.
+None of these was reproduced.
 
+- A hostile neighbour is bounded by its frames and not by the processor time that they take.
 - A hostile leader can replay old claims to its successors. At worst that costs three rounds and a redraw.
 - A peer resumed twice from one snapshot of its memory keeps its start-up number, and can be banned for it.
 

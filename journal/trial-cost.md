@@ -34,7 +34,9 @@ Goodput under `cry-wolf`, as a share of a calm swarm's, in the simulator with tw
 | 100 | 50 ms | 20 | 87% | 93% | 91% | 93% | 97% |
 | 100 | 1 s | 40 | 76% | 87% | 92% | 70% | 95% |
 
-The first column is not quite comparable. A calm swarm of 20 then computed two gradients a step, which hid its trials.
+Four seeds on the final code give 93%, 90%, 93% and 91% for the last four rows.
+
+The "before" columns are not quite comparable. A calm swarm of 20 then computed two gradients a step, which hid its trials.
 And the simulator then charged for a gradient that a redone step already had, which adds about 2 points to a veto.
 
 What remains is paid once in 64 blocks, and comes to about three steps where gradients dominate: the veto, the
