@@ -14,7 +14,7 @@ from swarmgrad.protocol.blocks import Digest, Record, encode, parse
 from swarmgrad.protocol.run import Run
 from swarmgrad.tasks.base import Vector
 
-FORMAT = 1
+FORMAT = 2
 
 
 class Manifest(Record, frozen=True):

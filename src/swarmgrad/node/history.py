@@ -23,7 +23,7 @@ from swarmgrad.protocol.state import State
 from swarmgrad.protocol.view import View
 from swarmgrad.tasks.base import Vector
 
-SNAPSHOT = "state-1"
+SNAPSHOT = "state-2"
 """A cache of the ledger's state. A new layout of `State` takes a new name, and the ledger is replayed."""
 PROMISES = "promises"
 PAGE = 256

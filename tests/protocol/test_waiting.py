@@ -1,0 +1,111 @@
+"""What a hostile or overloaded peer can make the others wait for, or pay for. All times are simulated."""
+
+from collections import Counter
+
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.lab.promises import Checker
+from swarmgrad.lab.simulator import Profile, Rules, Simulation
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol import jobs
+from swarmgrad.protocol.messages import Commits, Give
+from swarmgrad.protocol.statements import Proposal
+
+
+def swarm(peers, attack="", hostile=(), **options):
+    profiles = [Profile(delay_seconds=0.03) for _ in range(peers)]
+    for number in hostile:
+        profiles[number].parts = parts_for(attack, first_step=4, settings={}, allies=hostile)
+    simulation = Simulation(profiles, seed=2, steps=1000, **options)
+    return simulation, Checker(simulation, frozenset(hostile))
+
+
+def advance(simulation, step):
+    assert simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) >= step, 600)
+
+
+def commits(simulation):
+    return [note.fields for _, peer, note in simulation.notes if peer == 0 and note.event == "committed"]
+
+
+def test_the_next_leader_certifies_the_votes_of_one_that_hangs_after_proposing():
+    simulation, checker = swarm(10)
+    advance(simulation, 8)
+    hung = []
+
+    def observe(host, effect):
+        if not hung and isinstance(effect, fx.Send) and isinstance(statement_in(effect.message), Proposal):
+            hung.append(host.peer.ctx.view.height)
+            simulation.at(0, lambda: simulation.pause(host))
+
+    simulation.observers.append(observe)
+    assert simulation.run_until(lambda: hung and checker.view.height > hung[0], 60)
+    rounds = [
+        note.fields["round"]
+        for _, _, note in simulation.notes
+        if note.event == "committed" and note.fields["height"] == hung[0]
+    ]
+    assert set(rounds) == {0}
+
+
+def test_two_proposals_end_a_round_without_a_timeout():
+    simulation, _ = swarm(21, "twin-blocks", [18, 19, 20], rules=Rules(mesh_peers=4))
+    advance(simulation, 60)
+    blocks = commits(simulation)[4:]
+    usual = sorted(block["marks"]["commit"] for block in blocks)[len(blocks) // 2]
+    divided = [block["marks"]["commit"] for block in blocks if block["round"] == 1]
+    assert divided
+    assert max(divided) < 1.6 * usual
+
+
+def test_being_in_time_every_other_step_does_not_keep_a_peer_punctual():
+    simulation, _ = swarm(4)
+    ctx = simulation.hosts[0].peer.ctx
+    for _ in range(3):
+        ctx.strike("input", 1)
+        ctx.forgive("input", 1)
+    assert ctx.is_tardy("input", 1)
+    ctx.strike("input", 2)
+    assert not ctx.is_tardy("input", 2)
+
+
+def test_a_voter_gets_about_one_aggregate_a_step_from_each_peer():
+    simulation, _ = swarm(7, "greedy", [6], options={"floats": 9_000_000})
+    served = Counter()
+
+    def observe(host, effect):
+        if isinstance(effect, fx.Send) and isinstance(effect.message, Give) and 6 in effect.to:
+            served[host.number, host.peer.ctx.view.height] += effect.blob.size
+
+    simulation.observers.append(observe)
+    advance(simulation, 6)
+    aggregate = 9_000_000 // 2
+    assert aggregate / 2 < max(served.values()) < 3 * aggregate
+
+
+def test_one_page_of_the_ledger_is_not_sent_to_a_peer_without_end():
+    simulation, _ = swarm(7, "greedy", [6])
+    pages = Counter()
+
+    def observe(host, effect):
+        if isinstance(effect, fx.Send) and isinstance(effect.message, Commits) and effect.message.start == 1:
+            pages[host.number] += 6 in effect.to
+
+    simulation.observers.append(observe)
+    advance(simulation, 30)
+    assert 1 <= max(pages.values()) <= 3
+
+
+def test_a_busy_machine_audits_only_when_it_is_drawn():
+    simulation, _ = swarm(64)
+    audits = Counter()
+
+    def observe(host, effect):
+        if isinstance(effect, fx.Perform) and isinstance(effect.job, jobs.Recompute):
+            audits[host.number % 2] += 1
+
+    simulation.observers.append(observe)
+    for host in simulation.hosts[::2]:
+        simulation.feed(host, fx.Load(0.9))
+    advance(simulation, 20)
+    assert 0 < 1.5 * audits[0] < audits[1]
