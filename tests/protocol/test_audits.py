@@ -37,7 +37,7 @@ def test_where_gradients_dominate_nobody_computes_two(peers, auditors):
     skirmish.simulation.observers.append(count)
     skirmish.run()
     assert {computed[peer, height] for peer in range(peers) for height in range(4, 25)} == {1}
-    assert skirmish.applied_at[24] - skirmish.applied_at[3] < 21 * 1.25 * 3
+    assert all(skirmish.applied_at[s] - skirmish.applied_at[s - 1] < 1.25 * 3 for s in range(4, 25))
     for block in skirmish.checker.blocks[3:24]:
         assert block.round == 0 and block.work.audits
         assert {bitmap.count(result.contributors) for result in block.work.slices} == {peers - auditors}

@@ -217,7 +217,7 @@ def test_sham_cases_neither_shield_a_liar_nor_delay_its_trial_for_long(large_cou
     court.commit(*shams, real := court.accusation(0, court.input(1)[0]))
     assert sum(bool(case.panels) for case in court.state.cases.values()) == 1
     refused(court, "enough jurors", court.verdict(real, Finding.GUILTY, range(200)))
-    court.wait(juries.WIDENING_BLOCKS)
+    court.wait(5)
     assert decide(court, real, Finding.GUILTY) == []
     assert 1 in court.view.benched
     court.wait(4)
