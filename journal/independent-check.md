@@ -86,6 +86,51 @@ Both pass on their committed seed. A trial change to the pacemaker skipped, with
 already timed out and had not been seen since. It left 0 and 2 failures, the two being a first timeout, and passed
 300 schedules. It became 4196d1b.
 
+## Looking ahead broke the check, and no promise
+
+`trains-on-state` demanded that every gradient be computed on published parameters. Once peers computed ahead,
+`churn` failed it on a busy machine. In that record six peers each computed their own batch of step 11 on a
+preview, block 10 committed empty four seconds later, and all six computed the batch again on the published step
+10. No audit had used the preview.
+
+Excusing unpublished parameters would have passed a peer that sends such a gradient. So each note is now tied to its
+step and batch through the run's seeds, and three things are asked: that a contributed gradient was last computed
+on that step's parameters, that other parameters serve only a peer's own next batch, and that archived inputs match
+byte for byte. The first is stricter than before, which accepted any published step. It cannot see a peer that
+computes again and still signs the old gradient. The last can: 18 of 288 inputs failed on such a build.
+
+Four attackers (`stall`, `twin-blocks`, `false-reports`, `cry-wolf`) caused no discarded gradient in 60 steps each, so
+a trial could have passed without one. A build in which nobody votes for every eighth step gives 18 in 24 steps.
+
+Two broken builds had stopped applying when the auditor and the court were split up. They say so when run, and
+were moved.
+
+## A second review of changed tests
+
+The fault that flips a float was changed to spoil a preview too. Each version ran 200 schedules with that fault
+made common, and it was drawn in 142.
+
+| Fault | Code | Noticed by the peer | Schedules that fail |
+|---|---|---|---|
+| before `Apply` | 85ecfec | 118 | 0 |
+| before `Apply` | with previews | 59 | 50, each for a flip in a buffer that is swapped out. All hold the published hash |
+| the new one | with previews | 111 | 0 |
+| before a preview, and left there | with previews | 97 | 17, of which 2 ban an honest peer |
+
+So the new fault is as strict as the old. The last row is harsher than either: if the proposal fails, the peer goes
+on with parameters that changed after their hash was taken. In both bans it audited with them, accused an honest
+peer, and was banned for a false accusation.
+
+Three tests had become looser than their reasons required. One bounded the mean step in place of each step, one
+was content with any hoarder's suspension in place of every one's, and one imported the wait that it was meant to
+bound. The strict form of each passed.
+
+The new `local_steps` trial first used `drift`, and failed for want of a ban. With local steps a bit-reproducible
+task has the ordinary thresholds, so `drift` was rightly suspended instead. The trial uses `sign-flip`.
+
+`effort` has no broken build in the suite, since the sound package refuses to read such a ledger. With the wait cut to
+one block in both, it failed on 6 of 36 observations.
+
 ## The last check
 
 On 34ca600, each run once: all 31 tests in `tests/promises` passed, and so did 10,000 schedules and the two runs of
