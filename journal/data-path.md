@@ -57,8 +57,8 @@ To work while the votes run, a peer computes a proposed step into a second buffe
 | in place, and replay from a checkpoint if dropped | none | none | a hostile leader could order replays; not built |
 | second parameters; the moments take the step in the next pass | 40 MB | a second decode | chosen |
 
-A preview takes 22 ms where a step in place takes 17. On 32 quiet cores the gap is about 20 ms, because all peers
-now make their heaviest passes over memory at the same moment. It buys more than that in waiting.
+A preview takes 22 ms where a step in place takes 17. On 32 quiet cores the gap is 13 ms (53 against 39), since
+all peers now make their heaviest passes over memory at the same moment. It buys more than that in waiting.
 
 ## The mean first
 
@@ -92,8 +92,28 @@ buffer and the pin.
 The aim is met in calm and missed under attack, by one pinned buffer and one whole gradient or a replay. A juror
 could give up previews while it holds a pin, but would then be late with its own gradient.
 
+## Where it ended
+
+On the quiet machine, at 128 peers and 6 steps. Each cell is the median of three runs. The later code has other
+changes too, in the link layer and the protocol.
+
+| Launch | Code | Goodput | CPU | Peak memory, MB |
+|---|---|---|---|---|
+| first | before (85ecfec) | 71 | 0.264 | 311 |
+| | 16-bit moments and one column, under `perf` like the row above | 85 | 0.235 | 237 |
+| second | before | 79 | 0.264 | 312 |
+| | with previews and the mean first | 97 | 0.242 | 286 |
+| third | the same code | 107 | 0.223 | 283 |
+
+CPU misses its aim of 0.17. Of the samples in the steady steps, the optimizer has 19%, the operating system 16%,
+the interpreter 15%, BLAKE3 13%, the task 10%, clipping 8%, AES-GCM 7%, signatures 5% and packing 4%.
+
 ## Not taken
 
+- **Writing a preview past the cache** (c4a84de). Streaming stores spare the read of a buffer that is only
+  written. On 32 quiet cores the kernel took 47 ms in place of 53, and a step 0.219 CPU-s in place of 0.223.
+  Goodput stayed within its spread, and two of four runs peaked over 290 MB. The commit keeps its small scratch
+  buffer between calls, which may cure that, but was not measured again.
 - **Fewer, fatter rows.** With 10 rows of 12 or 13 in place of 21 rows of 6, CPU fell from 0.161 to 0.140 on the
   shared machine and upload from 21.9 to 17.8 MB, before the mean was tried first. It is one line in `Grid`. But
   half the peers then own every tile and hold 26 MB more, and home links wait for their upload.
