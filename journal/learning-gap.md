@@ -17,3 +17,12 @@ it does not count the excused. Swarms under 32 peers now audit after their own g
 
 That is not the whole story. All seven real runs ended above all three of the codec alone, and about 0.6% is
 unexplained. One difference has not been tested: the real grid at 16 peers is 4 by 4, and `precision.py` uses 8 by 2.
+
+Later code has 16-bit moments, announced batch sizes and other auditors. The same fp32 runs still give 1.6038.
+
+| Real swarm | Seed 0 | Seed 1 | Seed 2 | Mean |
+|---|---|---|---|---|
+| commit 7c7b566 | 1.6202 | 1.5949 | 1.6108 | +0.30% |
+| commit e5ccf97 | 1.6227 | 1.5970 | 1.6094 | +0.37% |
+
+Single seeds now fall on both sides of fp32, from -0.5% to +1.6%, so three seeds cannot tell this gap from none.
