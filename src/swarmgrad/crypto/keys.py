@@ -148,6 +148,22 @@ class Verifier:
         return total
 
 
+class TrustingVerifier(Verifier):
+    """Accepts anything. Only for reports on a peer's own ledger, which it checked before storing it."""
+
+    def verify(self, key: bytes, message: bytes, signature: bytes) -> bool:
+        return True
+
+    def verify_possession(self, key: bytes, bls_key: bytes, proof: bytes) -> bool:
+        return True
+
+    def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
+        return True
+
+    def bls_verify_each(self, bls_keys: Sequence[bytes], message: bytes, signatures: Sequence[bytes]) -> bool:
+        return True
+
+
 def _add_keys(bls_keys: frozenset[bytes]) -> BlstP2Element:
     return sum(map(_parse_key, bls_keys), BlstP2Element())
 

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from swarmgrad.crypto.keys import Verifier
+from swarmgrad.crypto.keys import TrustingVerifier
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.watch import Trace
 from swarmgrad.node.events import Event
@@ -45,19 +45,9 @@ class Chronicle(Struct):
     late_rounds: int = 0
 
 
-class _Trusting(Verifier):
-    """The peer checked each signature before it saved the block. `swarmgrad verify` checks them again."""
-
-    def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
-        return True
-
-    def bls_verify_each(self, bls_keys: Sequence[bytes], message: bytes, signatures: Sequence[bytes]) -> bool:
-        return True
-
-
 def read_chronicle(home: Home) -> Chronicle:
     """Replays the ledger, as far as it is sound."""
-    view, chronicle = ledger.genesis(home.run(), home.run_blob().digest, _Trusting()), Chronicle()
+    view, chronicle = ledger.genesis(home.run(), home.run_blob().digest, TrustingVerifier()), Chronicle()
     with suppress(Invalid), closing(Store(home.path, readonly=True)) as store:
         for commit in commits(store):
             before, (block, view) = view, ledger.accept(view, commit)

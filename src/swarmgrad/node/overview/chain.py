@@ -1,12 +1,11 @@
 """Follows a stored ledger, and describes the swarm that it implies."""
 
 from collections import Counter, deque
-from collections.abc import Sequence
 from math import sqrt
 
 from msgspec import Struct
 
-from swarmgrad.crypto.keys import Verifier
+from swarmgrad.crypto.keys import TrustingVerifier
 from swarmgrad.node.history import commits, latest_view
 from swarmgrad.node.overview.bans import BanFinder
 from swarmgrad.node.overview.log import RECENT_STEPS
@@ -21,22 +20,6 @@ from swarmgrad.protocol.view import View
 
 REPLAY_BLOCKS = 2000
 """Further behind than this, jump to the peer's snapshot of its state."""
-
-
-class _Trusting(Verifier):
-    """The peer checked every signature before it stored the block. `swarmgrad verify` checks them again."""
-
-    def verify(self, key: bytes, message: bytes, signature: bytes) -> bool:
-        return True
-
-    def verify_possession(self, key: bytes, bls_key: bytes, proof: bytes) -> bool:
-        return True
-
-    def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
-        return True
-
-    def bls_verify_each(self, bls_keys: Sequence[bytes], message: bytes, signatures: Sequence[bytes]) -> bool:
-        return True
 
 
 class _Summary(Struct):
@@ -56,7 +39,7 @@ def _summarize(block: Block, work: Work) -> _Summary:
 
 class Chain:
     def __init__(self, run: Run, run_id: bytes) -> None:
-        self.view = ledger.genesis(run, run_id, _Trusting())
+        self.view = ledger.genesis(run, run_id, TrustingVerifier())
         self.bans = BanFinder()
         self.juries: dict[int, int] = {}
         """The size of the jury that banned each peer, where the replay saw it."""
