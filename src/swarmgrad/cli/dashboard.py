@@ -21,10 +21,10 @@ import msgspec
 from swarmgrad.cli import metrics
 from swarmgrad.cli.options import add_folder
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.addresses import split_address
 from swarmgrad.node.home import Home
 from swarmgrad.node.overview.report import Overview
 from swarmgrad.node.overview.watcher import Watcher
-from swarmgrad.node.shell import split_address
 
 DEFAULT_ADDRESS = "127.0.0.1:8470"
 FRESH_SECONDS = 0.5

@@ -18,13 +18,14 @@ from swarmgrad.node.attendance import Attendance
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
 from swarmgrad.node.memory import keep_freed_memory
-from swarmgrad.node.shell import split_address
 
 
 def take_part(arguments: Namespace) -> NoReturn:
     home: Home = arguments.home
     wanted: str | None = arguments.dashboard
-    dashboard = split_address(wanted if ":" in wanted else f"127.0.0.1:{wanted}") if wanted else None
+    dashboard = (
+        addresses.split_address(wanted if ":" in wanted else f"127.0.0.1:{wanted}") if wanted else None
+    )
     enrol(arguments)
     keep_freed_memory()
     narrator = Narrator(sys.stdout)

@@ -11,13 +11,19 @@ import uvloop
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Network, Settings
-from swarmgrad.node.shell import split_address
 from swarmgrad.protocol.run import Run
 
 _WIDENING: tuple[Network, ...] = ("machine", "private", "internet")
 _METADATA = frozenset(map(ip_address, ("100.100.100.200", "168.63.129.16", "192.0.0.192", "fd00:ec2::254")))
 """Cloud providers' services for a machine's own secrets, apart from the link-local ones."""
 _THIS_HOST, _NAT64 = ip_network("0.0.0.0/8"), ip_network("64:ff9b::/96")
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
+        raise UserError(f"{address!r} is not an address: write it as host:port")
+    return host.strip("[]"), int(port)
 
 
 def network_of(ip: str) -> Network | None:

@@ -16,8 +16,10 @@ import psutil
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity, Verifier
-from swarmgrad.errors import Invalid, UserError
+from swarmgrad.errors import Invalid
+from swarmgrad.node.addresses import split_address
 from swarmgrad.node.engine import Engine
+from swarmgrad.node.evaluation import Evaluate, Evaluator
 from swarmgrad.node.events import Event, EventLog, recent_events
 from swarmgrad.node.history import remember
 from swarmgrad.node.home import Home
@@ -32,7 +34,7 @@ from swarmgrad.numeric.selftest import check_arithmetic
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.blocks import encode
 from swarmgrad.protocol.context import Options
-from swarmgrad.protocol.jobs import CHUNK_BYTES, Job, Queue
+from swarmgrad.protocol.jobs import CHUNK_BYTES, Job
 from swarmgrad.protocol.messages import MAX_MESSAGE_BYTES, decode_message
 from swarmgrad.protocol.peer import Memory, Peer
 from swarmgrad.protocol.run import PeerId
@@ -40,14 +42,8 @@ from swarmgrad.protocol.signing import Domain
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.registry import load_task
 
-EVALUATION_SHARE = 0.05
 LOAD_SECONDS = 1.0
 _LANES = {"control": Lane.CONTROL, "step": Lane.STEP, "background": Lane.BACKGROUND}
-
-
-class _Evaluate(Job[tuple[int, float] | None]):
-    queue = Queue.MODEL
-    deferrable = True
 
 
 @dataclass(frozen=True)
@@ -58,13 +54,6 @@ class Parts:
     engine: Callable[..., Engine] = Engine
     shaper: Shaper | None = None
     observers: list[Callable[[Event], None]] = field(default_factory=list)
-
-
-def split_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
-        raise UserError(f"{address!r} is not an address: write it as host:port")
-    return host.strip("[]"), int(port)
 
 
 class Shell:
@@ -104,6 +93,7 @@ class Shell:
         upload = settings.upload_mbit * 125_000 if settings.upload_mbit else None
         self.transport = Transport(identity, run_id, self, upload, parts.shaper)
         self._workers = Workers(self._perform, self._done, self._disk_failed, self._crashed)
+        self._evaluator = Evaluator(self.engine, self._workers, partial(self.note, "loss"))
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         whole = Codec(run.calibration.floats, 1, run.precision)
         self._max_blob = CHUNK_BYTES + max(3 * whole.size("input"), whole.size("tile"), whole.size("slice"))
@@ -112,9 +102,10 @@ class Shell:
         self._guest_ids = itertools.count(-2, -1)
         self._timer: tuple[float, asyncio.TimerHandle] | None = None
         self._complaints: dict[str, float] = {}
-        self._evaluate_at = self._sampled_at = 0.0
+        self._sampled_at = 0.0
         self._process = psutil.Process()
         self._known = 0
+        """How many of the ledger's members have their ids."""
         self._learn_members()
 
     async def run(self) -> None:
@@ -214,7 +205,7 @@ class Shell:
             }
         # After my own gradient, which would otherwise have to queue behind the evaluation.
         if name in ("resumed", "computed", "finished") and self.settings.evaluate:
-            self._evaluate(always=name != "computed")
+            self._evaluator.request(always=name != "computed")
         self.note(name, **fields)
 
     def _sample_load(self) -> None:
@@ -223,21 +214,8 @@ class Shell:
             self._sampled_at = now
             self._loop.call_soon(self.feed, fx.Load(psutil.cpu_percent() / 100))
 
-    def _evaluate(self, *, always: bool) -> None:
-        def report(result: tuple[int, float] | None) -> None:
-            if result:
-                self.note("loss", step=result[0], loss=result[1])
-
-        if always or time.monotonic() >= self._evaluate_at:
-            self._evaluate_at = float("inf")
-            self._workers.submit(fx.Perform(_Evaluate(), report, lambda: True))
-
     def _perform(self, job: Job[Any]) -> Any:
-        if not isinstance(job, _Evaluate):
-            return self.engine.perform(job)
-        start, result = time.monotonic(), self.engine.loss()
-        self._evaluate_at = start + max(0.5, (time.monotonic() - start) / EVALUATION_SHARE)
-        return result
+        return self._evaluator.measure() if isinstance(job, Evaluate) else self.engine.perform(job)
 
     def _done(self, request: fx.Perform, result: Any) -> None:
         self.feed(fx.Done(request, result))
