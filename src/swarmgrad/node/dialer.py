@@ -8,7 +8,8 @@ import socket
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from swarmgrad.node.link import FAREWELLS, Farewell, Hub, Link
+from swarmgrad.node.frames import FAREWELLS, Farewell
+from swarmgrad.node.link import Hub, Link
 
 _FIRST_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0

@@ -33,6 +33,24 @@ class Signal(IntEnum):
     WANT = 5
 
 
+class Farewell(IntEnum):
+    """Why a link is closed on purpose. A number, so that no stranger's text reaches a log."""
+
+    LEAVING = 0
+    DUPLICATE = 1
+    REFUSED = 2
+    CROWDED = 3
+    UNWANTED = 4
+
+
+FAREWELLS: dict[int, str] = {
+    Farewell.LEAVING: "the peer is shutting down",
+    Farewell.DUPLICATE: "the peer is already linked to us",
+    Farewell.REFUSED: "the peer refuses us for now",
+    Farewell.CROWDED: "the peer has no room for us now",
+    Farewell.UNWANTED: "neither side needs the link",
+}
+
 BATCH = len(Lane)
 """The channel of a batch. A piece's channel is its lane."""
 MAX_PIECE_BYTES = 256 * 1024
@@ -52,6 +70,7 @@ class _Outgoing(Struct, gc=False):
     header: bytes
     data: Buffer
     blob_size: int
+    """As announced, which tells an empty blob from none."""
     size: int
     expires: int | None
     unsent: list[memoryview] | None = None
@@ -88,6 +107,7 @@ class Outbox:
 
     def first_lane(self) -> int | None:
         """The most urgent lane that has something to send."""
+        # Unrolled, and without the names of `Lane`, since this runs several times for each message.
         control, step, background = self.queues
         return 0 if control or self._signals else 1 if step else 2 if background else None
 

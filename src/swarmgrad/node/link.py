@@ -7,13 +7,22 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from enum import IntEnum
 from functools import partial
 from typing import cast
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.node.frames import BATCH, MAX_PIECE_BYTES, MAX_RECORD_BYTES, Inbox, Lane, Outbox, Signal
+from swarmgrad.node.frames import (
+    BATCH,
+    FAREWELLS,
+    MAX_PIECE_BYTES,
+    MAX_RECORD_BYTES,
+    Farewell,
+    Inbox,
+    Lane,
+    Outbox,
+    Signal,
+)
 from swarmgrad.node.greeting import Credentials, Greeting
 from swarmgrad.node.memory import uninitialised
 from swarmgrad.node.noise import TAG_BYTES
@@ -33,25 +42,6 @@ _SLOW_WRITE_S = 0.1
 _KEEPALIVE_TICKS = 5
 _UNWANTED_TICKS = 5
 _DEAD_TICKS = 14
-
-
-class Farewell(IntEnum):
-    """Why a link is closed on purpose. A number, so that no stranger's text reaches a log."""
-
-    LEAVING = 0
-    DUPLICATE = 1
-    REFUSED = 2
-    CROWDED = 3
-    UNWANTED = 4
-
-
-FAREWELLS: dict[int, str] = {
-    Farewell.LEAVING: "the peer is shutting down",
-    Farewell.DUPLICATE: "the peer is already linked to us",
-    Farewell.REFUSED: "the peer refuses us for now",
-    Farewell.CROWDED: "the peer has no room for us now",
-    Farewell.UNWANTED: "neither side needs the link",
-}
 
 
 @dataclass(frozen=True)

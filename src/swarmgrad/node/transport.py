@@ -12,9 +12,9 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.dialer import Dialer, describe
-from swarmgrad.node.frames import Lane, Signal
+from swarmgrad.node.frames import Farewell, Lane, Signal
 from swarmgrad.node.greeting import Credentials
-from swarmgrad.node.link import FRAME_BURST_S, FRAMES_PER_S, SCRATCH_BYTES, Farewell, Hub, Link
+from swarmgrad.node.link import FRAME_BURST_S, FRAMES_PER_S, SCRATCH_BYTES, Hub, Link
 from swarmgrad.node.memory import uninitialised
 from swarmgrad.node.pacing import Pace, Uplink
 from swarmgrad.node.turnstile import Turnstile
