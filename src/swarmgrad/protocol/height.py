@@ -4,7 +4,7 @@ from contextlib import suppress
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import cases, ledger
+from swarmgrad.protocol import cases, ledger, repairs
 from swarmgrad.protocol.agreement import Agreement, Candidate
 from swarmgrad.protocol.blocks import Certificate, Phase, Signed
 from swarmgrad.protocol.cell import Cell
@@ -50,11 +50,11 @@ class Height:
         self._cell = cell = Cell(stage, services, self.touch)
         self._column, self._slices, self.auditor = cell.column, cell.slices, cell.auditor
         self._foresight = Foresight(stage, services.contributor)
-        self._plan: tuple[Signed, Plan] | None = None
+        self._plan: repairs.SignedPlan | None = None
         self._round = stage.round
         self._asked: set[str] = set()
         self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, Plan | Proposal | Vote]] = {}
-        self._resigned = -1
+        self._resigned_round = -1
         self._proposed_in: set[int] = set()
         self._seconded = False
         """Another peer has proposed a block with my state hash."""
@@ -120,9 +120,9 @@ class Height:
     def _on_resignation(self, signed: Signed) -> None:
         """A leader may end its own round, which spares everybody the rest of the timeout."""
         stage = self.stage
-        if self._resigned < stage.round:
+        if self._resigned_round < stage.round:
             stage.view.check_signed(signed)
-            self._resigned = stage.round
+            self._resigned_round = stage.round
             stage.router.spread(signed.signer, signed)
             self.dirty = True
 
@@ -268,7 +268,7 @@ class Height:
         if stage.doomed or len(self._proposed_in - {stage.round}) >= ledger.REDRAW_ROUND:
             self._leader.give_up()
         sitting_out = services.census.sitting_out(stage.round) | (set() if may_vote else {stage.ctx.me})
-        forfeit = stage.round in (self._resigned, self.agreement.divided_round)
+        forfeit = stage.round in (self._resigned_round, self.agreement.divided_round)
         self._pacemaker.check_round(sitting_out, forfeit=forfeit)
         self._leader.review()
         self.agreement.review(may_vote=may_vote)
@@ -279,34 +279,7 @@ class Height:
             services.distrust()
 
     def status(self) -> Status:
-        agreement, recovery = self.agreement, self._services.recovery
-        return Status(
-            "tell",
-            self.stage.height,
-            self.stage.round,
-            plan_round=self._plan[1].round if self._plan else -1,
-            has_proposal=agreement.candidate is not None,
-            proofs=agreement.proofs,
-            lacks_block=agreement.lacks_block,
-            saved_round=-1 if recovery.forgetful else agreement.saved_round,
-            muted_through=recovery.muted_through,
-        )
+        return repairs.status(self.stage, self.agreement, self._plan, self._services.recovery)
 
     def repair(self, peer: PeerId, status: Status) -> None:
-        """Send a peer at my height whatever I have and it lacks."""
-        stage, agreement, ctx = self.stage, self.agreement, self.stage.ctx
-
-        def send(message: Signed | Locked, name: bytes) -> None:
-            """A stranger, or a peer that asks again and again, must not get ahead of the step."""
-            urgent = peer >= 0 and self._services.server.allow(peer, name)
-            ctx.send([peer], message, urgency="control" if urgent else "background")
-
-        for proof in agreement.proofs:
-            if proof not in status.proofs:
-                ctx.send([peer], proof)
-        if self._plan and self._plan[1].round > status.plan_round:
-            send(self._plan[0], self._plan[0].signature)
-        if agreement.candidate and (status.round < stage.round or not status.has_proposal):
-            send(agreement.candidate.signed, agreement.candidate.signed.signature)
-        if status.lacks_block and agreement.lock and (block := agreement.blocks.get(agreement.lock.subject)):
-            send(Locked(stage.height, block), agreement.lock.subject)
+        repairs.send_missing(self.stage, self.agreement, self._plan, self._services.server, peer, status)
