@@ -30,6 +30,7 @@ from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
 __all__ = ["Host", "Profile", "Rules", "Simulation"]
 
 STATEMENTS_PER_HOST = 4
+"""The size of the cache of decoded statements that all hosts share."""
 
 
 class Simulation:

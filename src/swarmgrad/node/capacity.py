@@ -21,6 +21,7 @@ def amount(size: float) -> str:
 
 
 def _state_bytes(run: Run) -> int:
+    """The parameters, and four bytes of the optimizer's for each trainable one."""
     return 4 * (run.calibration.floats + run.calibration.trainable)
 
 

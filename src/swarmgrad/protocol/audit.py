@@ -41,7 +41,9 @@ class Audit:
         """The columns whose inputs I have asked for and not yet received."""
         self._ended = False
         self._inputs: list[tuple[int, Signed, Blob]] = []
+        """Received and not yet compared, each with its column."""
         self._withheld: dict[bytes, Accusation] = {}
+        """The challenge to make for each blob that I have asked for, should it never come."""
 
     def recompute(self) -> None:
         def recomputed(gradient: Floats | None) -> None:
@@ -122,5 +124,5 @@ class Audit:
 
     def challenge(self) -> None:
         """An owner that has kept its inputs from me must show them to others. I may have one such case."""
-        for challenge in list(self._withheld.values())[:1]:
-            self._court.file(challenge)
+        if self._withheld:
+            self._court.file(next(iter(self._withheld.values())))

@@ -55,13 +55,15 @@ class Auditor:
         self._secret = derive("audit", ctx.options.secret, stage.height)
         self._audits: list[Audit] = []
         self._followed: set[object] = set()
+        """The recipes, and the planned tiles of each audit, that I have looked into."""
         self._wanted: dict[bytes, list[Audit]] = {}
         """Planned tiles of other columns that may hold a target's input, by fingerprint."""
 
         self._slow = slow = view.effort(ctx.me) < FULL_EFFORT
         large = len(stage.grid.voters) >= MIN_THRIFTY_VOTERS
-        few = large and (view.alert or view.audit_share(0) < 0.5)
-        self.pressed = contributor.compute_bound if few else contributor.dominant
+        few_drawn = large and (view.alert or view.audit_share(0) < 0.5)
+        self.pressed = contributor.compute_bound if few_drawn else contributor.dominant
+        """A step has time for only one gradient of mine."""
         self._thrifty = slow or (self.pressed and not view.alert)
         """One gradient more than my share would hold up this step, or make me late for the next."""
         self._idle = ctx.busy < BUSY_SHARE and not (slow or contributor.compute_bound)
@@ -81,7 +83,7 @@ class Auditor:
     @property
     def may_overrun(self) -> bool:
         """I may compute more than one gradient. A failed round may have lacked nothing but audits."""
-        return not self._thrifty or self._stage.round > self._slow
+        return not self._thrifty or self._stage.round > (1 if self._slow else 0)
 
     @property
     def active(self) -> bool:
@@ -236,6 +238,7 @@ class Auditor:
             audit.end()
 
     def retire(self) -> None:
+        """Call a block after `end`. Inputs that have still not come are being withheld."""
         self._scope.after(4 * self._stage.ctx.step_seconds, self._scope.close)
         for audit in self._audits:
             audit.challenge()

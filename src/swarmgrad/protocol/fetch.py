@@ -15,6 +15,9 @@ REPEATS = 3
 """How often one peer may have the same blob from me within a minute."""
 READS_PER_PEER = 8
 PICKY_SWEEPS = 4
+"""Silent peers are asked in only one of so many sweeps."""
+ROUND_TRIP_BYTES = 1 << 18
+"""Added to each size, so that one estimate of seconds for a byte fits small blobs as well as large ones."""
 
 
 @dataclass(eq=False)
@@ -44,6 +47,7 @@ class Fetcher:
         self._pulls: dict[bytes, list[_Pull]] = {}
         self._bulk_bytes = 0
         self.asked: set[PeerId] = set()
+        """These may send me blobs even if they are not members."""
 
     def get(
         self,
@@ -88,11 +92,11 @@ class Fetcher:
 
     def arrived(self, sender: PeerId, blob: Blob) -> None:
         for pull in self._pulls.pop(blob.digest, ()):
-            pull.attempt = -1
+            pull.attempt = -1  # Cancels its timer.
             self._bulk_bytes += blob.size * pull.bulk
             if pull.source == sender:
                 size = self._bulk_bytes - pull.asked_after if pull.bulk else blob.size
-                seconds_per_byte = (self._ctx.now - pull.asked_at) / (size + (1 << 18))
+                seconds_per_byte = (self._ctx.now - pull.asked_at) / (size + ROUND_TRIP_BYTES)
                 self._ctx.pace.record("bulk" if pull.bulk else "fetch", seconds_per_byte)
                 self._ctx.forgive("fetch", sender, struck=pull.timeouts > 0)
             if pull.scope.open and blob.size in pull.size:
@@ -168,7 +172,7 @@ class Fetcher:
         return self._patience("bulk", sum(pull.size[-1] for pull in pulls if pull.source is not None))
 
     def _patience(self, kind: str, size: int) -> float:
-        return 0.1 + 3 * self._ctx.pace.typical(kind, 1e-6) * (size + (1 << 18))
+        return 0.1 + 3 * self._ctx.pace.typical(kind, 1e-6) * (size + ROUND_TRIP_BYTES)
 
 
 class Server:
@@ -180,14 +184,14 @@ class Server:
         self._reading: Counter[PeerId] = Counter()
         self._since = 0.0
         self._spent: Counter[PeerId] = Counter()
-        self._ration_of = -1, 0.0
+        self._renewed = -1, 0.0
         """The height and the time at which the rations were last renewed."""
 
     def _has_ration(self, peer: PeerId) -> bool:
         """A peer that votes is not catching up, and so needs no more of me than about an aggregate a step."""
         ctx, view = self._ctx, self._ctx.view
-        if self._ration_of[0] != view.height or ctx.now > self._ration_of[1] + ctx.step_seconds:
-            self._ration_of = view.height, ctx.now
+        if self._renewed[0] != view.height or ctx.now > self._renewed[1] + ctx.step_seconds:
+            self._renewed = view.height, ctx.now
             self._spent.clear()
         aggregate = view.grid.columns * view.codec().size("slice")
         voting = peer in view.grid.voters and peer not in view.quiet

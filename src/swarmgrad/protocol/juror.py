@@ -51,7 +51,9 @@ class Juror:
         self._ctx, self._exhibits, self._on_change, self._on_answer = ctx, exhibits, on_change, on_answer
         self._trials: dict[bytes, _Trial] = {}
         self._working: Scope | None = None
-        self._may_work = self._overdue = False
+        self._may_work = False
+        self._overdue = False
+        """An audit took my last turn on the rota."""
 
     def ballots(self) -> list[Ballot]:
         return [ballot for trial in self._trials.values() for ballot in trial.ballots.values()]
@@ -67,12 +69,12 @@ class Juror:
         for key, case in state.cases.items():
             if key not in self._trials and (ctx.me in juries.called(case) or self._must_defend(case)):
                 self._open(key, case)
-            if (known := self._trials.get(key)) is None:
+            if (trial := self._trials.get(key)) is None:
                 continue
-            known.case = case
-            if Finding.GUILTY in known.ballots and len(case.panels) > 1 and not case.gross:
+            trial.case = case
+            if Finding.GUILTY in trial.ballots and len(case.panels) > 1 and not case.gross:
                 # A liar can put its gap on the threshold, where machines agree only on the lesser finding.
-                self._cast(known, Finding.SLOPPY)
+                self._cast(trial, Finding.SLOPPY)
 
     def _must_defend(self, case: Case) -> bool:
         """My accuser may be hiding the exhibit, to escape its ban. I can make my own input again."""
@@ -165,7 +167,7 @@ class Juror:
             self._cast(trial, Finding.INNOCENT)
             self._on_answer(accusation, blobs[0])
         else:
-            trial.attempted = cases.TERMS
+            trial.attempted = cases.TERMS  # No later jury needs me to recompute it.
             weigh(trial.scope, view, accusation, blobs, gradient, lambda found: self._cast(trial, found))
 
     def _cast(self, trial: _Trial, finding: Finding) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from swarmgrad.crypto.hashing import derive
+from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import messages as wire
@@ -56,8 +56,9 @@ class Peer:
         self._committed_at: float | None = None
         self._height: Height | None = None
         self._begun = 0
+        """The last height that I have taken part in."""
         self._finished = False
-        self._auditor: Auditor | None = None
+        self._last_auditor: Auditor | None = None
         self._early = Early()
         self._docket_due = False
         self.fetcher, self._server, self._router = Fetcher(ctx), Server(ctx), Router(ctx)
@@ -143,8 +144,7 @@ class Peer:
                 if self._height and peer in ctx.down:
                     self._height.on_link_down(peer)
             case fx.Need(digest):
-                obtained = lambda blob: ctx.effects.append(fx.Obtained(blob))  # noqa: E731
-                self.fetcher.get(digest, range(CHUNK_BYTES + 1), ctx.forever, obtained)
+                self.fetcher.get(digest, range(CHUNK_BYTES + 1), ctx.forever, self._obtained)
             case fx.Load(busy):
                 ctx.busy = busy
             case fx.Leave():
@@ -156,6 +156,9 @@ class Peer:
                 self._court.review()
                 self.replica.advance()
                 self._heartbeat()
+
+    def _obtained(self, blob: Blob) -> None:
+        self.ctx.effects.append(fx.Obtained(blob))
 
     def _status(self) -> wire.Status:
         if self._height:
@@ -201,9 +204,10 @@ class Peer:
         return True
 
     def _end_height(self, commit: Commit, block: Block) -> dict[str, float]:
+        """Returns the height's marks, which are none if I took no part in it."""
         ctx, height, marks = self.ctx, self._height, {}
-        if self._auditor:
-            self._auditor.retire()
+        if self._last_auditor:
+            self._last_auditor.retire()
         if height:
             marks = height.stage.marks | {"commit": height.stage.elapsed}
             if block.work and marks["commit"] and (self._committed_at is not None or block.step == 1):
@@ -212,7 +216,7 @@ class Peer:
             if block.work and "proposal" in marks:
                 ctx.pace.record("agreement", marks["commit"] - marks["proposal"])
             height.close()
-        self._auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
+        self._last_auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         self._height = None
         self._recovery.end()
         self._court.exhibits.record(ctx.view.news)

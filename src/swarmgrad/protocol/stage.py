@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
+from typing import Literal
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.blocks import Block, Entry, Equivocation, Signed, encode
@@ -14,6 +15,8 @@ from swarmgrad.protocol.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.statements import Input, Statement
 
 REMEMBERED_PER_SIGNER = 64
+
+Mark = Literal["gradient", "inputs", "tiles", "plan", "slice", "proposal", "prevote", "prepared", "precommit"]
 
 
 def expiry(height: int, *, planned: bool) -> int:
@@ -34,7 +37,11 @@ class Stage:
         self.scope = ctx.forever.child()
         self.started = ctx.now
         self.marks: dict[str, float] = {}
-        """When each part of the step ended, in seconds from the start."""
+        """When each part of the step ended, in seconds from the start.
+
+        All are logged, and three also steer waits: "gradient" a round's timeout (`Cell.worked`), "inputs" the
+        leader's wait for audits, and "proposal" the estimate of how long agreement takes.
+        """
         self.round = 0
         self.overdue_round = -1
         """The last round whose leader has kept me waiting."""
@@ -98,7 +105,8 @@ class Stage:
             self._input_heads[column, effort] = encode(blank)[:-32]
         return self._input_heads[column, effort]
 
-    def mark(self, name: str) -> None:
+    def mark(self, name: Mark) -> None:
+        """Only the first time counts, so a later round does not move a mark."""
         self.marks.setdefault(name, self.elapsed)
 
     def post(

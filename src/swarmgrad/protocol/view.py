@@ -22,6 +22,7 @@ from swarmgrad.protocol.statements import AuditNote, Certified, Charge, read_as
 MIN_EXPECTED_AUDITS = 4
 MAX_REQUIRED_AUDITS = 4
 SAFE_DUTY = 6
+"""With so many auditors on duty, the chance that all are hostile is negligible."""
 WATCH_FACTOR = 1.75
 """A cheat rarely comes alone, so this many times as many are drawn once one has been convicted."""
 FAVOURED_ROUNDS = 4
@@ -67,6 +68,7 @@ class View:
 
     @cached_property
     def _hidden(self) -> set[PeerId]:
+        """Members that nobody can dial."""
         return {PeerId(peer) for peer, member in enumerate(self.state.members) if not member.address}
 
     def grid_for(self, layout: Layout) -> Grid:
@@ -154,10 +156,12 @@ class View:
 
     @property
     def alert(self) -> bool:
+        """Every voter audits, for a few blocks after a heeded accusation or a conviction."""
         return self.state.height < self.state.alert_until
 
     @property
     def watching(self) -> bool:
+        """More voters audit than usual, for a long time after a conviction."""
         return self.state.height < self.state.watch_until
 
     @property
