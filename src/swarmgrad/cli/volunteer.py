@@ -13,7 +13,7 @@ from swarmgrad.cli.enrolment import enrol
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.cli.terminal import say
 from swarmgrad.errors import UserError
-from swarmgrad.node import addresses
+from swarmgrad.node.addresses import run_network, runner, split_address
 from swarmgrad.node.attendance import Attendance
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
@@ -23,9 +23,7 @@ from swarmgrad.node.memory import keep_freed_memory
 def take_part(arguments: Namespace) -> NoReturn:
     home: Home = arguments.home
     wanted: str | None = arguments.dashboard
-    dashboard = (
-        addresses.split_address(wanted if ":" in wanted else f"127.0.0.1:{wanted}") if wanted else None
-    )
+    dashboard = split_address(wanted if ":" in wanted else f"127.0.0.1:{wanted}") if wanted else None
     enrol(arguments)
     keep_freed_memory()
     narrator = Narrator(sys.stdout)
@@ -49,7 +47,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         await attendance.run()
 
     try:
-        addresses.runner(addresses.run_network(home.settings(), home.run())).run(attend())
+        runner(run_network(home.settings(), home.run())).run(attend())
     except UserError as error:
         narrator.close()
         _exit(2, f"swarmgrad: {error}")

@@ -15,6 +15,7 @@ from msgspec import Struct
 from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.errors import Invalid
 from swarmgrad.node.memory import uninitialised
+from swarmgrad.node.noise import TAG_BYTES
 
 
 class Lane(IntEnum):
@@ -55,6 +56,8 @@ BATCH = len(Lane)
 """The channel of a batch. A piece's channel is its lane."""
 MAX_PIECE_BYTES = 256 * 1024
 MAX_FRAMES = 256
+PREFIX = struct.Struct(">I")
+"""A record's channel in the top byte, and the size of its plaintext in the rest."""
 
 _WHOLE, _OPEN, _CANCEL = range(3)
 _SIGNALS = frozenset(Signal)
@@ -64,6 +67,16 @@ _INLINE_BYTES = 32 * 1024
 """Up to this size, copying a message into a batch is cheaper than giving it records of its own."""
 
 MAX_RECORD_BYTES = MAX_PIECE_BYTES + _INLINE_BYTES + MAX_FRAMES * _FRAME.size
+
+
+def record_size(data: memoryview) -> int:
+    """The size of the record that `data` begins with, or of its prefix if that is still incomplete."""
+    if len(data) < PREFIX.size:
+        return PREFIX.size
+    size: int = PREFIX.unpack_from(data)[0] & 0xFFFFFF
+    if size > MAX_RECORD_BYTES:
+        raise Invalid("a record is too large")
+    return PREFIX.size + size + TAG_BYTES
 
 
 class _Outgoing(Struct, gc=False):

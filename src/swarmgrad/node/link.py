@@ -2,7 +2,6 @@
 
 import asyncio
 import socket
-import struct
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,12 +15,13 @@ from swarmgrad.node.frames import (
     BATCH,
     FAREWELLS,
     MAX_PIECE_BYTES,
-    MAX_RECORD_BYTES,
+    PREFIX,
     Farewell,
     Inbox,
     Lane,
     Outbox,
     Signal,
+    record_size,
 )
 from swarmgrad.node.greeting import Credentials, Greeting
 from swarmgrad.node.memory import uninitialised
@@ -33,8 +33,6 @@ FRAMES_PER_S = 5000
 FRAME_BURST_S = 1.0
 SCRATCH_BYTES = 128 * 1024
 
-_PREFIX = struct.Struct(">I")
-"""A record's channel in the top byte, and the size of its plaintext in the rest."""
 _PIECE_COST = 0.25
 _READ_AHEAD_BYTES = 2048
 _MIN_PIECE_BYTES = 16 * 1024
@@ -160,7 +158,7 @@ class Link(asyncio.BufferedProtocol):
             return
         parts: list[bytes] = []
         for channel, plaintext in self.outbox.take(min(max_piece_bytes, self._piece_bytes), last_lane):
-            prefix = _PREFIX.pack(channel << 24 | len(plaintext))
+            prefix = PREFIX.pack(channel << 24 | len(plaintext))
             parts += prefix, self._sending.encrypt(prefix, plaintext)
         if self._write(parts) >= self._piece_bytes < MAX_PIECE_BYTES and self.writable:
             self._set_piece_bytes(2 * self._piece_bytes)
@@ -212,7 +210,7 @@ class Link(asyncio.BufferedProtocol):
     def _consume(self, data: memoryview) -> None:
         try:
             while data and not self.reason:
-                needed = self.greeting.needs or _record_size(data)
+                needed = self.greeting.needs or record_size(data)
                 if len(data) < needed:
                     self._partial = uninitialised(needed + _READ_AHEAD_BYTES)
                     self._partial[: len(data)] = data
@@ -264,7 +262,7 @@ class Link(asyncio.BufferedProtocol):
                 self._hub.greeted(self)
 
     def _read(self, record: memoryview) -> None:
-        prefix, ciphertext = record[: _PREFIX.size], record[_PREFIX.size :]
+        prefix, ciphertext = record[: PREFIX.size], record[PREFIX.size :]
         if self.greeting.needs:
             self._read_greeting(bytes(record))
         elif prefix[0] == BATCH:
@@ -297,13 +295,3 @@ class Link(asyncio.BufferedProtocol):
         else:
             self.greeting.remote = self.greeting.remote._replace(serial=value)
             self._hub.greeted(self)
-
-
-def _record_size(data: memoryview) -> int:
-    """The size of the record that `data` begins with, or of its prefix if that is still incomplete."""
-    if len(data) < _PREFIX.size:
-        return _PREFIX.size
-    size: int = _PREFIX.unpack_from(data)[0] & 0xFFFFFF
-    if size > MAX_RECORD_BYTES:
-        raise Invalid("a record is too large")
-    return _PREFIX.size + size + TAG_BYTES
