@@ -24,9 +24,18 @@ def slices(step):
     return CODEC.encode(normal(100 + step) * np.float32(0.1 + step % 2), b"")
 
 
-def moves(spec, steps, slices_at):
-    """How far torch's optimizer moves the weights, and how far ours does."""
+@pytest.fixture
+def torch():
+    """On one thread, since on a busy machine its threads spend minutes waiting for each other."""
     torch = pytest.importorskip("torch")
+    threads = torch.get_num_threads()
+    torch.set_num_threads(1)
+    yield torch
+    torch.set_num_threads(threads)
+
+
+def moves(torch, spec, steps, slices_at):
+    """How far torch's optimizer moves the weights, and how far ours does."""
     model, weights = Model(spec, FLOATS, normal(0)), torch.tensor(normal(0))
     if spec.name == "adamw":
         optimizer = torch.optim.AdamW([weights], betas=(spec.momentum, spec.beta2), eps=spec.epsilon)
@@ -42,17 +51,17 @@ def moves(spec, steps, slices_at):
 
 
 @pytest.mark.parametrize(("spec", "tolerance"), [(SPECS[0], 4e-4), (SPECS[1], 1e-5)])
-def test_steps_agree_with_torch(spec, tolerance):
-    theirs, ours = moves(spec, 15, slices)
+def test_steps_agree_with_torch(torch, spec, tolerance):
+    theirs, ours = moves(torch, spec, 15, slices)
     np.testing.assert_allclose(ours, theirs, atol=tolerance)
     assert ours @ theirs / (theirs @ theirs) == pytest.approx(1, abs=1e-4)
 
 
-def test_short_moments_follow_changes_below_their_last_bit():
+def test_short_moments_follow_changes_below_their_last_bit(torch):
     """Rounded to the nearest, the square would never fall after the gradients shrink."""
     loud, quiet = (CODEC.encode(normal(1) * np.float32(scale), b"") for scale in (0.1, 0.01))
     spec = OptimizerSpec(momentum=0.999, beta2=0.999, weight_decay=0)
-    theirs, ours = moves(spec, 1500, lambda step: loud if step < 100 else quiet)
+    theirs, ours = moves(torch, spec, 1500, lambda step: loud if step < 100 else quiet)
     assert ours @ theirs / (theirs @ theirs) == pytest.approx(1, abs=0.005)
     assert np.linalg.norm(ours - theirs) < 0.08 * np.linalg.norm(theirs)
 
