@@ -15,7 +15,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.lab.links import EmulatedLink
-from swarmgrad.node import greeting, link, transport
+from swarmgrad.node import crowd, greeting, link, transport
 from swarmgrad.node.transport import Lane, Transport
 
 RUN = b"r" * 32
@@ -331,7 +331,7 @@ async def test_an_unusable_port_is_a_user_error():
 
 @on_uvloop
 async def test_visitors_and_silent_callers_cannot_crowd_members_out(monkeypatch):
-    monkeypatch.setattr(transport, "MAX_VISITORS", 2)
+    monkeypatch.setattr(crowd, "MAX_VISITORS", 2)
     monkeypatch.setattr(transport, "MAX_HANDSHAKES", 4)
     host, early, late = Peer(1), Peer(2), Peer(3)
     host.members = {early.key, late.key}
@@ -512,10 +512,10 @@ async def test_visitors_share_a_slice_of_the_processor_and_take_turns():
     for caller in rude * 30:
         caller.send(host, b"rude")
         caller.transport._links[host.key].write_some(1, Lane.CONTROL)
-    await until(lambda: host.transport._visitor_turns._waiting)
+    await until(lambda: host.transport._crowd._visitor_turns._waiting)
     before = len(heard)
     polite.send(host, b"polite")
     neighbour.send(host, b"neighbour")
     await until(lambda: len(heard) == 302)
-    assert time.monotonic() - started > 299 * cost_s / transport.VISITOR_SHARE - 1
+    assert time.monotonic() - started > 299 * cost_s / crowd.VISITOR_SHARE - 1
     assert max(heard.index(b"neighbour"), heard.index(b"polite")) < before + 4 * len(rude)

@@ -11,29 +11,22 @@ from typing import Protocol
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
+from swarmgrad.node.crowd import Crowd
 from swarmgrad.node.dialer import Dialer, describe
 from swarmgrad.node.frames import Farewell, Lane, Signal
 from swarmgrad.node.greeting import Credentials
 from swarmgrad.node.link import FRAME_BURST_S, FRAMES_PER_S, SCRATCH_BYTES, Hub, Link
 from swarmgrad.node.memory import uninitialised
 from swarmgrad.node.pacing import Pace, Uplink
-from swarmgrad.node.turnstile import Turnstile
 
 __all__ = ["Handler", "Lane", "Shaper", "Transport"]
 
 TICK_S = 1.0
 REFUSAL_S = 4.0
-MAX_VISITORS = 256
 MAX_HANDSHAKES = 256
 MAX_QUEUED_MESSAGES = 16384
 MAX_QUEUED_BYTES = 64 * 2**20
 """For each lane of each link, on top of room for four of the largest blobs."""
-MAX_VISITOR_BYTES = 256 * 2**20
-"""Queued for all visitors together, on top of room for sixteen of the blob at hand. Their keys are free."""
-MAX_UNASKED_BYTES = 64 * 2**20
-"""Half received on all the links that we do not want, on top of room for four of the largest blobs."""
-CALLER_SHARE, VISITOR_SHARE, DISTANT_MEMBER_SHARE = 0.2, 0.2, 0.4
-"""Of one processor, for each kind of link that we have not asked for."""
 
 _DEFERENCE_S = 0.25
 """The higher key dials this much later, which spares most pairs a second handshake.
@@ -41,8 +34,6 @@ A peer without links does not: it has probably just restarted, and the others ha
 _LINK_COST = 500
 """A new link counts as this many frames, so that reconnecting is no way to flood."""
 _LINGER_S = 1.0
-_SERVING_S_PER_BYTE = 2e-9
-"""To read, check, encrypt and send a blob. It happens on other threads, or after the request was metered."""
 
 
 class Handler(Protocol):
@@ -87,6 +78,9 @@ class Transport:
         self._handler = handler
         self._shaper = shaper
         self._uplink = Uplink(min(caps, default=None))
+        self._wanted: dict[bytes, str] = {}
+        self._links: dict[bytes, Link] = {}
+        self._crowd = Crowd(self._links, lambda key: key in self._wanted, handler.is_member, handler.limits)
         self._hub = Hub(
             Credentials(identity, run_id),
             self._uplink,
@@ -95,14 +89,10 @@ class Transport:
             self._closed,
             handler.limits,
             self._received,
-            self._turnstile,
-            self._opened,
+            self._crowd.turnstile,
+            self._crowd.opened,
         )
-        self._caller_turns, self._visitor_turns = Turnstile(CALLER_SHARE), Turnstile(VISITOR_SHARE)
-        self._member_turns = Turnstile(DISTANT_MEMBER_SHARE)
         self._dialer = Dialer(self._hub, self._wrap, handler.dial_failed)
-        self._wanted: dict[bytes, str] = {}
-        self._links: dict[bytes, Link] = {}
         self._callers: dict[Link, None] = {}
         """Incoming connections that are still being greeted, oldest first."""
         self._frame_paces: dict[bytes, Pace] = {}
@@ -168,10 +158,10 @@ class Transport:
         link.outbox.put(lane, header, blob, expires)
         self._uplink.request_turn(link)
         if not link.wanted:
-            self._turnstile(link).charge(size * _SERVING_S_PER_BYTE)
+            self._crowd.served(link, size)
             # Adding up every queue for each small answer would itself be a way to flood.
-            if link.outbox.queued_bytes[lane] >> 20 > queued >> 20 and self._is_visitor(key):
-                self._shed_visitor(MAX_VISITOR_BYTES + 16 * size)
+            if link.outbox.queued_bytes[lane] >> 20 > queued >> 20 and self._crowd.is_visitor(key):
+                self._crowd.shed_visitor(size, self.drop)
         return True
 
     def expire(self, below: int) -> None:
@@ -215,8 +205,8 @@ class Transport:
     def _answer(self) -> asyncio.BaseProtocol:
         if len(self._callers) >= MAX_HANDSHAKES:
             # The oldest caller of the busiest host goes, and one that knows the run goes last.
-            crowd = Counter(caller.host for caller in self._callers)
-            victim = max(self._callers, key=lambda caller: (crowd[caller.host], not caller.greeting.knocked))
+            hosts = Counter(caller.host for caller in self._callers)
+            victim = max(self._callers, key=lambda caller: (hosts[caller.host], not caller.greeting.knocked))
             victim.close("too many handshakes are unfinished")
         link = Link(self._hub)
         self._callers[link] = None
@@ -237,8 +227,8 @@ class Transport:
             return
         if stale := self._links.get(key):
             stale.close("the peer has linked again")
-        if self._is_visitor(key):
-            self._make_room_for_visitor()
+        if self._crowd.is_visitor(key):
+            self._crowd.make_room_for_visitor()
         if self._refusal_s(key):  # The handler has just dropped it.
             link.dismiss(Farewell.REFUSED)
             return
@@ -257,38 +247,6 @@ class Transport:
             return known.static == remote.static and known.serial > remote.serial
         ours = self._dialer.attempt(caller.key)
         return ours is not None and ours.greeting.remote.static == remote.static and self._key < caller.key
-
-    def _is_visitor(self, key: bytes) -> bool:
-        return key not in self._wanted and not self._handler.is_member(key)
-
-    def _turnstile(self, link: Link) -> Turnstile:
-        if not link.up:
-            return self._caller_turns
-        return self._member_turns if self._handler.is_member(link.key) else self._visitor_turns
-
-    def _opened(self, link: Link) -> None:
-        if link.wanted:
-            return
-        held = {other: other.inbox.open_bytes for other in self._links.values() if other.inbox.unfinished}
-        unasked = sorted((other for other in held if not other.wanted), key=held.__getitem__)
-        room = MAX_UNASKED_BYTES + 4 * max(self._handler.limits(other.key)[1] for other in (link, *unasked))
-        for other in unasked:
-            room -= held[other]
-            if room < 0:
-                other.dismiss(Farewell.CROWDED)
-
-    def _make_room_for_visitor(self) -> None:
-        if len(self._links) >= MAX_VISITORS:
-            visitors = [link for key, link in self._links.items() if self._is_visitor(key)]
-            for link in visitors[: max(0, len(visitors) + 1 - MAX_VISITORS)]:
-                link.dismiss(Farewell.CROWDED)
-
-    def _shed_visitor(self, budget: int) -> None:
-        queued = {
-            key: sum(link.outbox.queued_bytes) for key, link in self._links.items() if self._is_visitor(key)
-        }
-        if sum(queued.values()) > budget:
-            self.drop(max(queued, key=queued.__getitem__))
 
     def _received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
         if not self._closing:
