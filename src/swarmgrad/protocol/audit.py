@@ -16,6 +16,10 @@ from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import Accusation, Charge
 
+SECONDING_CHANCE = 0.25
+"""How often I challenge an owner who faces a challenge already. If all did, a few owners would tie up every
+challenger for the others' sake. If none did, an ally's sham challenge would be a shield."""
+
 
 class Audit:
     def __init__(
@@ -124,5 +128,10 @@ class Audit:
 
     def challenge(self) -> None:
         """An owner that has kept its inputs from me must show them to others. I may have one such case."""
-        if self._withheld:
-            self._court.file(next(iter(self._withheld.values())))
+        if not self._withheld:
+            return
+        ctx, challenge = self._stage.ctx, next(iter(self._withheld.values()))
+        open_ones = (case for case in ctx.view.state.cases.values() if case.charge is Charge.WITHHOLDING)
+        faced = any(challenge.statement.signer in case.accused for case in open_ones)
+        if not faced or ctx.random.random() < SECONDING_CHANCE:
+            self._court.file(challenge)
