@@ -9,7 +9,7 @@ from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.messages import Commits, Give
-from swarmgrad.protocol.statements import Proposal
+from swarmgrad.protocol.statements import Input, Proposal
 
 
 def swarm(peers, attack="", hostile=(), **options):
@@ -109,3 +109,23 @@ def test_a_busy_machine_audits_only_when_it_is_drawn():
         simulation.feed(host, fx.Load(0.9))
     advance(simulation, 20)
     assert 0 < 1.5 * audits[0] < audits[1]
+
+
+def test_tiles_with_too_few_inputs_lead_to_a_new_height_without_a_timeout():
+    simulation, checker = swarm(16)
+
+    def deafen(peer):
+        handle = peer.handle
+
+        def without_inputs(event, now):
+            given = statement_in(event.message) if isinstance(event, fx.Received) else None
+            return handle(fx.Tick() if isinstance(given, Input) and given.height == 9 else event, now)
+
+        peer.handle = without_inputs
+
+    for host in simulation.hosts:
+        deafen(host.peer)
+    advance(simulation, 10)
+    assert checker.blocks[8].redraw
+    marks = commits(simulation)[8]["marks"]
+    assert marks["commit"] - marks["slice"] < 1

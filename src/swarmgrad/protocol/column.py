@@ -10,7 +10,7 @@ from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.blocks import Signed, SliceResult, require
 from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.evidence import split
-from swarmgrad.protocol.gather import JITTER_SECONDS, Gather
+from swarmgrad.protocol.gather import JITTER_SECONDS, MOST, Gather
 from swarmgrad.protocol.jobs import Clipping, ClipSlice
 from swarmgrad.protocol.messages import Offer, Push, WantTile
 from swarmgrad.protocol.run import PeerId
@@ -60,7 +60,9 @@ class Column:
         self._plan: TileList | None = None
         self._report_due = False
         owners = {grid.owner(row, stage.column) for row in range(grid.rows)}
-        self.gather = Gather(stage.ctx, stage.scope, "tile", sorted(owners), TILE_SLACK, self.report)
+        self.gather = Gather(
+            stage.ctx, stage.scope, "tile", sorted(owners), TILE_SLACK, self._report_if_useful
+        )
 
     def well_formed(self, signed: Signed, tile: Tile) -> bool:
         """Whether a tile, of whichever column, belongs to this step."""
@@ -148,7 +150,16 @@ class Column:
         elif self.reported and not self._report_due:
             self._report_due = True
             stage.scope.after(JITTER_SECONDS + stage.elapsed / 4, self.report)
+        elif self.gather.closed and not self.reported:
+            self._report_if_useful()
         self._on_change()
+
+    def _report_if_useful(self) -> None:
+        """A plan of too few contributors would fail, so while I hold no more I wait for the other tiles."""
+        stage = self._stage
+        contributors = sum(len(self.tiles[name].tile.inputs) for name in self.ready.values())
+        if contributors >= stage.view.min_contributors or len(self.ready) >= MOST * stage.grid.rows:
+            self.report()
 
     def report(self) -> None:
         """After a plan, only a new round makes a report worth sending."""

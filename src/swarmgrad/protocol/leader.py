@@ -175,6 +175,11 @@ class Leader:
                 self._propose(None, entries)
             elif audits := self._audits():
                 self._propose(Work(stage.view.radius, slices, audits), entries)
+        elif self.planner.is_thin(self._keys):
+            # Only a new height can help, so nobody should wait out the rounds that lead to one.
+            if stage.round < ledger.REDRAW_ROUND:
+                self.resign()
+            self.give_up()
 
     def _reconsider(self) -> None:
         """An accusation often comes just after the proposal. I then leave the step to a successor's veto."""

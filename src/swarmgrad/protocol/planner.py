@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 
 from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.blocks import Signed, SliceResult
+from swarmgrad.protocol.gather import MOST
 from swarmgrad.protocol.grid import majority
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.stage import Stage
@@ -97,6 +98,16 @@ class Planner:
                     stage.ctx.random.choice(witnesses) if witnesses else stage.grid.owner(stage.row, column)
                 )
                 stage.ctx.send([witness], self._claims[peer][0])
+
+    def is_thin(self, keys: list[bytes]) -> bool:
+        """A slice has too few contributors though most of its tiles are in. Tiles are made only once."""
+        stage = self._stage
+        return any(
+            (result := settled.get(key))
+            and bitmap.count(result.contributors) < stage.view.min_contributors
+            and bitmap.count(result.rows) >= MOST * stage.grid.rows
+            for settled, key in zip(self._settled, keys, strict=True)
+        )
 
     def slices(self, keys: list[bytes]) -> tuple[SliceResult, ...] | None:
         """Each column's result, once a majority of each agrees. `keys` are the plan's digests."""
