@@ -24,7 +24,12 @@ def centered_clipping():
         pytest.skip("run: pip install --no-deps byzfl==0.0.11")
     package, torch = ModuleType("byzfl"), mock.Mock(Tensor=type("Tensor", (), {}))
     package.__path__ = list(spec.submodule_search_locations)
-    unused = {"torch": torch, "scipy": mock.Mock(), "scipy.spatial": mock.Mock()}
+    unused = {
+        "torch": torch,
+        "torch.linalg": torch.linalg,
+        "scipy": mock.Mock(),
+        "scipy.spatial": mock.Mock(),
+    }
     with mock.patch.dict(sys.modules, {"byzfl": package, **unused}):
         return importlib.import_module("byzfl.aggregators.aggregators").CenteredClipping
 
