@@ -17,7 +17,7 @@ from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import ClipTile, Job
 from swarmgrad.protocol.messages import Inspect, Routed
 from swarmgrad.protocol.run import FULL_EFFORT, PeerId
-from swarmgrad.protocol.statements import Accusation, Charge, Docket, Input, Proposal, Tile, read_as
+from swarmgrad.protocol.statements import Accusation, Charge, Docket, Input, Plan, Proposal, Tile, read_as
 from swarmgrad.protocol.view import View
 
 
@@ -65,6 +65,19 @@ class Shade(Attack):
     def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
         lie = view.codec().encode(drift_direction(view.run) * np.float32(view.state.radius / 2), b"invented")
         return [lie[c] if _is_off_duty(view, c, self.allies) else true for c, true in enumerate(packed)]
+
+
+class Blindfold(Shade):
+    """The same, but only under an allied leader, which keeps its plan from the auditors on duty."""
+
+    def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
+        return super().inputs(packed, view) if view.leader(0) in self.allies else packed
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        if isinstance(statement_in(send.message), Plan):
+            watchers = self.ctx.view.on_duty - self.allies
+            return [replace(send, to=[peer for peer in send.to if peer not in watchers])]
+        return [send]
 
 
 class BlindSpot(BadTile):
