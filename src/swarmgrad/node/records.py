@@ -119,7 +119,9 @@ class Records:
         if not readonly:
             database.executescript(_WRITER_SETTINGS + (_SCHEMA if created else ""))
         self.suspect = readonly or not self._looks_sound()
-        if self.suspect and database.execute("PRAGMA quick_check(1)").fetchall() != [("ok",)]:
+        # A row that has gone has no checksum to fail, so the small table of promises is always checked.
+        scope = "1" if self.suspect else "named"
+        if database.execute(f"PRAGMA quick_check({scope})").fetchall() != [("ok",)]:
             raise Invalid(f"{self._path} is damaged")
         database.execute("SELECT height, checksum, value FROM ledger LIMIT 1").fetchall()
         # Damage to a name would make a saved vote look as if it had never been cast.
