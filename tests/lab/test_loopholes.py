@@ -34,6 +34,12 @@ def test_no_column_is_known_to_be_safe_for_a_lie(attack, machines, monkeypatch):
     assert skirmish.banned
 
 
+def test_a_leader_cannot_blindfold_every_auditor():
+    skirmish = Skirmish(LOOPHOLE + "Blindfold", 20, steps=1000, gradient_seconds=3)
+    skirmish.run_until(lambda: bool(skirmish.banned), further=1)
+    assert skirmish.banned
+
+
 @pytest.mark.parametrize("aged", ["statement_age", "accusation_age"])
 def test_an_accusation_that_will_lapse_untried_deposes_no_leader(aged):
     skirmish = Skirmish(LOOPHOLE + "Backdate", 14, steps=80, settings={aged: LIMITATION_BLOCKS}).run()

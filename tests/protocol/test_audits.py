@@ -1,6 +1,6 @@
 """Who audits a gradient, what an audit covers, and what an accusation stops."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 import pytest
 
@@ -10,6 +10,7 @@ from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.grid import HOSTILE_PERCENT
 from swarmgrad.protocol.run import Rules
 from swarmgrad.protocol.statements import Accusation, Input, read, read_as
+from swarmgrad.protocol.view import COVERT_SHARE, ticket_lot
 
 
 def test_those_on_duty_outnumber_the_hostile_and_change_with_every_block(court):
@@ -28,11 +29,15 @@ def test_a_swarm_beyond_a_mesh_has_nobody_on_duty(large_court):
 @pytest.mark.parametrize(("peers", "auditors"), [(4, 1), (8, 2), (16, 3), (32, 5)])
 def test_where_gradients_dominate_nobody_computes_two(peers, auditors):
     skirmish = Skirmish(None, peers, steps=24, gradient_seconds=3)
-    computed = Counter()
+    computed, covert = Counter(), defaultdict(set)
 
     def count(host, effect):
         if isinstance(effect, Perform) and isinstance(effect.job, jobs.Contribute | jobs.Recompute):
-            computed[host.number, host.peer.ctx.view.height] += 1
+            view = host.peer.ctx.view
+            computed[host.number, view.height] += 1
+            lot = ticket_lot(host.identity.bls_sign(view.ticket_message))
+            if auditors > 1 and lot < COVERT_SHARE and host.number not in view.on_duty:
+                covert[view.height].add(host.number)
 
     skirmish.simulation.observers.append(count)
     skirmish.run()
@@ -40,7 +45,8 @@ def test_where_gradients_dominate_nobody_computes_two(peers, auditors):
     assert all(skirmish.applied_at[s] - skirmish.applied_at[s - 1] < 1.25 * 3 for s in range(4, 25))
     for block in skirmish.checker.blocks[3:24]:
         assert block.round == 0 and block.work.audits
-        assert {bitmap.count(result.contributors) for result in block.work.slices} == {peers - auditors}
+        contributors = peers - auditors - len(covert[block.height])
+        assert {bitmap.count(result.contributors) for result in block.work.slices} == {contributors}
 
 
 @pytest.mark.parametrize("rules", [Rules(), Rules(mesh_peers=8)], ids=["meshed", "relayed"])

@@ -13,7 +13,7 @@ from swarmgrad.protocol.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import FINGERPRINT_BYTES, AuditNote, Plan, Tile
-from swarmgrad.protocol.view import SAFE_DUTY, View, ticket_lot
+from swarmgrad.protocol.view import COVERT_SHARE, SAFE_DUTY, View, ticket_lot
 
 IDLE_SHARE, WATCHFUL_IDLE_SHARE = 0.3, 0.6
 """So many peers with an idle processor audit, drawn or not. Nobody waits for the undrawn."""
@@ -68,7 +68,9 @@ class Auditor:
         """One gradient more than my share would hold up this step, or make me late for the next."""
         self._idle = ctx.busy < BUSY_SHARE and not (slow or contributor.compute_bound)
         self._volunteering = self._idle and self._lot < _idle_share(view)
-        first_in_line = ctx.me in view.on_duty if view.meshed else self._drawn
+        # Where one is on duty, the swarm is too small to have a hostile member.
+        covert = len(view.on_duty) > 1 and self._lot < COVERT_SHARE and self._drawn
+        first_in_line = (ctx.me in view.on_duty or covert) if view.meshed else self._drawn
         self.replaces_gradient = self._thrifty and first_in_line and not slow and len(stage.grid.voters) > 3
         """I audit instead of contributing."""
         self._needed = first_in_line and not slow
@@ -101,9 +103,7 @@ class Auditor:
         if view.meshed:
             # With hardly any volunteers, a column without an auditor on duty would be known to be safe.
             alone = len(view.on_duty) >= SAFE_DUTY and not self._idle
-            return stage.ctx.me in view.on_duty and (
-                roomy or alone or len(stage.grid.voters) >= FRUGAL_VOTERS
-            )
+            return self._needed and (roomy or alone or len(stage.grid.voters) >= FRUGAL_VOTERS)
         return roomy and self._lot < min(view.audit_share(0) / 3, MAX_WIDE_SHARE)
 
     def review(self) -> None:

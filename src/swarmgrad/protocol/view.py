@@ -23,6 +23,8 @@ MIN_EXPECTED_AUDITS = 4
 MAX_REQUIRED_AUDITS = 4
 SAFE_DUTY = 6
 """With so many auditors on duty, the chance that all are hostile is negligible."""
+COVERT_SHARE = 0.02
+"""A hostile leader can keep its plan from those on duty. So this share of a mesh joins them in secret."""
 WATCH_FACTOR = 1.75
 """A cheat rarely comes alone, so this many times as many are drawn once one has been convicted."""
 FAVOURED_ROUNDS = 4
@@ -193,7 +195,8 @@ class View:
             return peer in self.quiet or self.effort(peer) < FULL_EFFORT, digest(seed + peer.to_bytes(8))
 
         enough = min(len(voters) * HOSTILE_PERCENT // 100 + 1, SAFE_DUTY)
-        return frozenset(sorted(voters, key=rank)[: max(enough, round(self._audit_rate * len(voters)))])
+        wanted = round((self._audit_rate - COVERT_SHARE) * len(voters))
+        return frozenset(sorted(voters, key=rank)[: max(enough, wanted)])
 
     def audit_share(self, round: int) -> float:
         """The share of voters drawn to audit a gradient. Each failed round doubles it."""
