@@ -1,5 +1,7 @@
 """Each test replays an attack that once worked. journal/second-protocol-review.md has the figures."""
 
+from itertools import takewhile
+
 import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
@@ -34,10 +36,15 @@ def test_no_column_is_known_to_be_safe_for_a_lie(attack, machines, monkeypatch):
     assert skirmish.banned
 
 
-def test_a_leader_cannot_blindfold_every_auditor():
-    skirmish = Skirmish(LOOPHOLE + "Blindfold", 20, steps=1000, gradient_seconds=3)
+def test_a_leader_cannot_blindfold_every_auditor(monkeypatch):
+    """The real share takes some hundreds of steps to find so rare a lie."""
+    monkeypatch.setattr(auditor, "COVERT_SHARE", 0.1)
+    skirmish = Skirmish(LOOPHOLE + "Blindfold", MESH, steps=100, gradient_seconds=1)
     skirmish.run_until(lambda: bool(skirmish.banned), further=1)
     assert skirmish.banned
+    # A failed round sets more auditors to work, so a ban after one would show only the attackers' bad luck.
+    before = takewhile(lambda block: not block.entries, skirmish.checker.blocks)
+    assert not any(block.round for block in before)
 
 
 @pytest.mark.parametrize("aged", ["statement_age", "accusation_age"])

@@ -187,7 +187,8 @@ class Auditor:
             return 0.25
         if self._needed:
             return 0.75 if view.watching else 0.5
-        if self._lot < view.audit_share(0):
+        # Those on duty may check only their own columns, and then the rest is up to volunteers.
+        if self._lot < view.audit_share(0) or (len(view.on_duty) >= SAFE_DUTY and not view.watching):
             return 0.25
         return 0.1 if view.watching else 0
 
