@@ -27,6 +27,7 @@ scripts are too.
 | [Recovery](recovery.md) | When may a peer that lost its disk vote again? |
 | [Hostile peers](hostile-peers.md) | What did the attackers find? |
 | [Protocol review](protocol-review.md) | What did a second reading find? |
+| [Second protocol review](second-protocol-review.md) | What did the later mechanisms break? |
 | [Independent check](independent-check.md) | Do real processes keep the promises under faults? |
 | **Arithmetic and learning** | |
 | [Precision](precision.md) | How few bits, and which rounding? |
