@@ -13,7 +13,7 @@ the simulator, and from one seed unless they are a range.
 | Attacker | Flaw | Before | After |
 |---|---|---|---|
 | `Misfit` | A proposal's slices were previewed from any held blob, whatever its size | the kernel raised on an honest peer at the first hostile proposal. That ends a real process | the leader loses its round |
-| `BlindSpot` | In a calm mesh of 34 or more, only the public auditors recomputed tiles, each in its own column | 48 peers, 100 steps: 59 forged tiles, no ban | first ban after 3 to 53 forged tiles (8 seeds, with the memory of a large model spared) |
+| `BlindSpot` | In a calm mesh of 34 or more, only the public auditors recomputed tiles, each in its own column | 48 peers, 100 steps: 59 forged tiles, no ban | first ban after 3 to 56 forged tiles, 20 on average (12 seeds, with the memory of a large model spared) |
 | `Shade` | On busy machines they also compared only that column of a large gradient, and nobody volunteered | no ban in 100 steps | a ban within 100 steps |
 | `Blindfold` | They learn other columns' tiles from the plan, which a hostile leader can keep from them | 48 peers, 300 steps: 139 to 176 lies, no ban (3 seeds) | first ban after 6 to 103 lies |
 | `Backdate` | A leader withdrew its step for an accusation that lapsed with the height | 14 peers: 11 of 11 tries gave the round to an ally, and none was tried | no round lost |
@@ -28,7 +28,7 @@ looks. The built-in attackers did not read the rota. There are now three answers
 
 - An auditor that compares every slice also recomputes the tile in one secret column. Where those on duty check only
   their own columns, a quarter of the volunteers recompute a tile. Leaving that to the drawn among them was tried
-  first, and let one seed through 100 steps.
+  first, and by calculation finds under half as many.
 - On a busy machine, an auditor on duty keeps the whole gradient, for 4 more bytes a parameter.
 - 2% of a mesh audit in secret. Where the rate sets the number on duty, they take those seats, so 100 peers audit no
   more than before. A smaller swarm whose steps are mostly gradients gives up 2% more of them.
@@ -36,7 +36,8 @@ looks. The built-in attackers did not read the rota. There are now three answers
 Against `Blindfold` that last is only a floor, and a weak one. Passing the plan on to the auditors was considered and
 not built. The leader could then show them a false plan first. Following every version would let it learn each
 target's row from their requests, before its allies send anything. Without the secret draw `Blindfold` is sometimes
-caught too, when its own round fails and more peers audit, which is why its test rules that out.
+caught too, when its own round fails and more peers audit, which is why its test asks who found the lie. The tests of the
+other two first allowed 100 steps. `BlindSpot` outlasts that by chance in about one run of twelve, so they allow 400.
 
 **`Backdate` has two forms.** The accuser dates its accusation, and an ally dates the input that it names. Either
 date could end the accusation's life, so a leader now withdraws only if both are recent.

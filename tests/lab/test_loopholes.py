@@ -1,17 +1,17 @@
 """Each test replays an attack that once worked. journal/second-protocol-review.md has the figures."""
 
-from itertools import takewhile
-
 import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.protocol import auditor
 from swarmgrad.protocol.cases import LIMITATION_BLOCKS
-from swarmgrad.protocol.effects import Load
+from swarmgrad.protocol.effects import Load, Note
 
 LOOPHOLE = "swarmgrad.lab.attacks.loopholes:"
 MESH = 48
 """Enough for the auditors on duty to spare all others."""
+STEPS = 400
+"""Ten times what the first ban takes on average. A run ends there, and without a cure it never comes."""
 
 
 def test_a_proposal_that_names_blobs_of_another_size_crashes_nobody():
@@ -20,7 +20,7 @@ def test_a_proposal_that_names_blobs_of_another_size_crashes_nobody():
 
 
 def mesh(attack, machines, monkeypatch):
-    skirmish = Skirmish(LOOPHOLE + attack, MESH, steps=100, gradient_seconds=0.005)
+    skirmish = Skirmish(LOOPHOLE + attack, MESH, steps=STEPS, gradient_seconds=0.005)
     monkeypatch.setattr(auditor, "SMALL_MODEL_FLOATS", 0)
     for host in skirmish.simulation.hosts:
         host.profile.gradient_seconds = 1 if machines == "computing" else 0.005
@@ -39,12 +39,19 @@ def test_no_column_is_known_to_be_safe_for_a_lie(attack, machines, monkeypatch):
 def test_a_leader_cannot_blindfold_every_auditor(monkeypatch):
     """The real share takes some hundreds of steps to find so rare a lie."""
     monkeypatch.setattr(auditor, "COVERT_SHARE", 0.1)
-    skirmish = Skirmish(LOOPHOLE + "Blindfold", MESH, steps=100, gradient_seconds=1)
-    skirmish.run_until(lambda: bool(skirmish.banned), further=1)
-    assert skirmish.banned
-    # A failed round sets more auditors to work, so a ban after one would show only the attackers' bad luck.
-    before = takewhile(lambda block: not block.entries, skirmish.checker.blocks)
-    assert not any(block.round for block in before)
+    skirmish, finders = Skirmish(LOOPHOLE + "Blindfold", MESH, steps=STEPS, gradient_seconds=1), set()
+
+    def observe(host, effect):
+        if isinstance(effect, Note) and effect.event == "suspect" and (height := host.peer._height):
+            stage = height.stage
+            # An alert or a failed round sets more peers to work, but attackers can see those coming.
+            unseen = not (stage.round or stage.view.alert or host.number in stage.view.on_duty)
+            if unseen and height.auditor.active:
+                finders.add(host.number)
+
+    skirmish.simulation.observers.append(observe)
+    skirmish.run_until(lambda: bool(finders), further=3)
+    assert finders and skirmish.banned
 
 
 @pytest.mark.parametrize("aged", ["statement_age", "accusation_age"])
