@@ -57,6 +57,15 @@ class Contributor:
 
         return stage.scope.run(Contribute(view, ctx.me, self._effort), computed, even_if_closed=True)
 
+    def prepare(self, view) -> None:
+        ctx = self._ctx
+        def computed(result):
+            if result and result.seconds:
+                ctx.pace.record("gradient", result.seconds / result.effort)
+                ctx.note("computed", step=view.state.step + 1, effort=result.effort, seconds=result.seconds)
+        if view.state.step < ctx.options.stop_at and ctx.me not in view.benched:
+            ctx.forever.run(Contribute(view, ctx.me, self._effort), computed)
+
     def learn(self, work: Work) -> None:
         """Shrink my batch while computing it is what makes me late, and grow it when there is room."""
         used = sum(bitmap.contains(result.contributors, self._ctx.me) for result in work.slices)

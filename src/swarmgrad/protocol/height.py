@@ -8,7 +8,7 @@ from swarmgrad.protocol import cases, ledger
 from swarmgrad.protocol.agreement import Agreement, Candidate
 from swarmgrad.protocol.blocks import Certificate, Phase, Signed
 from swarmgrad.protocol.cell import Cell
-from swarmgrad.protocol.jobs import Promises
+from swarmgrad.protocol.jobs import Apply, Promises
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantTile
 from swarmgrad.protocol.pacemaker import Pacemaker
@@ -52,6 +52,7 @@ class Height:
         self._round = stage.round
         self._asked: set[str] = set()
         self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, Plan | Proposal | Vote]] = {}
+        self._looked = False
         self._resigned = -1
         self._proposed_in: set[int] = set()
         self._seconded = False
@@ -143,6 +144,7 @@ class Height:
                     self._ask_once("plan", sender)
             case _:
                 self._cell.on_message(sender, message, blob)
+                self.dirty |= self.agreement.candidate is not None
 
     def _ask_once(self, about: str, peer: PeerId) -> None:
         if about not in self._asked and peer in self.stage.ctx.links:
@@ -244,6 +246,13 @@ class Height:
         if candidate and (work := candidate.block.work) and not services.vault.saved(stage.step, work):
             hint = None if candidate.proposal.justification else self._slices.hint
             services.vault.secure(stage.step, work, self.touch, hint)
+        if candidate and (work := candidate.block.work) and not self._looked and not ledger.checkpoint_is_due(stage.view.run, stage.step):
+            held = [stage.ctx.held(d) for d in work.digests]
+            if all(held):
+                self._looked = True
+                stage.mark("ahead")
+                stage.ctx.forever.run(Apply(stage.step, work, held, 0))
+                services.contributor.prepare(candidate.after)
         may_vote = services.recovery.may_vote(stage.round)
         self._pacemaker.expect(self._awaited(), self._cell.worked)
         if candidate and candidate.block.work:
