@@ -12,6 +12,7 @@ scripts are too.
 | [Grid and agreement](grid-and-agreement.md) | Can one certificate prove both agreement and audit? |
 | [Tile duty](tile-duty.md) | Should an owner that keeps missing steps rest? |
 | [Waiting](waiting.md) | How long to wait, and for whom? |
+| [Looking ahead](looking-ahead.md) | Can the next step start during the votes? |
 | [Overlap](overlap.md) | Should computing overlap the exchange? |
 | [Local steps](local-steps.md) | Do several steps for each exchange pay, and can they be audited? |
 | **Catching liars** | |

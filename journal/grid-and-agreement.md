@@ -38,4 +38,5 @@ Above 100 peers, a statement reaches the leader through the two owners where the
 Relays pass on signed statements unchanged. We considered having them aggregate votes, which would cut the
 leader's work from n to sqrt(n). But rows and columns overlap, so partial sums cannot be merged without
 counting signers twice, and a relay would have to choose when to stop waiting for its row. On 51 machines the
-leader's four rounds of gathering take 0.2 to 0.35 s each, of a 2.8 s step. That is the next thing to attack.
+leader's four rounds of gathering take 0.2 to 0.35 s each, of a 2.8 s step, but most of that is
+[waiting for the voters](looking-ahead.md).

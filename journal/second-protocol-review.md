@@ -78,6 +78,4 @@ None of these was reproduced.
   header unpunished. Lies in an ally's tile are then left to that column's own auditors.
 - Where gradients take most of a step, an auditor's abstention tells its row's owners who it is. At 1,000 peers,
   allies could sometimes tell that a column has none, which is so for about one column in forty.
-- A deputy that collects precommits without having seen the lock makes a certificate with no proof of audit. Peers
-  refuse it, and the round is lost as it would be without a deputy.
 - A ledger of over 1,024 blocks is checked further back only once it has shown damage, or by the slow patrol.

@@ -10,8 +10,8 @@ throws away honest work when all is calm.
 
 A wait closes when everybody who was recently punctual has arrived. The clock starts only when half of the
 others are in, so attackers can neither start it nor hold it. From then on the grace is a share of the time
-that this half took, and it shrinks once most are in. A peer that misses twice is not waited for until it is
-on time again. `protocol/gather.py` serves both inputs and tiles. The leader adds no wait of its own.
+that this half took, and it shrinks once most are in. A peer that is often late is not waited for until it has
+been on time for a while. `protocol/gather.py` serves both inputs and tiles. The leader adds no wait of its own.
 
 ## Wrong guesses
 
@@ -22,6 +22,49 @@ on time again. `protocol/gather.py` serves both inputs and tiles. The leader add
 | Any neighbour is as good a source as another | With 15% frozen, most fetches met a frozen source sooner or later. In the simulator at 200 peers, without resting owners, the wait from prevote to certificate was 1.6 s, against 0.1 s when calm | Peers that were heard from in this height, and have not timed out, get three sweeps before any other is asked |
 | Keepalives are free | At 1,000 processes on one machine a step takes 9 s, and keepalives every 3 s were 155 of a peer's 330 packets | Every 5 s |
 | An evaluation can follow the optimizer step | It won the race against the next gradient, and the evaluating peer had 88 to 90% of its gradients used | It follows the gradient |
+
+## A peer that is late every other step
+
+At first two misses in a row made a peer tardy, and one arrival cleared it. The `selective` attacker draws afresh
+at each step whom it talks to, so it was mostly waited for in full. Now a miss adds two points and an arrival takes
+one off. Simulated at 200 peers with 15% attackers and uplinks as the limit, in honest share a second on three
+seeds (0.86 when calm):
+
+| Attack | Misses in a row | Points |
+|---|---|---|
+| `selective` | 0.44, 0.42, 0.39 | 0.51, 0.48, 0.42 |
+| `unpunishable` | 0.46, 0.41, 0.43 | 0.48, 0.43, 0.47 |
+
+## Waiting for a leader
+
+A failed leader cost a reminder at twice the usual wait and a wish at four times, in whichever phase it failed.
+With the checkpoints, that set the p99 step at 1,000 peers. Simulated at 64 peers with relays, steps of 1.7 s and
+15% hostile, on two seeds of 55 steps:
+
+| Change | Worst steps under `stall`, s | Rounds lost under `unpunishable` |
+|---|---|---|
+| Before | 5.5, 3.4 | 7, 1 |
+| Wish at three times, and send overdue votes to the next leader as well | 2.9, 2.5 | 5, 13 |
+| Also time the wait for slices apart, and resign when a late lock dooms my proposal | 3.1, 2.4 | 3, 4 |
+
+The middle row was a wrong guess. When withheld slices made everybody slow, peers blamed the leader, and a deputy's
+late certificate then split the next round as well.
+
+A leader with two proposals split the votes until a timeout. Now whoever sees both passes them on, and all wish at
+once. Under `twin-blocks` at 200 peers, that took the rate from 0.41 to 0.78 (one seed).
+
+After a veto, half of a compute-bound swarm could be a whole gradient behind the rest. Tiles closed without them,
+the plan had too few contributors, and two rounds timed out: a step of 11.7 s among steps of 1.3 s, in 2 of 6 seeds.
+Members now report only once they hold enough contributors or most tiles, and a leader that still sees a thin slice
+resigns.
+
+## What attackers cost the machines that steps wait for
+
+Counting bytes at 1,000 peers showed two costs that no simulation had. The neighbours of `greedy` attackers
+uploaded 41 to 55 MB a step in place of 17, all in the background lane, which is not free when processors are the
+limit. A peer that votes now gets about one aggregate a step from each server. And audits that peers volunteered
+after a conviction raised the CPU of a step from 0.18 to 0.23 s, on machines that were not idle at all. A peer now
+volunteers only while its machine is under 60% busy.
 
 ## Where the CPU goes at 1,000 processes on one machine
 

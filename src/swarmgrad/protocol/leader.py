@@ -134,6 +134,9 @@ class Leader:
         elif candidate and vote.phase in (Phase.COMMIT, prevote_phase(candidate)):
             proof = agreement.lock if vote.phase is Phase.COMMIT else candidate.proposal.justification
             subject, audit = candidate.subject, proof.proof_of_audit if proof else None
+            if vote.phase is Phase.COMMIT and not (proof and proof.subject == subject):
+                # A deputy may have missed the lock, and a commit is useless without its proof of audit.
+                return
         else:
             return
         key = vote.round, vote.phase
