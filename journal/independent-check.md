@@ -125,6 +125,10 @@ Three tests had become looser than their reasons required. One bounded the mean 
 was content with any hoarder's suspension in place of every one's, and one imported the wait that it was meant to
 bound. The strict form of each passed.
 
+The test of cases at a slow run's end first demanded that both false accusers be banned. On 6b8772e only one
+accusation reached the ledger in its three steps, so the other left no proof. It now demands a ban of exactly those
+whose case was opened, and of at least one. The test had been wrong.
+
 The new `local_steps` trial first used `drift`, and failed for want of a ban. With local steps a bit-reproducible
 task has the ordinary thresholds, so `drift` was rightly suspended instead. The trial uses `sign-flip`.
 
@@ -137,6 +141,12 @@ On 34ca600, each run once: all 31 tests in `tests/promises` passed, and so did 1
 real peers in [the manual](../docs/faults.md#what-faults-cost). One aim was missed. The simulator has a restarted
 peer back in its second step, but it gives a replayed step a millisecond and a gradient 0.2 s. Real peers with
 steps of 0.14 s needed four to six.
+
+On 03f0ea8 all 39 tests in `tests/promises` passed, run once. So did 42 random schedules of real peers, 24 on b437a0b
+and 18 on 5750e0d, on a machine with several times more work than cores. Each had 7 to 14 peers, one of 18 kinds of
+attacker, 170 steps, 12 overlapping kills, freezes and partitions, and an old, an empty and a damaged disk. Eleven had
+checkpoints of three stripes. They hold 661 restarts and 294 discarded gradients. In 17 of them an honest peer was
+suspended. The one such case that was read was an owner that had restarted and then failed a challenge.
 
 ## Wrong guesses
 
