@@ -148,6 +148,8 @@ attacker, 170 steps, 12 overlapping kills, freezes and partitions, and an old, a
 checkpoints of three stripes. They hold 661 restarts and 294 discarded gradients. In 17 of them an honest peer was
 suspended. The one such case that was read was an owner that had restarted and then failed a challenge.
 
+Auditing and planning changed again after that. On 2c87706 the 39 tests and six more such schedules passed.
+
 ## Wrong guesses
 
 - Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a
