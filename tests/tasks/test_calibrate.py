@@ -42,7 +42,7 @@ def test_the_radius_covers_the_noise_and_the_mean(founder, noise):
     gradients = np.array([task.gradient(task.initial(), b"%d" % n, 1).copy() for n in range(40)])
     mean = gradients.mean(axis=0)
     wanted = max(2 * np.median(np.linalg.norm(gradients - mean, axis=1)), 2.5 * np.linalg.norm(mean))
-    found = calibrate(task, Precision(), 1)
+    found = calibrate(task, 1)
     assert 0.75 * wanted < found.radius < 1.6 * wanted
     assert 100 * found.radius_floor <= found.radius <= found.radius_cap / 10
     assert found.suspend_gap == 0 < found.ban_gap
@@ -51,7 +51,7 @@ def test_the_radius_covers_the_noise_and_the_mean(founder, noise):
 def test_calibration_holds_no_gradients(founder):
     task = founder.task("synthetic", floats=10_000_000)
     tracemalloc.start()
-    calibrate(task, Precision(), 1)
+    calibrate(task, 1)
     _, peak = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     assert peak < 2.25 * 40_000_000, "the parameters and the task's output"
@@ -70,7 +70,7 @@ def test_calibration_holds_no_gradients(founder):
 )
 def test_a_task_that_cannot_be_audited_is_refused_with_the_cause(alter, cause):
     with pytest.raises(UserError, match=cause):
-        calibrate(Altered(alter), Precision(), 1)
+        calibrate(Altered(alter), 1)
 
 
 FLAWED = """
@@ -101,7 +101,7 @@ def calibrate_flawed(founder, install):
     def run(flaw, exact=False):
         install("flawed.py", FLAWED.replace("FLAW", flaw))
         spec = founder.prepare("flawed:make", exact=exact)
-        return calibrate(founder.load(spec), Precision(), 1, twin=Twin(spec, founder.folder))
+        return calibrate(founder.load(spec), 1, twin=Twin(spec, founder.folder))
 
     return run
 
@@ -126,7 +126,7 @@ def test_the_threshold_covers_a_steady_difference_between_processors(calibrate_f
 
 
 def test_the_self_test_allows_rounding_but_not_one_wrong_float():
-    calibration, initial = calibrate(Altered(), Precision(), 1), Altered().initial()
+    calibration, initial = calibrate(Altered(), 1), Altered().initial()
     assert len(calibration.reference) <= 4096
     self_test(Altered(lambda task, g, p: np.nextafter(g, 9e9)), initial, calibration, 1)
     for wrong in 0.1, np.nan:
@@ -137,7 +137,7 @@ def test_the_self_test_allows_rounding_but_not_one_wrong_float():
 
 def test_a_bit_reproducible_task_may_not_differ_at_all(founder):
     task = founder.task("synthetic", floats=5000)
-    calibration = calibrate(task, Precision(), 1)
+    calibration = calibrate(task, 1)
     self_test(task, task.initial(), calibration, 1)
     with pytest.raises(UserError, match="does not reproduce"):
         self_test(founder.task("synthetic", floats=5000, noise=1.000001), task.initial(), calibration, 1)
@@ -157,7 +157,7 @@ def test_kinks_behind_a_layer_of_zeros_are_found():
         return (model(torch.randn(32, 8)) - torch.randn(32, 1)).square().mean()
 
     task = TorchTask(Setup({}, 1, (), Machine(None)), build, loss, loss)
-    assert calibrate(task, Precision(), 1).kinked
+    assert calibrate(task, 1).kinked
 
 
 OTHER_MACHINE = """
@@ -176,7 +176,7 @@ def test_another_machine_passes_audits_and_lies_do_not(founder, activation):
     pytest.importorskip("torch")
     spec = founder.prepare("text", width=64, layers=2, activation=activation, dropout=0.1)
     task = founder.load(spec)
-    found = calibrate(task, Precision(), 1)
+    found = calibrate(task, 1)
     output = subprocess.check_output(
         [sys.executable, "-c", OTHER_MACHINE, founder.folder],
         input=msgspec.msgpack.encode((spec, found)),

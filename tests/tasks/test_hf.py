@@ -5,7 +5,6 @@ import numpy as np
 import pytest
 
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.specs import Precision
 from swarmgrad.tasks.calibrate import calibrate, self_test
 
 torch = pytest.importorskip("torch")
@@ -39,7 +38,7 @@ def folder(request, tmp_path, story):
 def test_a_volunteer_trains_and_exports_without_the_founders_folder(founder, folder, story, train, tmp_path):
     original = transformers.AutoModelForCausalLM.from_pretrained(folder).state_dict()
     spec = founder.prepare("hf", story, model=str(folder), context=16, freeze=["*.0.*"])
-    calibration = calibrate(founder.load(spec), Precision(), 1)
+    calibration = calibrate(founder.load(spec), 1)
     shutil.rmtree(folder)
     assert (
         str(tmp_path).encode()

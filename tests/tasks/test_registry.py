@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.run import Rules, TaskSpec
 from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.custom import code_digest
@@ -104,7 +104,7 @@ def test_the_manuals_tasks_calibrate_as_smooth_and_learn(founder, install, train
     manual = (ROOT / "docs/tasks.md").read_text()
     install(f"{module}.py", re.search(rf"# {module}\.py\n(.*?)```", manual, re.DOTALL)[1])
     task = founder.task(f"{module}:make")
-    assert calibrate(task, Precision(), 1).suspend_gap < 1e-4
+    assert calibrate(task, 1).suspend_gap < 1e-4
     assert task.loss(train(task, 200, 0.003)) < task.loss(task.initial()) / 2
 
 
@@ -117,5 +117,5 @@ def test_the_examples_calibrate_and_learn(founder, install, train, example):
     rate = msgspec.convert(run["optimizer"], OptimizerSpec).learning_rate
     options = run["task"] | ({"batch": 1} if example == "language-model" else {})
     task = founder.task(options.pop("name"), *options.pop("data"), **options)
-    assert calibrate(task, Precision(), 1).radius > 0
+    assert calibrate(task, 1).radius > 0
     assert task.loss(train(task, 50, rate)) < 0.7 * task.loss(task.initial())

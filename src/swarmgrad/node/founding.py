@@ -42,7 +42,7 @@ def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[R
     initial = task.initial()
     _check_memory(len(initial))
     twin = None if spec.name == "synthetic" else Twin(spec, shards)
-    calibration = calibrate(task, charter.precision, charter.seed, initial=initial, twin=twin)
+    calibration = calibrate(task, charter.seed, initial=initial, twin=twin)
     if spec.local_steps > 1:
         require_smooth(calibration)
     blobs = checkpoints.initial(initial)

@@ -7,7 +7,6 @@ import numpy as np
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.run import FULL_EFFORT, Calibration
 from swarmgrad.protocol.weighing import WOBBLE_MARGIN
 from swarmgrad.tasks.base import Task, Vector
@@ -29,19 +28,13 @@ REFERENCE_FLOATS = 512
 
 
 def calibrate(
-    task: Task,
-    precision: Precision,
-    seed: int,
-    *,
-    initial: Vector | None = None,
-    twin: Twin | None = None,
+    task: Task, seed: int, *, initial: Vector | None = None, twin: Twin | None = None
 ) -> Calibration:
     """Measure the first radius and the audit thresholds, or refuse a task that auditors could not repeat.
 
     `initial` saves a call of `task.initial()`. `twin` repeats one gradient as another machine would, which
     exposes randomness in the factory and rounding errors that no test within one process can.
     """
-    del precision  # The thresholds bound distances before rounding, and no precision's gap is much larger.
     initial = _checked(task.initial() if initial is None else initial, "initial()")
     trainable = len(initial) - task.buffer_floats
     if not 0 < trainable <= len(initial):
