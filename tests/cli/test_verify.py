@@ -248,6 +248,12 @@ def test_the_export_is_the_last_step(home, cli, tmp_path, name):
     assert {path.name for path in tmp_path.iterdir()} == {"home", name}
 
 
+def test_local_steps_do_not_turn_an_export_into_a_folder(collective, cli, tmp_path):
+    collective.found(task={"name": "synthetic", "floats": 500, "local_steps": 2})
+    cli("export", collective.folder / "organizer", tmp_path / "model")
+    assert exported(tmp_path / "model")[0].shape == (500,)
+
+
 def test_an_export_says_when_it_is_behind_the_ledger(home, cli, tmp_path):
     remove(home, "aggregate.67")
     assert f"has reached step {STEPS}" in cli("export", home, tmp_path / "m.safetensors")

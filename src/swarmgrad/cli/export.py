@@ -18,7 +18,6 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.offline import Reader
 from swarmgrad.node.packs import sync_directory
-from swarmgrad.tasks.base import Task
 
 
 def configure(parser: ArgumentParser) -> None:
@@ -35,7 +34,7 @@ def run(arguments: Namespace) -> None:
     target: Path = arguments.file.resolve()
     with closing(Reader(Home(arguments.home))) as reader:
         task = reader.task
-        as_folder = target.suffix != ".safetensors" and type(task).export is not Task.export
+        as_folder = target.suffix != ".safetensors" and task.exports_folder
         _check_target(target, reader.home, as_folder=as_folder)
         view = reader.view()
         model = reader.latest_model(view)

@@ -64,6 +64,10 @@ class Task(ABC):
         """Something to show a person, such as generated text."""
         return None
 
+    @property
+    def exports_folder(self) -> bool:
+        return type(self).export is not Task.export
+
     def export(self, parameters: Vector, folder: Path) -> None:
         """Write the model as a folder that its own library loads."""
         raise UserError("this task has no model folder to write: export to a .safetensors file instead")

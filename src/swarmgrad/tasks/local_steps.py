@@ -64,5 +64,9 @@ class LocalSteps(Task):
     def sample(self, parameters: Vector) -> str | None:
         return self._inner.sample(parameters)
 
+    @property
+    def exports_folder(self) -> bool:
+        return self._inner.exports_folder
+
     def export(self, parameters: Vector, folder: Path) -> None:
         self._inner.export(parameters, folder)
