@@ -33,6 +33,7 @@ scripts are too.
 | **Arithmetic and learning** | |
 | [Precision](precision.md) | How few bits, and which rounding? |
 | [Native kernels](native-kernels.md) | What made the arithmetic fast, with the same bytes everywhere? |
+| [Data path](data-path.md) | Where do the CPU and the memory go at 10M floats? |
 | [Learning gap](learning-gap.md) | Why is a real swarm's loss a little higher? |
 | [Tasks](tasks.md) | How can a stranger repeat a gradient? |
 | **Costs and plumbing** | |
