@@ -212,7 +212,7 @@ class Auditor:
         for audit in (audit for audit in self._audits if audit.wide):
             row = stage.grid.place[audit.target][0]
             for column, tiles in enumerate(plan.columns):
-                fingerprint = dict(tiles).get(row)
+                fingerprint = dict(tiles).get(stage.grid.tile_of(row, column))
                 if column != stage.column and fingerprint and (audit, fingerprint) not in self._followed:
                     self._followed.add((audit, fingerprint))
                     self._wanted.setdefault(fingerprint, []).append(audit)

@@ -21,9 +21,11 @@ class Cell:
         self._stage, self._services = stage, services
         self.column = Column(stage, services.court, on_change)
         self.slices = Slices(stage)
-        rows = stage.grid.rows_owned(stage.ctx.me) if stage.training else []
-        self.owned = {row: TileOwner(stage, row) for row in rows}
-        """The tiles that I make: my own row's, and those of members that I stand in for."""
+        tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []
+        self._makers = {tile: TileOwner(stage, tile) for tile in tiles}
+        covered = stage.grid.tiles[stage.column]
+        self.owned = {row: maker for tile, maker in self._makers.items() for row in covered[tile]}
+        """Where each row's inputs go: my own row's, and those of members that I stand in for."""
         self.auditor = Auditor(stage, self.column, services)
         self._hurried = self._timed = False
 
@@ -34,7 +36,7 @@ class Cell:
 
     @property
     def _deserted(self) -> bool:
-        return all(owner.gather.hopeless for owner in self.owned.values())
+        return all(owner.gather.hopeless for owner in self._makers.values())
 
     def begin(self) -> None:
         stage, contributor, juror = self._stage, self._services.contributor, self._services.court.juror
@@ -54,7 +56,7 @@ class Cell:
         stage = self._stage
 
         def close_tiles() -> None:
-            for owner in self.owned.values():
+            for owner in self._makers.values():
                 owner.gather.close()
             stage.scope.after(patience / 2, self.column.report)
 
@@ -71,7 +73,7 @@ class Cell:
                 self.column.gather.excuse(sender)
             case Abstain():
                 deserted = self._deserted
-                for owner in self.owned.values():
+                for owner in self._makers.values():
                     owner.gather.excuse(sender)
                 if self._deserted and not deserted:
                     stage.post(stage.grid.column_members[stage.column], Abstain(stage.height, tiles=True))
@@ -88,7 +90,7 @@ class Cell:
                     stage.ctx.send([sender], held.signed)
 
     def on_link_down(self, peer: PeerId) -> None:
-        for gather in (self.column.gather, *(owner.gather for owner in self.owned.values())):
+        for gather in (self.column.gather, *(owner.gather for owner in self._makers.values())):
             gather.excuse(peer)
         self._excuse_unauditable()
 
@@ -96,7 +98,7 @@ class Cell:
         """A tile whose possible auditors are all gone will never be ready, so nobody waits for its owner."""
         stage, grid = self._stage, self._stage.grid
         if gone := stage.ctx.down.intersection(grid.column_voters[stage.column]):
-            for row in range(grid.rows):
+            for row in grid.tiles[stage.column]:
                 if gone.issuperset(grid.tile_auditors(row, stage.column, stage.view.state.beacon)):
                     self.column.gather.excuse(grid.owner(row, stage.column))
 
@@ -107,7 +109,7 @@ class Cell:
             if self.column.gather.closed and not self._timed:
                 self._timed = True
                 stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))
-            if not self._hurried and 2 * len(self.column.ready) >= stage.grid.rows:
+            if not self._hurried and 2 * len(self.column.ready) >= len(stage.grid.tiles[stage.column]):
                 self._hurried = True
-                for owner in self.owned.values():
+                for owner in self._makers.values():
                     owner.gather.hurry()

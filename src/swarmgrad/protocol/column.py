@@ -70,11 +70,11 @@ class Column:
         wanted = stage.height, stage.step, grid.columns, stage.view.radius, stage.model.state_hash
         if (tile.height, tile.step, tile.columns, tile.radius, tile.state_hash) != wanted:
             return False
-        on_grid = tile.row < grid.rows and tile.column < grid.columns
+        on_grid = tile.column < grid.columns and tile.row in grid.tiles[tile.column]
         if not on_grid or signed.signer != grid.owner(tile.row, tile.column):
             return False
         senders = {given.signer for given in tile.inputs}
-        allowed = set(grid.row_members[tile.row]) - stage.view.benched
+        allowed = grid.senders(tile.row, tile.column) - stage.view.benched
         return (
             len(senders) == len(tile.inputs) and senders <= allowed and stage.admits(tile.inputs, tile.column)
         )
@@ -143,7 +143,7 @@ class Column:
             return
         self._attested[fingerprint] = held
         self.ready.setdefault(held.tile.row, fingerprint)
-        if all(row in self.ready for row in stage.grid.rows_owned(held.signed.signer)):
+        if all(row in self.ready for row in stage.grid.tiles_owned(held.signed.signer)):
             self.gather.arrive(held.signed.signer)
         if self._plan is not None:
             self._compute(self._plan)
@@ -229,8 +229,7 @@ class Column:
             ctx.hold(blob, stage.height)
             stage.mark("slice")
             stage.tell_leader(Claim(stage.height, key, result))
-            audience = [p for row in stage.grid.rows_owned(ctx.me) for p in stage.grid.row_members[row]]
-            audience = [peer for peer in audience if stage.grid.place[peer][1] != stage.column]
+            audience = stage.grid.pushed_by(ctx.me)
             if blob.size > SMALL_SLICE_BYTES:
                 stage.post(audience, Offer(stage.height, stage.column, blob.digest))
             stage.post(audience, Push(stage.height, stage.column), blob, lasting=True)

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 from fractions import Fraction
 from functools import cache, lru_cache
+from itertools import cycle
 from math import comb, isqrt
 
 from msgspec import Struct
@@ -15,6 +16,9 @@ from swarmgrad.protocol.run import PeerId
 HOSTILE_PERCENT = 15
 CAPTURE_ODDS = Fraction(1, 10_000)
 MIN_ROWS = 3
+BUNDLE_GRADIENTS = 3
+"""Links and trials have room for a tile's inputs up to the size of this many whole gradients."""
+import os; V = os.environ.get("V", "")
 
 
 def majority(count: int) -> int:
@@ -94,6 +98,9 @@ class Grid:
         self.column_voters = [[p for p in members if p in self.voters] for members in self.column_members]
         self._owners = [self._choose_owners(layout, column, unfit) for column in range(self.columns)]
         self._rows_owned: dict[PeerId, tuple[int, ...]] = {}
+        self.tiles = [self._pair_rows(owners) for owners in self._owners]
+        """For each column, the rows that each tile covers. A tile goes by the first of them."""
+        self._pushers = [self._share_pushes(column) for column in range(self.columns)]
 
     def _choose_owners(self, layout: Layout, column: int, unfit: frozenset[PeerId]) -> list[PeerId]:
         seated = layout.seats[column :: self.columns]
@@ -112,6 +119,45 @@ class Grid:
                 owners[row] = min(onward, key=load.__getitem__)
                 load[owners[row]] += 1
         return owners
+
+    def _pair_rows(self, owners: list[PeerId]) -> dict[int, tuple[int, ...]]:
+        """A stand-in clips two rows into one tile, since the step would wait for a second upload."""
+        tiles: dict[int, tuple[int, ...]] = {}
+        unpaired: dict[PeerId, int] = {}
+        for row, owner in enumerate(owners):
+            first = unpaired.pop(owner, None)
+            if "m" in V and first is not None and len(self.row_members[first] + self.row_members[row]) <= BUNDLE_GRADIENTS * self.columns:
+                tiles[first] = first, row
+            else:
+                tiles[row], unpaired[owner] = (row,), row
+        return tiles
+
+    def _share_pushes(self, column: int) -> dict[PeerId, PeerId]:
+        """Who sends this column's slice to each peer outside it. All its owners share the vacant rows."""
+        owners = self._owners[column]
+        turns = cycle(dict.fromkeys(owners))
+        pushers = {}
+        for row, owner in enumerate(owners):
+            vacant = owner not in self.row_members[row] and "s" in V
+            for peer in self.row_members[row]:
+                if self.place[peer][1] != column:
+                    pushers[peer] = next(turns) if vacant else owner
+        return pushers
+
+    def tile_of(self, row: int, column: int) -> int:
+        return next(first for first, rows in self.tiles[column].items() if row in rows)
+
+    def senders(self, tile: int, column: int) -> set[PeerId]:
+        return {peer for row in self.tiles[column][tile] for peer in self.row_members[row]}
+
+    def tiles_owned(self, peer: PeerId) -> list[int]:
+        return [row for row in self.rows_owned(peer) if row in self.tiles[self.place[peer][1]]]
+
+    def pusher(self, peer: PeerId, column: int) -> PeerId:
+        return self._pushers[column].get(peer, self.owner(self.place[peer][0], column))
+
+    def pushed_by(self, owner: PeerId) -> list[PeerId]:
+        return [peer for peer, pusher in self._pushers[self.place[owner][1]].items() if pusher == owner]
 
     def owner(self, row: int, column: int) -> PeerId:
         return self._owners[column][row]
@@ -145,7 +191,8 @@ class Grid:
         served = [self.row_members[row] for row in self.rows_owned(peer)]
         if served:
             served.append(self.column_members[self.place[peer][1]])
-        return self.hubs(peer).union(*served) - {peer}
+        pushers = (self.pusher(peer, column) for column in range(self.columns))
+        return self.hubs(peer).union(*served, pushers, self.pushed_by(peer)) - {peer}
 
     def tile_auditors(self, row: int, column: int, seed: bytes) -> list[PeerId]:
         """Two candidates, so that one silent auditor does not waste the tile."""

@@ -113,7 +113,7 @@ def note_deliveries(view: View, state: State, work: Work) -> None:
     state.resting = {peer: until for peer, until in state.resting.items() if until > state.height}
     missed, state.missed = state.missed, {}
     for column, result in enumerate(work.slices):
-        if bitmap.count(result.rows) == grid.rows:
+        if bitmap.count(result.rows) == len(grid.tiles[column]):
             continue
         voters = grid.column_voters[column]
         delivered = {grid.owner(row, column) for row in bitmap.unpack(result.rows)}

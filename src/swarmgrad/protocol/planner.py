@@ -62,9 +62,10 @@ class Planner:
         return tuple(self._tiles(column) for column in range(grid.columns))
 
     def _viable(self, column: int) -> bool:
-        tiles, rows = len(self._tiles(column)), self._stage.grid.rows
+        grid = self._stage.grid
+        covered = sum(len(grid.tiles[column].get(row, ())) for row, _ in self._tiles(column))
         # Once a round has failed, no more tiles are likely, and a third may have enough contributors.
-        enough_rows = 3 * tiles > rows if self._stage.round else tiles >= MIN_ROW_SHARE * rows
+        enough_rows = 3 * covered > grid.rows if self._stage.round else covered >= MIN_ROW_SHARE * grid.rows
         return enough_rows and self._reports[column] >= self._needed(column)
 
     def on_claim(self, signed: Signed, claim: Claim) -> None:

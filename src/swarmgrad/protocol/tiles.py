@@ -19,7 +19,7 @@ class TileOwner:
     def __init__(self, stage: Stage, row: int) -> None:
         self._stage, self._row = stage, row
         ctx = stage.ctx
-        self._senders = set(stage.grid.row_members[row]) - stage.view.benched
+        self._senders = stage.grid.senders(row, stage.column) - stage.view.benched
         self._inputs: dict[PeerId, tuple[Signed, Blob]] = {}
         self.gather = Gather(ctx, stage.scope, "input", sorted(self._senders), INPUT_SLACK, self._clip)
         self._auditors = stage.grid.tile_auditors(row, stage.column, stage.view.state.beacon)
