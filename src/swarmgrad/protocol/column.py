@@ -158,7 +158,8 @@ class Column:
         """A plan of too few contributors would fail, so while I hold no more I wait for the other tiles."""
         stage = self._stage
         contributors = sum(len(self.tiles[name].tile.inputs) for name in self.ready.values())
-        if contributors >= stage.view.min_contributors or len(self.ready) >= MOST * stage.grid.rows:
+        covered = stage.grid.rows_covered(self.ready, stage.column)
+        if contributors >= stage.view.min_contributors or covered >= MOST * stage.grid.rows:
             self.report()
 
     def report(self) -> None:
@@ -229,7 +230,8 @@ class Column:
             ctx.hold(blob, stage.height)
             stage.mark("slice")
             stage.tell_leader(Claim(stage.height, key, result))
-            audience = stage.grid.pushed_by(ctx.me)
+            audience = [p for row in stage.grid.rows_owned(ctx.me) for p in stage.grid.row_members[row]]
+            audience = [peer for peer in audience if stage.grid.place[peer][1] != stage.column]
             if blob.size > SMALL_SLICE_BYTES:
                 stage.post(audience, Offer(stage.height, stage.column, blob.digest))
             stage.post(audience, Push(stage.height, stage.column), blob, lasting=True)

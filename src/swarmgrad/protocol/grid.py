@@ -1,10 +1,9 @@
 """Who sits where. A row clips its members' gradients, and a column recomputes one slice."""
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from fractions import Fraction
 from functools import cache, lru_cache
-from itertools import cycle
 from math import comb, isqrt
 
 from msgspec import Struct
@@ -16,9 +15,11 @@ from swarmgrad.protocol.run import PeerId
 HOSTILE_PERCENT = 15
 CAPTURE_ODDS = Fraction(1, 10_000)
 MIN_ROWS = 3
+TALL_ROWS = 8
+TALL_RATIO = 1.5
+"""On a shorter or squarer grid a second tile costs little, and one tile for two rows is late more often."""
 BUNDLE_GRADIENTS = 3
 """Links and trials have room for a tile's inputs up to the size of this many whole gradients."""
-import os; V = os.environ.get("V", "")
 
 
 def majority(count: int) -> int:
@@ -100,7 +101,6 @@ class Grid:
         self._rows_owned: dict[PeerId, tuple[int, ...]] = {}
         self.tiles = [self._pair_rows(owners) for owners in self._owners]
         """For each column, the rows that each tile covers. A tile goes by the first of them."""
-        self._pushers = [self._share_pushes(column) for column in range(self.columns)]
 
     def _choose_owners(self, layout: Layout, column: int, unfit: frozenset[PeerId]) -> list[PeerId]:
         seated = layout.seats[column :: self.columns]
@@ -121,43 +121,31 @@ class Grid:
         return owners
 
     def _pair_rows(self, owners: list[PeerId]) -> dict[int, tuple[int, ...]]:
-        """A stand-in clips two rows into one tile, since the step would wait for a second upload."""
+        """On a tall grid a stand-in clips two rows into one tile, or the step would wait for its second."""
         tiles: dict[int, tuple[int, ...]] = {}
+        tall = self.rows >= max(TALL_ROWS, TALL_RATIO * self.columns)
+        room = BUNDLE_GRADIENTS * self.columns
         unpaired: dict[PeerId, int] = {}
         for row, owner in enumerate(owners):
             first = unpaired.pop(owner, None)
-            if "m" in V and first is not None and len(self.row_members[first] + self.row_members[row]) <= BUNDLE_GRADIENTS * self.columns:
+            if tall and first is not None and len(self.row_members[first] + self.row_members[row]) <= room:
                 tiles[first] = first, row
             else:
                 tiles[row], unpaired[owner] = (row,), row
         return tiles
 
-    def _share_pushes(self, column: int) -> dict[PeerId, PeerId]:
-        """Who sends this column's slice to each peer outside it. All its owners share the vacant rows."""
-        owners = self._owners[column]
-        turns = cycle(dict.fromkeys(owners))
-        pushers = {}
-        for row, owner in enumerate(owners):
-            vacant = owner not in self.row_members[row] and "s" in V
-            for peer in self.row_members[row]:
-                if self.place[peer][1] != column:
-                    pushers[peer] = next(turns) if vacant else owner
-        return pushers
-
     def tile_of(self, row: int, column: int) -> int:
+        """The row that names the tile into which `row`'s inputs go."""
         return next(first for first, rows in self.tiles[column].items() if row in rows)
+
+    def rows_covered(self, tiles: Iterable[int], column: int) -> int:
+        return sum(len(self.tiles[column].get(tile, ())) for tile in tiles)
 
     def senders(self, tile: int, column: int) -> set[PeerId]:
         return {peer for row in self.tiles[column][tile] for peer in self.row_members[row]}
 
     def tiles_owned(self, peer: PeerId) -> list[int]:
         return [row for row in self.rows_owned(peer) if row in self.tiles[self.place[peer][1]]]
-
-    def pusher(self, peer: PeerId, column: int) -> PeerId:
-        return self._pushers[column].get(peer, self.owner(self.place[peer][0], column))
-
-    def pushed_by(self, owner: PeerId) -> list[PeerId]:
-        return [peer for peer, pusher in self._pushers[self.place[owner][1]].items() if pusher == owner]
 
     def owner(self, row: int, column: int) -> PeerId:
         return self._owners[column][row]
@@ -191,8 +179,7 @@ class Grid:
         served = [self.row_members[row] for row in self.rows_owned(peer)]
         if served:
             served.append(self.column_members[self.place[peer][1]])
-        pushers = (self.pusher(peer, column) for column in range(self.columns))
-        return self.hubs(peer).union(*served, pushers, self.pushed_by(peer)) - {peer}
+        return self.hubs(peer).union(*served) - {peer}
 
     def tile_auditors(self, row: int, column: int, seed: bytes) -> list[PeerId]:
         """Two candidates, so that one silent auditor does not waste the tile."""

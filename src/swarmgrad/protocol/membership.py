@@ -117,7 +117,7 @@ def note_deliveries(view: View, state: State, work: Work) -> None:
             continue
         voters = grid.column_voters[column]
         delivered = {grid.owner(row, column) for row in bitmap.unpack(result.rows)}
-        # A stand-in uploads twice, which in a short column would make it late in turn.
+        # A stand-in uploads more, which in a short column would make it late in turn.
         room = (len(voters) - 2) // 3 - sum(peer in state.resting for peer in voters)
         for owner in sorted({grid.owner(row, column) for row in range(grid.rows)} - delivered):
             state.missed[owner] = missed.get(owner, 0) + 1

@@ -63,7 +63,7 @@ class Planner:
 
     def _viable(self, column: int) -> bool:
         grid = self._stage.grid
-        covered = sum(len(grid.tiles[column].get(row, ())) for row, _ in self._tiles(column))
+        covered = grid.rows_covered(dict(self._tiles(column)), column)
         # Once a round has failed, no more tiles are likely, and a third may have enough contributors.
         enough_rows = 3 * covered > grid.rows if self._stage.round else covered >= MIN_ROW_SHARE * grid.rows
         return enough_rows and self._reports[column] >= self._needed(column)
@@ -106,8 +106,8 @@ class Planner:
         return any(
             (result := settled.get(key))
             and bitmap.count(result.contributors) < stage.view.min_contributors
-            and bitmap.count(result.rows) >= MOST * stage.grid.rows
-            for settled, key in zip(self._settled, keys, strict=True)
+            and stage.grid.rows_covered(bitmap.unpack(result.rows), column) >= MOST * stage.grid.rows
+            for column, (settled, key) in enumerate(zip(self._settled, keys, strict=True))
         )
 
     def slices(self, keys: list[bytes]) -> tuple[SliceResult, ...] | None:

@@ -20,7 +20,7 @@ class Slices:
 
     def _from_owner(self, sender: PeerId, column: int) -> bool:
         grid = self._stage.grid
-        return column < grid.columns and sender == grid.pusher(self._stage.ctx.me, column)
+        return column < grid.columns and sender == grid.owner(self._stage.row, column)
 
     def on_offer(self, sender: PeerId, offer: Offer) -> None:
         if self._from_owner(sender, offer.column):
@@ -38,7 +38,7 @@ class Slices:
     def hint(self, column: int, digest: bytes) -> tuple[list[PeerId], float]:
         """Who else may have a slice that a proposal names, and how long its usual source deserves."""
         stage, ctx, grid = self._stage, self._stage.ctx, self._stage.grid
-        owner = grid.pusher(ctx.me, column)
+        owner = grid.owner(stage.row, column)
         makers = [peer for peer in grid.column_members[column] if peer != owner and ctx.is_lively(peer)]
         # Without links into that column, my own column is next best: each member has it from another row.
         sources = makers if len(makers) > 1 else grid.column_members[stage.column]

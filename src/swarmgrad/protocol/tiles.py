@@ -1,4 +1,4 @@
-"""An owner's duty: clip a row's inputs into a tile, have it audited, and hand it to the column."""
+"""An owner's duty: clip one or two rows' inputs into a tile, have it audited, and hand it to the column."""
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.blocks import Signed
