@@ -68,7 +68,7 @@ The *rate* is the share of honest gradients used, divided by the mean step.
 | One tile for two rows | 0.58 | 0.60 | 0.41 | 0.55 | **chosen** |
 | One tile and shared pushes | 0.60 | 0.61 | 0.41 | 0.55 | see below |
 
-The last three are behind a switch in the commit "Try merged tiles and shared pushes for stand-ins". Shared pushes
+The last three are behind a switch in commit a70241e. Shared pushes
 added 5% under `silent` (7% at 200 peers) and between -4% and 3% in every other case. That does not pay for a second
 kind of owner, with links of its own beyond a mesh.
 

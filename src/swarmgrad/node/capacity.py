@@ -12,8 +12,9 @@ from swarmgrad.protocol.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.run import Run
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES
 
-WORKING_BYTES_PER_FLOAT = 12
-"""Beside the state: a gradient, an auditor's recomputation, and the quantized slices in flight."""
+WORKING_BYTES_PER_FLOAT = 16
+"""Beside the state: the next parameters, a gradient, an audit's, and the quantized slices in flight."""
+LOCAL_STEPS_BYTES_PER_FLOAT = 12
 
 
 def amount(size: float) -> str:
@@ -26,7 +27,8 @@ def _state_bytes(run: Run) -> int:
 
 
 def memory_needed(run: Run) -> int:
-    return _state_bytes(run) + WORKING_BYTES_PER_FLOAT * run.calibration.floats
+    working = WORKING_BYTES_PER_FLOAT + LOCAL_STEPS_BYTES_PER_FLOAT * (run.task.local_steps > 1)
+    return _state_bytes(run) + working * run.calibration.floats
 
 
 def history_needed(run: Run) -> int:
