@@ -41,7 +41,7 @@ def export(simulation: Simulation, folder: Path) -> None:
     home, source = Home(folder), simulation.hosts[0].store
     with closing(Store(folder)) as store:
         store.append_many(1, source.records(1, source.height()))
-        for kind in "aggregate", "checkpoint", "evidence":
+        for kind in "aggregate", "checkpoint", "evidence", "tile":
             for number, _ in source.packs(kind):
                 blobs = filter(None, map(source.read, source.pack_digests(kind, number)))
                 store.write_pack(kind, number, blobs)
