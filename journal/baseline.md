@@ -29,7 +29,7 @@ gain 8%. It gained 2%, inside the noise, and was taken out again.
 
 What is left, by `perf` on a shared machine: the operating system 28%, our kernels 22%, the interpreter 14%,
 BLAKE3 13%, the synthetic gradient 7%, BLS 5%, AES-GCM 4%. The goal of four times btard's goodput is missed, at
-2.9 times (3.4 in the better launches). The grid is 21 x 6 there, so every peer receives and clips 3.5 vectors'
+2.9 times (3.4 in the better launches). The grid is 18 x 7 there, so every peer receives and clips 2.6 vectors'
 worth of tiles, and all 128 peers sync to one disk.
 
 ## At 1,000 peers on 51 machines
@@ -43,3 +43,23 @@ of half of it at 80%. Runs of 14 steps:
 | closing sooner | 2.71 | 89% | 3.34 | 83% |
 
 The time saved was paid for in gradients, so we kept the patient rule.
+
+## From 85ecfec to 89c76ef
+
+[Looking ahead](looking-ahead.md), the [data path](data-path.md), [striped checkpoints](checkpoints.md), [cheaper
+trials](trial-cost.md) and the new [waits](waiting.md) came together. Goodput, with the two commits taking turns on a
+quiet machine:
+
+| Case | 85ecfec | 89c76ef |
+|---|---|---|
+| 128 x 10M | 77, 81, 91 | 101, 107, 104 |
+| The same with `mixed:19` | 39, 45, 49 | 61, 68, 64 |
+| 1,000 x 1M | 204, 244, 260 | 225, 271, 275 |
+
+The last gain is within the scatter. Three things got worse. A thousand peers take 6 s to start in place of 2. The
+liars of `mixed:19` are banned later, 4 or 5 by step 10 in place of 12 to 16, because fewer juries sit at once. And on
+home links about 2 points fewer gradients are used, for 5% more goodput (ten runs each at 8 and 32 peers).
+
+On separate machines, goodput under attack went from 216 on 204 cores to 287 on 244, so most of that is cores. A run
+of 52 steps, shortly before the last changes, gave 221 on 172. What changed more is the p99 step, from 2.9 times the
+calm median to 1.8.

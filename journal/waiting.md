@@ -35,6 +35,12 @@ seeds (0.86 when calm):
 | `selective` | 0.44, 0.42, 0.39 | 0.51, 0.48, 0.42 |
 | `unpunishable` | 0.46, 0.41, 0.43 | 0.48, 0.43, 0.47 |
 
+Points also keep out honest peers that are only just in time. In the simulator, home links used 2 to 6 points fewer
+gradients at the same goodput. A clean slate for a peer whose message came late, but came, won back about half of that.
+On real processes we could not see the loss: with a clean slate at every timely arrival, ten runs each used 84% and
+91% at 8 and 32 peers, against 85% and 90% with points. So the points stayed. Doubling the wait for inputs and
+lengthening that for tiles used 94 to 96%, but cost 6 to 19% of goodput when calm, and 35% under `selective`.
+
 ## Waiting for a leader
 
 A failed leader cost a reminder at twice the usual wait and a wish at four times, in whichever phase it failed.
