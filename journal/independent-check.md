@@ -150,6 +150,13 @@ suspended. The one such case that was read was an owner that had restarted and t
 
 Auditing and planning changed again after that. On 2c87706 the 39 tests and six more such schedules passed.
 
+On 89c76ef a third model ran the 39 tests and 33 more swarms, 21 of them with 29 to 40 peers, so that 10,238 of
+18,549 archived tiles covered two rows. No promise was broken, but `tile-audit` failed once. With 6 allied `bad-tile`
+attackers among 40, step 1 committed two wrong tiles, each with an ally among its two possible attesters. The shift
+stayed within the radius and all six were banned by step 4. The threat model allows this and the verdict does not.
+The suite has one such attacker, so it never meets the case, and the verdict is unchanged. Honest peers were
+suspended in 9 of 32 schedules, in every case that was read as owners that had not answered a challenge.
+
 ## Wrong guesses
 
 - Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a

@@ -72,6 +72,10 @@ limit. A peer that votes now gets about one aggregate a step from each server. A
 after a conviction raised the CPU of a step from 0.18 to 0.23 s, on machines that were not idle at all. A peer now
 volunteers only while its machine is under 60% busy.
 
+The ration first went by the ledger alone, so a voter that came back with an empty disk was rationed too. No test
+saw it, since it only cost time. `benchmarks/operations.py` did: the peer fetched three aggregates in 10 s, where it
+now catches up in 1.5 s. A peer is rationed only once it has voted over its present link.
+
 ## Where the CPU goes at 1,000 processes on one machine
 
 112 ms a peer and step at 1M floats, by `perf`: the interpreter 38%, the kernel 19%, BLS 14%, Ed25519 12%,

@@ -4,6 +4,7 @@ from collections import Counter
 
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.lab.fakes import MemoryStore
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.protocol import effects as fx
@@ -129,3 +130,15 @@ def test_tiles_with_too_few_inputs_lead_to_a_new_height_without_a_timeout():
     assert checker.blocks[8].redraw
     marks = commits(simulation)[8]["marks"]
     assert marks["commit"] - marks["slice"] < 1
+
+
+def test_a_voter_that_comes_back_without_its_disk_is_not_rationed():
+    simulation, _ = swarm(3, options={"floats": 9_000_000})
+    advance(simulation, 12)
+    host, step_seconds = simulation.hosts[2], simulation.hosts[0].peer.ctx.step_seconds
+    simulation.crash(host)
+    host.store = MemoryStore()
+    start = simulation.now
+    simulation.start(host)
+    assert simulation.run_until(lambda: simulation.step_of(host) >= 12, 600)
+    assert simulation.now - start < 4 * step_seconds

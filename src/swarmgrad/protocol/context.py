@@ -66,6 +66,8 @@ class Context:
         self.busy = 0.0
         """As the last `Load` gave it."""
         self.links: set[PeerId] = set()
+        self.linked: dict[PeerId, int] = {}
+        """The height at which each link came up."""
         self.down: set[PeerId] = set()
         """Peers whose link was seen to fail. Nobody waits for them."""
         self.heard: dict[PeerId, int] = {}

@@ -187,15 +187,22 @@ class Server:
         self._renewed = -1, 0.0
         """The height and the time at which the rations were last renewed."""
 
+    def _is_rationed(self, peer: PeerId) -> bool:
+        """A peer that votes is not catching up, unless it has restarted since, which a newer link shows."""
+        view = self._ctx.view
+        if peer not in view.grid.voters or peer in view.quiet:
+            return False
+        # A vote shows in the block after its own.
+        return view.state.seen[peer] > self._ctx.linked.get(peer, 0) + 1
+
     def _has_ration(self, peer: PeerId) -> bool:
-        """A peer that votes is not catching up, and so needs no more of me than about an aggregate a step."""
+        """A rationed peer needs no more of me than about one aggregate a step."""
         ctx, view = self._ctx, self._ctx.view
         if self._renewed[0] != view.height or ctx.now > self._renewed[1] + ctx.step_seconds:
             self._renewed = view.height, ctx.now
             self._spent.clear()
         aggregate = view.grid.columns * view.codec().size("slice")
-        voting = peer in view.grid.voters and peer not in view.quiet
-        return not voting or self._spent[peer] < max(aggregate, CHUNK_BYTES)
+        return not self._is_rationed(peer) or self._spent[peer] < max(aggregate, CHUNK_BYTES)
 
     def allow(self, peer: PeerId, what: bytes) -> bool:
         if self._ctx.now - self._since > 60:

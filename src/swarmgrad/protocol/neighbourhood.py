@@ -71,6 +71,7 @@ class Neighbourhood:
         ctx = self._ctx
         ctx.links.discard(peer)
         ctx.heard.pop(peer, None)
+        ctx.linked.pop(peer, None)
         if peer in self.wanted:
             ctx.down.add(peer)
 

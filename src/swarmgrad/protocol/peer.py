@@ -129,7 +129,7 @@ class Peer:
             case fx.LinkUp(peer):
                 ctx.links.add(peer)
                 ctx.down.discard(peer)
-                ctx.heard[peer] = ctx.view.height
+                ctx.heard[peer] = ctx.linked[peer] = ctx.view.height
                 self._sync.say("hello", [peer])
                 self._neighbourhood.addresses.tell(peer)
                 if self._height:
