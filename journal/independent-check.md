@@ -157,6 +157,10 @@ stayed within the radius and all six were banned by step 4. The threat model all
 The suite has one such attacker, so it never meets the case, and the verdict is unchanged. Honest peers were
 suspended in 9 of 32 schedules, in every case that was read as owners that had not answered a challenge.
 
+One fix followed, to the [ration](waiting.md). On 42c408a a fourth model ran ten more schedules, of 7 to 35 peers, and
+no verdict failed. It found that a voter who redials every other block escapes the ration: in the simulator it was
+served 1,017 MB in place of 350, with no effect on the steps. That is not fixed.
+
 ## Wrong guesses
 
 - Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a
