@@ -24,7 +24,7 @@ from swarmgrad.protocol.run import Run
 from swarmgrad.protocol.statements import tile_seed
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.calibrate import self_test
-from swarmgrad.tasks.sketch import length
+from swarmgrad.tasks.sketch import relative_distance
 from swarmgrad.tasks.thresholds import wobble
 
 SNAPSHOT_BLOCKS = 32
@@ -132,7 +132,7 @@ class Engine:
 
         def moved_by(point: Vector) -> float:
             nudged = codec.take(given.column, self.gradient(point, given.step, job.peer, given.effort))
-            return length(nudged - job.gradient) / (length(job.gradient) or 1)
+            return relative_distance(nudged, job.gradient)
 
         return wobble(moved_by, parameters, calibration.trainable, job.enough)
 

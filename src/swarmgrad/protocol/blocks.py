@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
+from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.run import Member, PeerId
 
 T = TypeVar("T")
@@ -104,6 +105,10 @@ class Work(Record, frozen=True):
     @property
     def digests(self) -> tuple[bytes, ...]:
         return tuple(result.outcome.digest for result in self.slices)
+
+    def share_of(self, peer: PeerId) -> float:
+        """The share of the slices that used this peer's gradient."""
+        return sum(bitmap.contains(result.contributors, peer) for result in self.slices) / len(self.slices)
 
 
 class Finding(IntEnum):

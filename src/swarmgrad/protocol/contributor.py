@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from math import inf
 
-from swarmgrad.protocol import bitmap, efforts
+from swarmgrad.protocol import efforts
 from swarmgrad.protocol.blocks import Work
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.jobs import Contribute, Contribution
@@ -94,8 +94,8 @@ class Contributor:
     def learn(self, work: Work) -> None:
         """Shrink my batch while computing it is what makes me late, and grow it when there is room."""
         ctx = self._ctx
-        used = sum(bitmap.contains(result.contributors, ctx.me) for result in work.slices)
-        self._misses = 0 if 2 * used >= len(work.slices) else self._misses + 1
+        used = work.share_of(ctx.me)
+        self._misses = 0 if used >= 0.5 else self._misses + 1
         patience = 2 if self._seconds > ctx.step_seconds else MAX_MISSES
         late, effort = self._misses >= patience, ctx.view.effort(ctx.me)
         room = (TIMELY_SHARE if late else HOPEFUL_SHARE) * ctx.step_seconds

@@ -92,8 +92,7 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
 
 def count_audit(state: State, target: PeerId, work: Work) -> list[News]:
     """An ally will vouch for anything, so the newcomer must also have put work before the honest auditors."""
-    used = sum(bitmap.contains(result.contributors, target) for result in work.slices)
-    if target not in state.probation or 2 * used < len(work.slices):
+    if target not in state.probation or work.share_of(target) < 0.5:
         return []
     state.probation[target] -= 1
     if state.probation[target]:

@@ -10,7 +10,15 @@ from swarmgrad.errors import UserError
 from swarmgrad.protocol.run import FULL_EFFORT, Calibration
 from swarmgrad.protocol.weighing import WOBBLE_MARGIN
 from swarmgrad.tasks.base import Task, Vector
-from swarmgrad.tasks.sketch import Sketch, Summary, length, sketch, summarize, vector_digest
+from swarmgrad.tasks.sketch import (
+    Sketch,
+    Summary,
+    length,
+    relative_distance,
+    sketch,
+    summarize,
+    vector_digest,
+)
 from swarmgrad.tasks.thresholds import EXACT, measure_thresholds, wobble
 from swarmgrad.tasks.twin import Twin
 
@@ -104,7 +112,7 @@ def _reference(gradient: Summary) -> bytes:
 
 def _distance(reference: bytes, other: bytes) -> float:
     ours, theirs = (np.frombuffer(data, "<f4").astype(np.float64) for data in (reference, other))
-    return length(ours - theirs) / (length(theirs) or 1)
+    return relative_distance(ours, theirs)
 
 
 def _checked(vector: object, source: str) -> Vector:

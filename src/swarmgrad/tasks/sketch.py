@@ -65,3 +65,7 @@ def signed_chunks(purpose: str, floats: int) -> Iterator[tuple[slice, Vector]]:
 @cache
 def _signs() -> Vector:
     return np.asarray(2 * draw_integers("signs", 0, WINDOWS + WIDTH, 2) - 1, np.float32)
+
+
+def relative_distance(values: Sketch | Vector, reference: Sketch | Vector) -> float:
+    return length(values - reference) / (length(reference) or 1)
