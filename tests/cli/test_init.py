@@ -1,4 +1,5 @@
 import asyncio
+import os
 import textwrap
 from pathlib import Path
 from types import SimpleNamespace
@@ -45,6 +46,21 @@ def test_a_file_saved_on_windows_founds_a_run(init, tmp_path):
     assert home.key_file.stat().st_mode & 0o777 == home.settings_file.stat().st_mode & 0o777 == 0o600
     assert "holds a run already" in init(fails=True)
     assert home.run() == run
+
+
+def test_the_only_copy_of_the_data_is_on_disk_before_the_run_exists(init, tmp_path, monkeypatch):
+    pytest.importorskip("torch")
+    home, synced = Home(tmp_path / "home"), set()
+
+    def record(descriptor):
+        if not home.run_file.exists():
+            synced.add(os.fstat(descriptor).st_ino)
+
+    monkeypatch.setattr(os, "fsync", record)
+    init(RUN.replace('"synthetic"\nfloats = 100', '"text"\nwidth = 16\nlayers = 1'))
+    shards = [home.shards / shard.hex() for shard in home.run().task.shards]
+    needed = (*shards, home.shards, home.path, tmp_path)
+    assert shards and [path for path in needed if path.stat().st_ino not in synced] == []
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,5 @@
 """`swarmgrad export`: write the latest parameters that a peer holds."""
 
-import os
 import shutil
 import tempfile
 from argparse import ArgumentParser, Namespace
@@ -77,11 +76,9 @@ def _atomically(target: Path) -> Iterator[Path]:
         # safetensors makes its files private, although a model is for sharing.
         ordinary = Path(folder, "ordinary")
         ordinary.touch()
-        for path in (*draft.rglob("*"), draft):
-            if path.is_file():
-                shutil.copymode(ordinary, path)
-            descriptor = os.open(path, os.O_RDONLY)
-            os.fsync(descriptor)
-            os.close(descriptor)
+        written = (*draft.rglob("*"), draft)
+        for path in filter(Path.is_file, written):
+            shutil.copymode(ordinary, path)
+        sync_directory(draft.parent, written)
         draft.replace(target)
     sync_directory(target.parent)

@@ -10,6 +10,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node import capacity, checkpoints
 from swarmgrad.node.home import Home
+from swarmgrad.node.packs import sync_directory
 from swarmgrad.node.shelf import Shelf
 from swarmgrad.node.store import Store
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
@@ -45,6 +46,9 @@ def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[R
     calibration = calibrate(task, charter.seed, initial=initial, twin=twin)
     if spec.local_steps > 1:
         require_smooth(calibration)
+    if spec.shards:
+        # Until others have fetched them these are the only copies, and the run can never take other ones.
+        sync_directory(shards, (shards / shard.hex() for shard in spec.shards))
     blobs = checkpoints.initial(initial)
     run = Run(
         FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, charter.optimizer,

@@ -4,7 +4,7 @@ import fcntl
 import os
 import secrets
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
@@ -132,6 +132,8 @@ class Home:
         if not self.key_file.exists():
             secret = seed or secrets.token_bytes(32)
             write_durably(self.key_file, f"{_KEY_PREFIX} {secret.hex()}\n".encode(), 0o600)
+            with suppress(PermissionError):
+                sync_directory(self.path.parent)
         return self.identity()
 
     def identity(self) -> Identity:

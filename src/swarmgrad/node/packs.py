@@ -246,12 +246,14 @@ def check_packs(directory: Path) -> int:
     return count
 
 
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+def sync_directory(directory: Path, files: Iterable[Path] = ()) -> None:
+    """Make the contents of `files` survive a power cut, and then the names in `directory`."""
+    for path in (*files, directory):
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def _load(path: Path) -> _Pack:

@@ -3,12 +3,14 @@
 import errno
 import sqlite3
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any, TypeVar
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.packs import sync_directory
 
 FORMAT = 1
 RECENT = 1024
@@ -28,6 +30,7 @@ PRAGMA journal_mode = WAL;
 PRAGMA wal_autocheckpoint = 256;
 PRAGMA journal_size_limit = 2097152;
 """
+_NO_LOCKS = "vfs=unix-none"
 _SUSPECT = ".suspect"
 _CACHE_KIB = 256
 _LOG_HEADER_BYTES = 32
@@ -42,6 +45,8 @@ _ERRNO_OF = {
     sqlite3.SQLITE_PERM: errno.EACCES,
 }
 
+Result = TypeVar("Result")
+
 
 class Records:
     """Raises `Invalid` for damage, and `OSError` for trouble that may pass, such as a full disk."""
@@ -49,14 +54,15 @@ class Records:
     def __init__(self, path: Path, readonly: bool) -> None:
         self._path, self._readonly = path, readonly
         self.suspect = True
-        options = _untouching_options(path) if readonly else "mode=rwc"
-        # Two connections, so that a read never waits for a write's fsync.
-        with self._plain_errors():
-            self._writer, self._reader = _connect(path, options), _connect(path, options)
         self._write_lock, self._read_lock = threading.Lock(), threading.Lock()
+        if not readonly:
+            # A process that was killed before its fsync leaves a commit that SQLite reads and never syncs.
+            sync_directory(path.parent, filter(Path.exists, [_beside(path, "-wal")]))
+        with self._plain_errors():
+            self._connect()
         try:
-            with self._plain_errors():
-                self.created = self._prepare(readonly)
+            self.created = not readonly and self._prepare()
+            self._read(self._check)
         except BaseException:
             self.close()
             raise
@@ -70,15 +76,17 @@ class Records:
             database.executemany("INSERT OR REPLACE INTO ledger VALUES (?, ?, ?)", rows)
 
     def height(self) -> int:
-        with self._reading() as database:
-            return _height(database)
+        return self._read(_height)
 
     def records(self, start: int, limit: int) -> list[bytes]:
         start = min(max(start, 1), _MAX_INTEGER)
-        with self._reading() as database:
+
+        def select(database: sqlite3.Connection) -> tuple[range, list[Any]]:
             heights = range(start, min(start + max(limit, 0), _height(database) + 1))
             query = "SELECT checksum, value FROM ledger WHERE height >= ? ORDER BY height LIMIT ?"
-            rows = database.execute(query, (start, len(heights))).fetchall()
+            return heights, database.execute(query, (start, len(heights))).fetchall()
+
+        heights, rows = self._read(select)
         if len(rows) != len(heights):
             raise self._damage(f"{self._path} has lost records after {start}")
         return [self._checked(height, *row) for height, row in zip(heights, rows, strict=True)]
@@ -92,9 +100,8 @@ class Records:
             database.execute("INSERT OR REPLACE INTO named VALUES (?, ?, ?)", _row(name.encode(), value))
 
     def get(self, name: str) -> bytes | None:
-        key = name.encode()
-        with self._reading() as database:
-            rows = database.execute("SELECT checksum, value FROM named WHERE name = ?", (key,)).fetchall()
+        key, query = name.encode(), "SELECT checksum, value FROM named WHERE name = ?"
+        rows = self._read(lambda database: database.execute(query, (key,)).fetchall())
         return self._checked(key, *rows[0]) if rows else None
 
     def close(self) -> None:
@@ -102,23 +109,31 @@ class Records:
             self._reader.close()
             self._writer.close()
 
-    def _prepare(self, readonly: bool) -> bool:
-        """Check the database, or lay it out if it is empty. Returns whether it was."""
-        for connection in (self._writer, self._reader):
-            if readonly and not _beside(self._path, "-shm").exists():
-                connection.execute("PRAGMA locking_mode = EXCLUSIVE")
-            connection.execute(f"PRAGMA cache_size = -{_CACHE_KIB}")
-        database = self._writer
-        (found,) = database.execute("PRAGMA user_version").fetchone()
+    def _connect(self) -> None:
+        """Two connections, so that a read never waits for a write's fsync."""
+        options, self._unlocked = _untouching(self._path) if self._readonly else ("mode=rwc", [])
+        self._stamps = _stamps(self._unlocked)
+        self._writer, self._reader = (_connection(self._path, options) for _ in range(2))
+
+    def _prepare(self) -> bool:
+        """Lay the database out if it is empty. Returns whether it was."""
+        with self._plain_errors():
+            created = self._format(self._writer) == 0
+            self._writer.executescript(_WRITER_SETTINGS + (_SCHEMA if created else ""))
+        self.suspect = not self._looks_sound()
+        return created
+
+    def _format(self, database: sqlite3.Connection) -> int:
+        found: int = database.execute("PRAGMA user_version").fetchone()[0]
         if found not in (0, FORMAT):
             raise UserError(
                 f"{self._path} has format {found} and this swarmgrad reads {FORMAT}: "
                 "upgrade swarmgrad or choose another directory"
             )
-        created = found == 0 and not readonly
-        if not readonly:
-            database.executescript(_WRITER_SETTINGS + (_SCHEMA if created else ""))
-        self.suspect = readonly or not self._looks_sound()
+        return found
+
+    def _check(self, database: sqlite3.Connection) -> None:
+        self._format(database)
         # A row that has gone has no checksum to fail, so the small table of promises is always checked.
         scope = "1" if self.suspect else "named"
         if database.execute(f"PRAGMA quick_check({scope})").fetchall() != [("ok",)]:
@@ -127,7 +142,6 @@ class Records:
         # Damage to a name would make a saved vote look as if it had never been cast.
         for row in database.execute("SELECT name, checksum, value FROM named").fetchall():
             self._checked(*row)
-        return created
 
     def _looks_sound(self) -> bool:
         """The mark is used up. If a crash cuts the full check short, the damage will leave another."""
@@ -148,11 +162,27 @@ class Records:
             return value
         raise self._damage(f"record {key!r:.40} in {self._path} is damaged")
 
-    @contextmanager
-    def _reading(self) -> Iterator[sqlite3.Connection]:
-        with self._read_lock, self._plain_errors(), self._reader:
-            self._reader.execute("BEGIN")
-            yield self._reader
+    def _read(self, query: Callable[[sqlite3.Connection], Result]) -> Result:
+        """A reader without locks gets garbage once a peer has started and written, so it begins again."""
+        with self._read_lock:
+            while True:
+                try:
+                    with self._plain_errors(), self._reader:
+                        self._reader.execute("BEGIN")
+                        result = query(self._reader)
+                    if self._is_current():
+                        return result
+                except (Invalid, OSError):
+                    if self._is_current():
+                        raise
+                with self._plain_errors():
+                    outdated = self._reader, self._writer
+                    self._connect()
+                    for connection in outdated:
+                        connection.close()
+
+    def _is_current(self) -> bool:
+        return _stamps(self._unlocked) == self._stamps
 
     @contextmanager
     def _writing(self) -> Iterator[sqlite3.Connection]:
@@ -194,20 +224,37 @@ def _beside(path: Path, suffix: str) -> Path:
     return path.with_name(path.name + suffix)
 
 
-def _untouching_options(path: Path) -> str:
-    """Even with `mode=ro`, SQLite creates and writes a log's index file unless told otherwise."""
+def _untouching(path: Path) -> tuple[str, list[Path]]:
+    """A reader's options, and the files that SQLite then takes no lock on and expects never to change.
+
+    Even with `mode=ro`, SQLite creates and writes a log's index file unless told otherwise.
+    """
     log = _beside(path, "-wal")
     # A power cut can leave a log with only its header, on which a reader that may not write spins in vain.
     if not log.exists() or log.stat().st_size == _LOG_HEADER_BYTES:
-        return "mode=ro&immutable=1"
+        return "mode=ro&immutable=1", [path]
     if _beside(path, "-shm").exists():
-        return "mode=ro&readonly_shm=1"
-    return "mode=ro&vfs=unix-none"
+        return "mode=ro&readonly_shm=1", []
+    return f"mode=ro&{_NO_LOCKS}", [path, log]
 
 
-def _connect(path: Path, options: str) -> sqlite3.Connection:
+def _stamps(paths: list[Path]) -> list[tuple[int, int]]:
+    with suppress(FileNotFoundError):
+        return [(status.st_mtime_ns, status.st_size) for status in map(Path.stat, paths)]
+    return []
+
+
+def _connection(path: Path, options: str) -> sqlite3.Connection:
     uri = f"{path.resolve().as_uri()}?{options}"
-    return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+    connection = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+    try:
+        if _NO_LOCKS in options:
+            connection.execute("PRAGMA locking_mode = EXCLUSIVE")  # Keeps the log's index in memory.
+        connection.execute(f"PRAGMA cache_size = -{_CACHE_KIB}")
+    except BaseException:
+        connection.close()
+        raise
+    return connection
 
 
 def _height(database: sqlite3.Connection) -> int:

@@ -1,0 +1,63 @@
+"""SQLite's edges: a log that was never synced, a reader without locks, and a row that leaves no trace."""
+
+import os
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from swarmgrad.node.history import PROMISES
+from swarmgrad.node.records import RECENT
+from swarmgrad.node.store import DATABASE, Store
+
+CELL_COUNT_OFFSET = 3
+"""In the header of a page of SQLite's."""
+RECORDS = [b"%04d" % height * 200 for height in range(1, 3001)]
+
+
+@pytest.fixture
+def crashed(tmp_path):
+    """The folder of a peer that was killed with all its records still in the log."""
+    with closing(Store(tmp_path / "live")) as store:
+        store.append_many(1, RECORDS[:600])
+        store.put(PROMISES, b"a vote")
+        return shutil.copytree(tmp_path / "live", tmp_path / "crashed")
+
+
+def test_what_a_killed_peer_left_in_the_log_is_synced_before_it_is_believed(crashed, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    with closing(Store(crashed)) as store:
+        assert store.get(PROMISES) == b"a vote"
+        assert {(crashed / f"{DATABASE}-wal").stat().st_ino, crashed.stat().st_ino} <= set(synced)
+
+
+@pytest.mark.parametrize("clean_stop", [True, False])
+def test_a_peer_that_starts_during_an_offline_read_does_not_look_damaged(crashed, clean_stop):
+    (crashed / f"{DATABASE}-shm").unlink()
+    if clean_stop:
+        Store(crashed).close()
+    with closing(Store(crashed, readonly=True)) as reader:
+        assert reader.records(1, 10) == RECORDS[:10]
+        with closing(Store(crashed)) as peer:
+            for first in range(600, 3000, 100):
+                peer.append_many(first + 1, RECORDS[first : first + 100])
+                peer.put(PROMISES, b"vote %d" % first * 2000)
+        assert reader.records(1, 600) == RECORDS[:600]
+        assert reader.get(PROMISES) == b"vote 2900" * 2000
+        assert reader.records(601, 3000) == RECORDS[600:]
+
+
+def test_promises_that_vanish_from_a_long_ledger_count_as_a_lost_disk(tmp_path):
+    with closing(Store(tmp_path)) as store:
+        store.append_many(1, [b"block"] * (RECENT + 1))
+        store.put(PROMISES, b"a vote")
+    with closing(sqlite3.connect(tmp_path / DATABASE)) as database:
+        (page,) = database.execute("SELECT rootpage FROM sqlite_master WHERE name = 'named'").fetchone()
+        (size,) = database.execute("PRAGMA page_size").fetchone()
+    with (tmp_path / DATABASE).open("r+b") as file:
+        file.seek((page - 1) * size + CELL_COUNT_OFFSET)
+        file.write(bytes(2))
+    with closing(Store(tmp_path)) as store:
+        assert store.created
