@@ -31,6 +31,10 @@ class Skirmish:
     task: str = "synthetic"
     task_options: dict[str, Any] | None = None
     archive: bool = False
+    machines: list[Profile] | None = None
+    """One for each peer, in place of `gradient_seconds`."""
+    scale: float = 1.0
+    """Each blob takes as long to send as one this many times larger."""
 
     def __post_init__(self) -> None:
         self.attackers = set(range(self.peers - self.peers * HOSTILE_PERCENT // 100, self.peers))
@@ -40,14 +44,14 @@ class Skirmish:
         self.lies: dict[int, list[dict[str, Any]]] = {}
         """For each attacker, the `lied` events in which it owned up to a provable lie."""
         self.applied_at: dict[int, float] = {}
-        profiles = [Profile(self.gradient_seconds) for _ in range(self.peers)]
+        profiles = self.machines or [Profile(self.gradient_seconds) for _ in range(self.peers)]
         for peer in self.attackers if self.attack else ():
             profiles[peer].parts = parts_for(
                 str(self.attack), first_step=FIRST_STEP, settings=self.settings, allies=sorted(self.attackers)
             )
         self.simulation = Simulation(
             profiles, self.seed, steps=self.steps, rules=self.rules, task=self.task,
-            options=self.task_options, archive=self.archive,
+            options=self.task_options, scale=self.scale, archive=self.archive,
         )  # fmt: skip
         self.simulation.observers.append(self._observe)
         self.checker = Checker(self.simulation, frozenset(self.attackers))
@@ -71,7 +75,12 @@ class Skirmish:
 
     @property
     def _patience(self) -> float:
-        return (STALL_SECONDS + STALL_GRADIENTS * self.gradient_seconds) * (self.steps + 4)
+        sent_bytes = self.simulation.run.calibration.floats * self.scale
+        slowest = max(
+            host.profile.gradient_seconds + sent_bytes / host.profile.upload_bytes_per_second
+            for host in self.simulation.hosts
+        )
+        return (STALL_SECONDS + STALL_GRADIENTS * slowest) * (self.steps + 4)
 
     def run(self) -> "Skirmish":
         """Raises `BrokenPromise` at a fork, an honest ban, an unaudited commit or a stall."""
