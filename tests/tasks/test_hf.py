@@ -14,6 +14,8 @@ transformers = pytest.importorskip("transformers")
 def tiny_config(family, vocabulary):
     sizes = {"num_hidden_layers": 2, "num_attention_heads": 2, "max_position_embeddings": 32}
     sizes |= {"vocab_size": vocabulary, "bos_token_id": 0, "eos_token_id": 0}
+    if family == "bert":
+        return transformers.BertConfig(hidden_size=32, intermediate_size=64, **sizes)
     if family == "llama":
         return transformers.LlamaConfig(hidden_size=32, intermediate_size=64, **sizes)
     return transformers.GPT2Config(hidden_size=224, **sizes)  # Its weights span two shards.
@@ -80,6 +82,52 @@ def test_an_incomplete_folder_is_refused_and_pickles_are_not_read(founder, folde
     with pytest.raises(UserError, match=r"cannot load|no tokenizer") as caught:
         founder.prepare("hf", story, model=str(folder), context=8)
     assert "\n" not in str(caught.value)
+
+
+@pytest.mark.parametrize("folder", ["bert"], indirect=True)
+def test_a_model_that_sees_the_token_it_should_predict_is_refused(founder, folder, story):
+    with pytest.raises(UserError, match="reads ahead"):
+        founder.prepare("hf", story, model=str(folder), context=8)
+
+
+@pytest.mark.parametrize("folder", ["llama"], indirect=True)
+def test_weights_that_transformers_would_make_up_are_refused(founder, folder, story):
+    transformers.AutoModel.from_pretrained(folder).save_pretrained(folder)
+    with pytest.raises(UserError, match=r"no weights for 'lm_head\.weight'"):
+        founder.prepare("hf", story, model=str(folder), context=8)
+
+
+def test_a_token_that_the_model_lacks_is_refused(founder, folder, story):
+    tokenizer = transformers.AutoTokenizer.from_pretrained(folder)
+    tokenizer.add_tokens(["tells of"])
+    tokenizer.save_pretrained(folder)
+    with pytest.raises(UserError, match="'tells of'"):
+        founder.prepare("hf", story, model=str(folder), context=8)
+
+
+def test_an_export_stops_and_truncates_where_the_original_did(founder, folder, story, tmp_path):
+    transformers.GenerationConfig(eos_token_id=[0, 7]).save_pretrained(folder)
+    task = founder.task("hf", story, model=str(folder), context=8)
+    task.export(task.initial(), tmp_path / "out")
+    assert transformers.GenerationConfig.from_pretrained(tmp_path / "out").eos_token_id == [0, 7]
+    tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path / "out")
+    assert len(tokenizer(story.read_text(), truncation=True).input_ids) == 32
+
+
+def test_a_peer_that_stocks_nothing_can_export_what_it_trains(founder, folder, story, tmp_path):
+    task = founder.task("hf", story, model=str(folder), context=8)
+    held = set(founder.fetched)
+    task.export(task.initial(), tmp_path / "out")
+    assert set(founder.fetched) == held
+
+
+def test_a_configuration_that_this_transformers_rejects_names_the_cause(founder, folder, story):
+    spec = founder.prepare("hf", story, model=str(folder), context=8)
+    manifest = msgspec.msgpack.decode(founder.fetch(spec.shards[0]).read_bytes())
+    manifest["config"]["n_layer"] = "as a later version writes it"
+    founder.fetch(spec.shards[0]).write_bytes(msgspec.msgpack.encode(manifest))
+    with pytest.raises(UserError, match="install the founder's version"):
+        founder.load(spec)
 
 
 def test_a_strangers_configuration_cannot_name_code():

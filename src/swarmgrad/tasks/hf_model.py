@@ -2,12 +2,12 @@
 
 from collections.abc import Iterator, Sequence
 from fnmatch import fnmatchcase
-from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
 import torch
+from huggingface_hub.errors import StrictDataclassError
 from msgspec import Struct
 from tokenizers import Tokenizer
 from torch import Tensor, nn
@@ -51,6 +51,10 @@ def distinct_tensors(model: nn.Module) -> dict[str, Tensor]:
     return {name: tensor.detach() for name, tensor in named if name in saved}
 
 
+def longest_context(model: PreTrainedModel) -> int | None:
+    return getattr(model.config, "max_position_embeddings", None)
+
+
 def freeze(model: nn.Module, patterns: Sequence[str]) -> None:
     named = dict(model.named_parameters(remove_duplicate=False))
     for pattern in patterns:
@@ -82,6 +86,8 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
             raise UserError("the run file lists no shards for its model: get it again")
         self._manifest = decode_shard(setup.shard(0), Manifest)
         self._first_tensor_shard = 1 + _shard_count(self._manifest.tokenizer_bytes)
+        # Only an export needs it, but an export is offline and cannot fetch it.
+        self._tokenizer_json = b"".join(map(setup.shard, range(1, self._first_tensor_shard)))
         first_data_shard = self._first_tensor_shard + _shard_count(sum(self._manifest.tensor_bytes.values()))
         corpus = Corpus(setup.shards[first_data_shard:], setup.machine.shard, options.context + 1)
         super().__init__(setup, self._pretrained, corpus, options.batch)
@@ -93,7 +99,8 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         return scores
 
     def sample(self, parameters: Vector) -> str:
-        return printable(self._tokenizer.decode(self.continue_held_out(parameters, SAMPLE_TOKENS)))
+        tokens = self.continue_held_out(parameters, SAMPLE_TOKENS)
+        return printable(Tokenizer.from_buffer(self._tokenizer_json).decode(tokens))
 
     def export(self, parameters: Vector, folder: Path) -> None:
         logging.disable_progress_bar()  # type: ignore[no-untyped-call]
@@ -101,7 +108,10 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
             role: text for role, text in self._manifest.special_tokens.items() if role in SPECIAL_TOKENS
         }
         tokenizer = PreTrainedTokenizerFast(  # type: ignore[no-untyped-call]
-            tokenizer_object=self._tokenizer, chat_template=self._manifest.chat_template, **special
+            tokenizer_object=Tokenizer.from_buffer(self._tokenizer_json),
+            chat_template=self._manifest.chat_template,
+            model_max_length=longest_context(self._model),
+            **special,
         )
         try:
             folder.mkdir(parents=True, exist_ok=True)
@@ -111,11 +121,6 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         except OSError as error:
             raise UserError(f"cannot write the model ({error}): choose another folder") from error
 
-    @cached_property
-    def _tokenizer(self) -> Tokenizer:
-        content = b"".join(map(self._setup.shard, range(1, self._first_tensor_shard)))
-        return Tokenizer.from_buffer(content)
-
     def _pretrained(self) -> PreTrainedModel:
         upgrade = "this transformers builds another model than the founder's: install the founder's version"
         try:
@@ -124,7 +129,7 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
             model: PreTrainedModel = AutoModelForCausalLM.from_config(  # type: ignore[no-untyped-call]
                 config, dtype=torch.float32, attn_implementation="eager", trust_remote_code=False
             )
-        except (TypeError, ValueError) as error:
+        except (TypeError, ValueError, StrictDataclassError) as error:
             raise UserError(upgrade) from error
         tensors = distinct_tensors(model)
         if {name: tensor.nbytes for name, tensor in tensors.items()} != self._manifest.tensor_bytes:
