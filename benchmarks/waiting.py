@@ -1,4 +1,4 @@
-"""What late and silent peers cost a swarm, and whom its waits leave out, on several kinds of machine and link.
+"""What late and silent peers cost, and whom the waits leave out, on several kinds of machine and link.
 
     python benchmarks/waiting.py --jobs 8
     python benchmarks/waiting.py --swarms home-32 rack-200 --attacks calm silent
