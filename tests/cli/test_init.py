@@ -187,3 +187,16 @@ def test_the_commands_that_read_default_to_the_usual_folder(cli, home, tmp_path,
     home.path.rename(tmp_path / ".swarmgrad")
     assert "bowl" in cli("status") and "No fault found" in cli("verify")
     assert "Wrote step 0" in cli("export", tmp_path / "model.safetensors")
+
+
+def test_the_commands_that_only_read_take_the_home_option_too(home, cli, tmp_path):
+    for command in ("status", "verify"):
+        assert "bowl" in cli(command, "--home", home.path)
+    assert "Wrote step 0" in cli("export", tmp_path / "model", "--home", home.path)
+
+
+def test_a_name_that_the_terminal_cannot_show_is_no_fault(collective):
+    collective.environment["PYTHONIOENCODING"] = "ascii"
+    collective.found(name="Zoë")
+    for command in ("status", "verify"):
+        assert "Zo\\xeb" in collective.succeed(command, collective.folder / "organizer")

@@ -266,3 +266,13 @@ def test_an_export_overwrites_nothing_of_the_peers(home, cli, tmp_path):
     assert "no folder" in cli("export", home, tmp_path / "absent" / "m.safetensors", fails=True)
     assert "not a peer's folder" in cli("export", tmp_path, tmp_path / "m.safetensors", fails=True)
     assert (home / "key").read_bytes() == key
+
+
+def test_an_export_replaces_an_earlier_export_but_no_other_file(home, cli, tmp_path):
+    (tmp_path / "notes.txt").write_text("the only copy")
+    assert "holds something other" in cli("export", home, tmp_path / "notes.txt", fails=True)
+    assert (tmp_path / "notes.txt").read_text() == "the only copy"
+    (tmp_path / "model").touch()
+    for _ in range(2):
+        cli("export", home, tmp_path / "model")
+    assert exported(tmp_path / "model")[1]["step"] == str(STEPS)

@@ -8,7 +8,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 import numpy as np
-from safetensors import SafetensorError
+from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
 from swarmgrad.cli.options import add_folder
@@ -65,6 +65,11 @@ def _check_target(target: Path, home: Home, *, as_folder: bool) -> None:
         raise UserError(f"{target} exists: remove it, or choose another name")
     if not as_folder and target.exists() and not target.is_file():
         raise UserError(f"{target} is not a file, and this export is one: choose another name")
+    if target.is_file() and target.suffix != ".safetensors" and target.stat().st_size:
+        try:
+            safe_open(target, "numpy")
+        except SafetensorError:
+            raise UserError(f"{target} holds something other than a model: choose another name") from None
 
 
 @contextmanager

@@ -134,6 +134,6 @@ class Narrator:
 
     def _write(self, text: str) -> None:
         # A closed terminal or pipe is no reason to drop out of a step.
-        with suppress(OSError, UnicodeEncodeError):
+        with suppress(OSError):
             self._output.write(text)
             self._output.flush()

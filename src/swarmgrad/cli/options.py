@@ -1,6 +1,6 @@
 """Options that several commands share."""
 
-from argparse import ArgumentParser, ArgumentTypeError
+from argparse import SUPPRESS, Action, ArgumentParser, ArgumentTypeError, Namespace
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
@@ -20,15 +20,22 @@ def add_home(parser: ArgumentParser) -> None:
     )
 
 
+class _IfGiven(Action):
+    def __call__(self, parser: ArgumentParser, namespace: Namespace, values: object, *_: object) -> None:
+        if values is not None:
+            setattr(namespace, self.dest, values)
+
+
 def add_folder(parser: ArgumentParser) -> None:
-    """For the commands that only read."""
+    """For the commands that only read, which take the folder with or without `--home`."""
+    parser.add_argument("--home", type=Path, default=Home.default().path, help=SUPPRESS)
     parser.add_argument(
         "home",
+        action=_IfGiven,
         type=Path,
         nargs="?",
-        default=Home.default().path,
         metavar="HOME",
-        help="a peer's folder; the peer may be running (default: ~/.swarmgrad)",
+        help="a peer's folder, also as --home HOME; the peer may be running (default: ~/.swarmgrad)",
     )
 
 
