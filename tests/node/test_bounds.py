@@ -1,0 +1,152 @@
+"""What a stranger can make a transport hold or spend."""
+
+import socket
+import time
+
+import pytest
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.lab.links import EmulatedLink
+from swarmgrad.node import crowd, link, transport
+from swarmgrad.node.transport import Lane
+
+from .loopback import MB, Peer, linked, on_uvloop, until
+
+
+@on_uvloop
+async def test_queues_are_bounded_lane_by_lane():
+    a, b = await linked(Peer(1), Peer(2))
+    largest = Blob.of(bytes(64 * MB))
+    assert sum(a.send(b, b"", largest, Lane.STEP, expires=0) for _ in range(20)) == 5
+    assert sum(a.send(b, b"", expires=0) for _ in range(20_000)) == transport.MAX_QUEUED_MESSAGES
+    a.transport.expire(1)
+    assert a.send(b, b"", largest, Lane.STEP)
+    assert not a.send(Peer(3), b"no link")
+
+
+@pytest.mark.parametrize(("header", "size"), [(11, 0), (0, 101), (0, MB)])
+@on_uvloop
+async def test_a_message_over_the_limit_closes_the_link(header, size):
+    a, b = await linked(Peer(1), Peer(2))
+    b.sizes = (10, 100)
+    a.send(b, bytes(10), Blob.of(bytes(100)))
+    a.send(b, bytes(header), Blob.of(bytes(size)))
+    await until(lambda: "down" in a.changes and "down" in b.changes)
+    assert b.headers == [bytes(10)]
+
+
+@on_uvloop
+async def test_visitors_and_silent_callers_cannot_crowd_members_out(monkeypatch):
+    monkeypatch.setattr(crowd, "MAX_VISITORS", 2)
+    monkeypatch.setattr(transport, "MAX_HANDSHAKES", 4)
+    host, early, late = Peer(1), Peer(2), Peer(3)
+    host.members = {early.key, late.key}
+    await linked(early, host)
+    silent = [socket.create_connection(("127.0.0.1", host.port)) for _ in range(12)]
+    visitors = [Peer(name) for name in range(4, 8)]
+    for visitor in visitors:
+        await linked(visitor, host)
+        visitor.want()
+    await linked(late, host)
+    assert host.up == {peer.key for peer in (early, late, *visitors[2:])}
+    assert early.changes == ["up"]
+    assert [caller.recv(1) for caller in silent[:8]] == [b""] * 8
+    for caller in silent:
+        caller.close()
+
+
+@pytest.mark.parametrize("shaped", [False, True])
+@on_uvloop
+async def test_a_flood_is_slowed_and_loses_nothing(shaped):
+    flooder, host = await linked(Peer(1), Peer(2, shaper=EmulatedLink(None, None, 0) if shaped else None))
+    honest, _ = await linked(Peer(3), host)
+    flood = [b"%d" % number for number in range(12_000)]
+    started = time.monotonic()
+    assert all(flooder.send(host, header) for header in flood)
+    await until(lambda: host.inbox)
+    honest.send(host, b"honest")
+    await until(lambda: len(host.inbox) > len(flood))
+    assert time.monotonic() - started > (len(flood) - 256) / link.FRAMES_PER_S - link.FRAME_BURST_S
+    assert host.headers[-1] != b"honest"
+    assert [header for header in host.headers if header != b"honest"] == flood
+
+
+@on_uvloop
+async def test_visitors_that_never_read_share_one_budget_of_memory():
+    host, member, answer = Peer(1), Peer(2), Blob.of(bytes(4 * MB))
+    visitors = [Peer(name) for name in range(3, 23)]
+    host.members.add(member.key)
+    for caller in member, *visitors:
+        await linked(caller, host)
+    # Nothing is written while this loop runs, as if nobody read.
+    for caller in [member, *visitors] * 16:
+        host.send(caller, b"", answer, Lane.BACKGROUND)
+    queued = {key: sum(kept.outbox.queued_bytes) for key, kept in host.transport._links.items()}
+    assert queued.pop(member.key) == 64 * MB
+    assert 0 < sum(queued.values()) <= 512 * MB
+
+
+def begin(sender, receiver, lane, size):
+    """Announce a blob, and send next to none of it."""
+    line = sender.transport._links[receiver.key]
+    line.outbox.put(lane, b"", Blob(b"", bytes(size)), None)
+    line.write_some(1, lane)
+    line.outbox.queues[lane].clear()
+
+
+def half_received(peer):
+    return sum(line.inbox.open_bytes for line in peer.transport._links.values())
+
+
+@on_uvloop
+async def test_one_link_holds_two_largest_blobs_however_many_lanes_it_uses():
+    a, b = await linked(Peer(1), Peer(2))
+    begin(a, b, Lane.BACKGROUND, 60 * MB)
+    begin(a, b, Lane.STEP, 60 * MB)
+    await until(lambda: half_received(b) == 120 * MB)
+    begin(a, b, Lane.CONTROL, 60 * MB)
+    await until(lambda: "down" in b.changes)
+
+
+@on_uvloop
+async def test_links_that_we_did_not_ask_for_share_one_budget_for_open_blobs():
+    host, neighbour, modest, *greedy = (Peer(name) for name in range(12))
+    for caller in neighbour, modest, *greedy:
+        host.members.add(caller.key)
+        await linked(caller, host)
+    host.want(neighbour)
+    begin(neighbour, host, Lane.STEP, 64 * MB)
+    begin(modest, host, Lane.STEP, MB)
+    for caller in greedy:
+        begin(caller, host, Lane.STEP, 60 * MB)
+    await until(lambda: host.changes.count("down") == 4)
+    assert half_received(host) == (64 + 1 + 5 * 60) * MB
+    assert neighbour.changes == modest.changes == ["up"]
+
+
+@on_uvloop
+async def test_visitors_share_a_slice_of_the_processor_and_take_turns():
+    host, neighbour, polite, *rude = (Peer(name) for name in range(13))
+    for caller in neighbour, polite, *rude:
+        await linked(caller, host)
+    host.want(neighbour)
+    cost_s, heard = 0.002, []
+
+    def received(key, header, blob):
+        end = time.thread_time() + cost_s
+        while time.thread_time() < end:
+            pass
+        heard.append(header)
+
+    host.received = received
+    started = time.monotonic()
+    for caller in rude * 30:
+        caller.send(host, b"rude")
+        caller.transport._links[host.key].write_some(1, Lane.CONTROL)
+    await until(lambda: host.transport._crowd._visitor_turns._waiting)
+    before = len(heard)
+    polite.send(host, b"polite")
+    neighbour.send(host, b"neighbour")
+    await until(lambda: len(heard) == 302)
+    assert time.monotonic() - started > 299 * cost_s / crowd.VISITOR_SHARE - 1
+    assert max(heard.index(b"neighbour"), heard.index(b"polite")) < before + 4 * len(rude)
