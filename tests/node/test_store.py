@@ -80,7 +80,7 @@ def test_ledger_has_no_gaps_and_appends_repeat(store):
 
 def test_packs_share_numbers_and_digests(store):
     store.write_pack("step", 10, BLOBS[:2])
-    store.write_pack("step", 10, BLOBS[1:3] * 2, durable=False)
+    store.write_pack("step", 10, BLOBS[1:3] * 2)
     store.write_pack("step", 9, iter(BLOBS[3:]))
     store.write_pack("checkpoint", 1, BLOBS[2:3])
     assert [number for number, _ in store.packs("step")] == [9, 10]
@@ -160,8 +160,9 @@ def test_damage_deep_in_a_long_ledger_is_never_read_and_makes_the_next_start_tho
 
 def test_unfinished_and_torn_packs_are_swept(tmp_path):
     with closing(Store(tmp_path)) as store:
-        store.write_pack("step", 1, BLOBS, durable=False)
-    spoil(next((tmp_path / "packs").iterdir()), BLOBS[2].data)
+        store.write_pack("step", 1, BLOBS)
+    (path,) = (tmp_path / "packs").iterdir()
+    os.truncate(path, path.stat().st_size - 1)
     (tmp_path / "packs" / "abc.unfinished").write_bytes(b"half a pack")
     with closing(Store(tmp_path)) as store:
         assert not any(map(store.has, DIGESTS))

@@ -28,8 +28,8 @@ _MAGIC = b"SGPACK\x00\x01"
 _ENTRY = struct.Struct("<32sQ")
 _TRAILER = struct.Struct("<Q32s")
 _KIND = re.compile(r"[\w-]+", re.ASCII)
-_SYNCED, _UNSYNCED, _UNFINISHED = ".pack", ".unsynced", ".unfinished"
-_NAME = re.compile(rf"({_KIND.pattern})\.(-?\d+)\.[0-9a-f]+(\{_SYNCED}|\{_UNSYNCED})", re.ASCII)
+_FINISHED, _UNFINISHED = ".pack", ".unfinished"
+_NAME = re.compile(rf"({_KIND.pattern})\.(-?\d+)\.[0-9a-f]+\{_FINISHED}", re.ASCII)
 _SPARES_PER_KIND = 2
 _MAX_SPARE_BYTES = 32 * 2**20
 
@@ -81,7 +81,7 @@ class Packs:
         self._holders: dict[bytes, list[_Pack]] = {}
         self._spares: list[_Spare] = []
         for path in sorted(directory.glob("*")):
-            if path.suffix not in (_SYNCED, _UNSYNCED, _UNFINISHED):
+            if path.suffix not in (_FINISHED, _UNFINISHED):
                 continue
             try:
                 self._add(_load(path))
@@ -92,7 +92,7 @@ class Packs:
             # The last process may have died between naming a pack and syncing the name.
             sync_directory(directory)
 
-    def write(self, kind: str, number: int, blobs: Iterable[Blob], durable: bool) -> None:
+    def write(self, kind: str, number: int, blobs: Iterable[Blob]) -> None:
         if not _KIND.fullmatch(kind):
             raise ValueError(f"{kind!r} cannot be part of a file name")
         unfinished = self._take_spare(kind) or self._unfinished_path()
@@ -108,11 +108,8 @@ class Packs:
                 checksum = derive("pack", kind.encode(), number, index)
                 file.write(index + _TRAILER.pack(len(sizes), checksum))
                 size = file.truncate()
-                if durable:
-                    os.fsync(descriptor)
-            # The suffixes differ so that an unsynced pack never replaces a synced one.
-            suffix = _SYNCED if durable else _UNSYNCED
-            path = self._directory / f"{kind}.{number}.{checksum[:12].hex()}{suffix}"
+                os.fsync(descriptor)
+            path = self._directory / f"{kind}.{number}.{checksum[:12].hex()}{_FINISHED}"
             with self._naming:
                 os.replace(unfinished, path)
         except BaseException:
@@ -120,12 +117,11 @@ class Packs:
                 unfinished.unlink(missing_ok=True)
                 self.delete_spares()
             raise
-        if durable:
-            with self._lock:
-                renamed = list(self._spares)
-            sync_directory(self._directory)
-            for spare in renamed:
-                spare.usable = True
+        with self._lock:
+            renamed = list(self._spares)
+        sync_directory(self._directory)
+        for spare in renamed:
+            spare.usable = True
         self._add(_Pack(path, kind, number, size, _extents(index)))
 
     def read(self, digest: bytes) -> Blob | None:
@@ -171,7 +167,7 @@ class Packs:
         if pack.is_sound() or self._packs.get(pack.path) is not pack:
             return False
         if sound := [digest for digest in pack.extents if pack.read(digest)]:
-            self.write(pack.kind, pack.number, filter(None, map(pack.read, sound)), durable=True)
+            self.write(pack.kind, pack.number, filter(None, map(pack.read, sound)))
         # A pack with the same blobs has the same name, and another thread may just have written one.
         with self._naming:
             if not all(map(pack.read, pack.extents)):
@@ -234,7 +230,7 @@ class Packs:
 def check_packs(directory: Path) -> int:
     """Hash each file by itself, since `Packs.read` hides a damaged copy behind a sound one. Counts them."""
     count = 0
-    for path in sorted(directory.glob(f"*{_SYNCED}")):
+    for path in sorted(directory.glob(f"*{_FINISHED}")):
         try:
             if not _load(path).is_sound():
                 raise Invalid(f"{path} is damaged")
@@ -273,11 +269,7 @@ def _load(path: Path) -> _Pack:
         index = file.read(count * _ENTRY.size)
     if checksum != derive("pack", kind.encode(), number, index):
         raise Invalid(f"{path} has a damaged index")
-    pack = _Pack(path, kind, number, size, _extents(index))
-    # Without an fsync, a power cut can keep the index and lose the data before it.
-    if path.suffix == _UNSYNCED and not pack.is_sound():
-        raise Invalid(f"{path} is torn")
-    return pack
+    return _Pack(path, kind, number, size, _extents(index))
 
 
 def _extents(index: bytes) -> dict[bytes, tuple[int, int]]:

@@ -71,10 +71,10 @@ class Store:
     def get(self, name: str) -> bytes | None:
         return self._records.get(name)
 
-    def write_pack(self, kind: str, number: int, blobs: Iterable[Blob], durable: bool = True) -> None:
-        """After a power cut the pack is whole or absent, and if `durable` and this returned, whole."""
+    def write_pack(self, kind: str, number: int, blobs: Iterable[Blob]) -> None:
+        """After a power cut the pack is whole or absent, and if this returned, whole."""
         self._require_writable()
-        self._packs.write(kind, number, blobs, durable)
+        self._packs.write(kind, number, blobs)
 
     def read(self, digest: bytes) -> Blob | None:
         """A verified copy from any pack, or None."""
