@@ -12,18 +12,24 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 from dataclasses import dataclass
 from statistics import mean
+from unittest.mock import patch
 
 from home_links import DELAY_MS, RATE_MBIT
 
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.lab.simulator import Profile
-from swarmgrad.protocol import bitmap
+from swarmgrad.protocol import bitmap, column, fetch, tiles
 
 CALM = "calm"
 ATTACKS = [CALM, "silent", "lurk", "selective", "last-moment", "idle", "unpunishable"]
 FLOATS = 2000
+SIZES = [
+    (tiles, "SMALL_TILE_BYTES"), (column, "SMALL_SLICE_BYTES"),
+    (fetch, "ROUND_TRIP_BYTES"), (fetch, "CHUNK_BYTES"),
+]  # fmt: skip
 
 
 def home(chance: random.Random) -> Profile:
@@ -57,12 +63,22 @@ SWARMS = {
 }
 
 
+def shrink_thresholds(scale: float) -> ExitStack:
+    """So that peers treat each blob as they would one of the size that it stands for."""
+    stack = ExitStack()
+    for module, name in SIZES:
+        stack.enter_context(patch.object(module, name, getattr(module, name) / scale))
+    return stack
+
+
 def measure(name: str, attack: str, seed: int) -> tuple[float, float, float]:
     swarm, chance = SWARMS[name], random.Random(seed)
     skirmish = Skirmish(
         None if attack == CALM else attack, swarm.peers, swarm.steps, seed, task_options={"floats": FLOATS},
         machines=[swarm.machine(chance) for _ in range(swarm.peers)], scale=swarm.floats / FLOATS,
-    ).run()  # fmt: skip
+    )  # fmt: skip
+    with shrink_thresholds(skirmish.scale):
+        skirmish.run()
     used = Counter[int]()
     slices = [s for b in skirmish.checker.blocks if b.work and b.step >= FIRST_STEP for s in b.work.slices]
     for result in slices:

@@ -149,7 +149,11 @@ class Wires:
             if send.blob is None:
                 self._transmit(host, other.number, serial, send)
             else:
-                host.uploads.append((other.number, serial, send))
+                # Behind the blob that is being sent, and as on a real link ahead of the background's.
+                place = len(host.uploads)
+                while send.urgency == "step" and place > 1 and host.uploads[place - 1][2].urgency != "step":
+                    place -= 1
+                host.uploads.insert(place, (other.number, serial, send))
                 if len(host.uploads) == 1:
                     self._upload(host)
 
