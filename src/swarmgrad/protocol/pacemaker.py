@@ -4,7 +4,6 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from swarmgrad.protocol.agreement import Agreement
-from swarmgrad.protocol.grid import quorum
 from swarmgrad.protocol.leader import idle_seconds
 from swarmgrad.protocol.ledger import REDRAW_ROUND
 from swarmgrad.protocol.run import FULL_EFFORT, PeerId
@@ -116,12 +115,12 @@ class Pacemaker:
         if self._collector is not None:
             if self._lost(self._collector) and not self._lost(self._collectors()[0]):
                 self._wish()
-        elif forfeit or self._leaderless() or (stage.round < REDRAW_ROUND and stage.doomed):
+        elif forfeit or self._leaderless():
             self._wish()
-        elif sitting_out:
-            known = stage.grid.voters & {ctx.me, *ctx.links, *ctx.down}
-            absent = ctx.down | sitting_out
-            if len(known - absent) < quorum(len(known)) or stage.lacks_a_column(absent):
+        elif absent := ctx.down | sitting_out:
+            # Only a certain failure counts, since liars may be most of my links. A redraw needs no column.
+            no_quorum = sitting_out and len(stage.grid.voters - absent) < stage.view.quorum
+            if no_quorum or (stage.round < REDRAW_ROUND and stage.lacks_a_column(absent)):
                 self._wish()
 
     def _collectors(self) -> list[PeerId]:
