@@ -143,7 +143,11 @@ class Engine:
     def _gradient_of(self, peer: int, step: int, effort: int, state_hash: bytes) -> Vector | None:
         """In the task's own buffer, which its next call overwrites."""
         parameters = self._parameters_before(step, state_hash)
-        return None if parameters is None else self.gradient(parameters, step, peer, effort)
+        if parameters is None:
+            return None
+        gradient = self.gradient(parameters, step, peer, effort)
+        # Memory that has gone bad since its hash was taken would make every honest peer look guilty.
+        return gradient if _hash_of(parameters) == state_hash else None
 
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
@@ -250,6 +254,10 @@ class Engine:
         return found
 
 
+def _hash_of(parameters: Vector) -> bytes:
+    return digest(parameters.view(np.uint8).data)
+
+
 def _key(version: Version, job: jobs.Contribute) -> tuple[object, ...]:
     return version.state_hash, version.step, job.effort, job.view.grid.columns
 
@@ -259,4 +267,4 @@ def regenerate(task: Task, run: Run) -> Vector | None:
     parameters = np.array(task.initial(), np.float32, copy=None if task.bit_reproducible else True)
     if len(parameters) != run.calibration.floats:
         raise UserError("the task has another size here than in the run: install the founder's versions")
-    return parameters if digest(parameters.view(np.uint8).data) == run.calibration.initial_digest else None
+    return parameters if _hash_of(parameters) == run.calibration.initial_digest else None

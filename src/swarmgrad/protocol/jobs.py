@@ -55,7 +55,7 @@ class Contribute(Job[Contribution | None]):
 class Recompute(Job[NDArray[np.float32] | None]):
     """Compute another peer's gradient, and keep one column of it, or else all as the rows of a matrix.
 
-    None if I do not hold the parameters that it started from.
+    None if I do not hold the parameters that it started from, or they no longer match their hash.
     """
 
     queue = Queue.MODEL
