@@ -72,7 +72,6 @@ class Court:
     def review(self) -> None:
         """Call after each commit, before its step is applied."""
         self._pending = [signed for signed in self._pending if self._is_live(signed)]
-        self.exhibits.record(self._ctx.view.news)
         self.exhibits.keep()
         self.juror.review()
 

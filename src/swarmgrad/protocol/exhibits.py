@@ -24,7 +24,6 @@ def _parties(case: Case) -> list[PeerId]:
 class Exhibits:
     def __init__(self, ctx: Context, fetcher: Fetcher) -> None:
         self._ctx, self._fetcher = ctx, fetcher
-        self._recorded = 0
         self._recording: list[Scope] = []
 
     @property
@@ -57,9 +56,6 @@ class Exhibits:
     def record(self, news: Iterable[News]) -> None:
         """Collect the exhibits behind the last block's bans, for `swarmgrad verify`."""
         ctx = self._ctx
-        if self._recorded == ctx.view.height:
-            return
-        self._recorded = ctx.view.height
         for case in {
             item.case.accusation: item.case for item in news if item.event == "banned" and item.case
         }.values():
