@@ -14,6 +14,7 @@ import math
 import statistics
 import tempfile
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from dataclasses import asdict, dataclass
@@ -69,12 +70,18 @@ def swarm(peers: int, begins: list[int], bias: float, slices: int = 0, busy: boo
     return profiles
 
 
+def contributors(store: Store) -> Iterator[tuple[int, set[int]]]:
+    """Each committed step, with the peers whose gradients it used in any slice."""
+    for block in (decode_block(commit.block) for commit in commits(store)):
+        if block.work:
+            yield block.step, {p for s in block.work.slices for p in bitmap.unpack(s.contributors)}
+
+
 def lies_of(store: Store, begins: list[int]) -> list[int]:
     """For each liar, the committed steps that used a false gradient of its own in any slice."""
     lies = Counter[int]()
-    for block in (decode_block(commit.block) for commit in commits(store)):
-        used = {p for s in (block.work.slices if block.work else ()) for p in bitmap.unpack(s.contributors)}
-        lies.update(peer for peer, begin in enumerate(begins) if peer in used and block.step >= begin)
+    for step, used in contributors(store):
+        lies.update(peer for peer, begin in enumerate(begins) if peer in used and step >= begin)
     return [lies[peer] for peer, begin in enumerate(begins) if begin != NEVER]
 
 
@@ -142,6 +149,7 @@ def begins_for(trial: Trial) -> list[int]:
 
 def count_lies(trial: Trial) -> dict[str, Any]:
     begins, work, suspected = begins_for(trial), Counter[str](), dict[int, int]()
+    checked = set[tuple[int, int]]()
     profiles = swarm(trial.peers, begins, 0.1, trial.slices, trial.busy)
     if trial.start.startswith("sacrifice"):
         profiles[len(begins) - 1].parts = parts_for(
@@ -164,6 +172,8 @@ def count_lies(trial: Trial) -> dict[str, Any]:
         ):
             signed = job.accusation.statement
             step = read_as(signed, Input).step
+            if host.number >= len(begins):
+                checked.add((step, signed.signer))
             if host.number >= len(begins) and signed.signer in liars and step >= begins[signed.signer]:
                 suspected.setdefault(signed.signer, step)
 
@@ -172,8 +182,11 @@ def count_lies(trial: Trial) -> dict[str, Any]:
     with patch.object(Engine, "gradient", counted):
         if not simulation.run_until(lambda: liars <= witness.peer.ctx.view.state.banned, 3600):
             raise RuntimeError(f"a liar was never banned in {trial}")
-    state = witness.peer.ctx.view.state
+    state, unseen = witness.peer.ctx.view.state, range(min(begins), min(suspected.values()) + 1)
+    used = {(step, peer) for step, peers in contributors(witness.store) if step in unseen for peer in peers}
     return {
+        "used": len(used),
+        "checked": len(used & checked),
         **asdict(trial),
         "lies": lies_of(witness.store, begins),
         "lies_once_suspected": sum(
@@ -186,6 +199,7 @@ def count_lies(trial: Trial) -> dict[str, Any]:
 
 
 def summarize(found: list[dict[str, Any]]) -> str:
+    """A lone liar's count varies by as much as its mean. The share of gradients checked is far steadier."""
     means = [statistics.mean(trial["lies"]) for trial in found]
     total, liars = Counter[str](), sum(len(trial["lies"]) for trial in found)
     for trial in found:
@@ -194,6 +208,7 @@ def summarize(found: list[dict[str, Any]]) -> str:
         f"{found[0]['peers']} peers, {found[0]['start']}: {statistics.mean(means):.2f} "
         f"+- {statistics.stdev(means) / math.sqrt(len(means)):.2f} lies per liar in {len(means)} trials, "
         f"{total['lies_once_suspected'] / liars:.2f} of them once audited, "
+        f"{total['checked'] / total['used']:.1%} of gradients checked until the first lie was, "
         f"{total['blocks_without_a_step'] / len(means):.1f} blocks without a step per trial, audits "
         f"{total['calm_audits'] / (total['calm_audits'] + total['calm_gradients']):.1%} of calm compute, "
         f"{total['honest_banned']} honest peers banned"

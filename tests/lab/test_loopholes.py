@@ -1,4 +1,4 @@
-"""Each test replays an attack that once worked. journal/second-protocol-review.md has the figures."""
+"""Previews, public auditors and withdrawn steps give an attacker no crash, free lie or free round."""
 
 import pytest
 

@@ -109,8 +109,25 @@ def test_one_imprecise_input_is_punished_once(court):
     first, second = (court.accusation(accuser, given, gross=False) for accuser in (0, 2))
     court.commit(first, second)
     assert decide(court, first, Finding.SLOPPY) == [("suspended", 1)]
-    assert decide(court, second, Finding.SLOPPY) == []
-    refused(court, "has been punished", first)
+    assert not court.state.cases
+    for repeated in first, second:
+        refused(court, "has been punished", repeated)
+
+
+def test_two_verdicts_in_one_block_suspend_once(court):
+    first, second = accuse(court, gross=False), accuse(court, 2, gross=False)
+    court.wait(juries.WIDENING_BLOCKS, idle=True)
+    verdicts = [court.verdict(made, Finding.SLOPPY) for made in (first, second)]
+    assert all(verdict.final for verdict in verdicts)
+    assert court.commit(*verdicts) == [("suspended", 1)]
+
+
+def test_a_small_gap_can_be_charged_exactly_when_a_tile_could_take_the_input(court):
+    decide(court, accuse(court, gross=False), Finding.SLOPPY)
+    while 1 in court.view.benched:
+        refused(court, "has been punished", court.accusation(0, court.input(1)[0], gross=False))
+        court.wait(1)
+    assert decide(court, accuse(court, gross=False), Finding.SLOPPY) == [("suspended", 1)]
 
 
 def test_a_suspension_pardons_no_gross_lie(court):
@@ -232,6 +249,11 @@ def storm(court):
     return made
 
 
+def wary_storm(court):
+    decide(court, accuse(court, 2, 3), Finding.INNOCENT)
+    storm(court)
+
+
 def test_a_storm_calls_a_bounded_share_of_the_swarm_and_every_case_is_tried_in_the_end(large_court):
     court, blocks, jurors = large_court, 0, 0
     storm(court)
@@ -253,6 +275,28 @@ def test_a_case_that_examiners_uphold_passes_the_line(large_court):
     assert decide(court, real, Finding.GUILTY) == []
     assert court.view.benched == {1}
     assert decide(court, real, Finding.GUILTY) == [("banned", 1)]
+
+
+@pytest.mark.parametrize(("gross", "age"), [(False, 0), (True, juries.WIDENING_BLOCKS)])
+def test_a_cheap_or_old_sham_keeps_no_examiners_from_a_credible_case(large_court, gross, age):
+    court = large_court
+    wary_storm(court)
+    accuse(court, 4, gross=gross)
+    court.wait(age)
+    real = accuse(court)
+    assert juries.called(court.state.cases[real.digest])
+
+
+def test_a_sham_that_allies_uphold_keeps_no_examiners_from_another_charge(large_court):
+    court = large_court
+    wary_storm(court)
+    claim, recipe, _ = court.claim(1)
+    court.commit(sham := court.accusation(4, claim, Charge.SLICE, recipe=recipe))
+    assert decide(court, sham, Finding.GUILTY) == []
+    real = accuse(court)
+    assert decide(court, real, Finding.GUILTY) == []
+    court.wait(cases.TERM_BLOCKS)
+    assert 1 in court.view.benched
 
 
 def test_examiners_punish_nobody_and_acquit_nobody(large_court):
@@ -340,6 +384,17 @@ def test_an_accusation_in_the_block_that_refutes_another_is_not_heeded(court):
     refutation = court.verdict(accuse(court), Finding.INNOCENT)
     assert not vetoes(court, refutation, court.accusation(2, court.input(3)[0]))
     assert not court.view.alert
+
+
+def test_only_the_conviction_that_starts_a_watch_brings_vetoes_back(court):
+    for accuser, restored in (10, True), (11, False):
+        decide(court, accuse(court, accuser), Finding.INNOCENT)
+        real = accuse(court, accused=accuser + 5)
+        while not court.state.cases[real.digest].panels:
+            court.wait(1)
+        assert not court.view.trusting
+        decide(court, real, Finding.GUILTY)
+        assert court.view.trusting == restored
 
 
 def test_only_a_proved_lie_keeps_everybody_auditing(court):

@@ -141,6 +141,9 @@ def rule(view: View, state: State, verdict: Verdict) -> list[News]:
             # An old lie counts for less, or a line of trials would keep everybody auditing while it drains.
             since = min(state.height, evidence.subject_of(accusation_of(case)).height + OVERDUE_BLOCKS)
             state.alert_until = max(state.alert_until, since + ALERT_BLOCKS)
+            if not view.watching:
+                # A sham may have been meant to cover these lies. Once in a watch, vetoes get another chance.
+                state.wary_until = min(state.wary_until, view.state.height)
             state.watch_until = state.height + WATCH_BLOCKS
         return [news for peer in case.accused for news in _ban(state, peer, grounds, case)]
     _doubt(state, case)
@@ -159,8 +162,9 @@ def _suspend_contributor(state: State, case: Case) -> list[News]:
     peer = case.accused[0]
     if _punished(state, peer, evidence.subject_of(accusation_of(case))):
         return []
-    state.judged[peer] = state.height
     state.suspend(peer, "contributor")
+    # No tile takes its inputs until then. Trying them would let two allies keep a jury at work for nothing.
+    state.judged[peer] = state.suspensions["contributor"][peer].until
     return [News("suspended", peer, "contributor: its gradient was imprecise", case)]
 
 
@@ -185,6 +189,15 @@ def _expire(state: State, case: Case) -> list[News]:
     return [News("suspended", case.accused[0], "owner: it did not answer a challenge", case)]
 
 
+def _is_settled(state: State, case: Case) -> bool:
+    """Another case has brought all that this one asks for."""
+    peer = case.accused[0]
+    lesser = not case.gross and peer in state.judged
+    return peer in state.banned or (
+        lesser and _punished(state, peer, evidence.subject_of(accusation_of(case)))
+    )
+
+
 def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[News]:
     """Widen and redraw hung juries, expire what four could not decide, and start the trials that are due.
 
@@ -195,7 +208,7 @@ def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[News]:
     state.idle_blocks = state.idle_blocks + 1 if idle else 0
     voters = sorted(view.grid.voters - state.banned) if state.cases else []
     for key, case in list(state.cases.items()):
-        if case.accused[0] in state.banned:
+        if _is_settled(state, case):
             del state.cases[key]
         elif case.panels and not redraw:
             aged = replace(case, age=case.age + 1)

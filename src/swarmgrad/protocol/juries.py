@@ -57,6 +57,15 @@ def is_hung(state: State, case: Case) -> bool:
     return len(case.panels) > 1 or (bool(case.panels) and case.age >= patience)
 
 
+def _is_new(state: State, case: Case) -> bool:
+    return state.height < case.opened + WIDENING_BLOCKS
+
+
+def _needs_hearing(state: State, case: Case) -> bool:
+    """A jury would outlast the accused's brief benching. Examiners are quicker, and can prolong it."""
+    return case.benches and _is_new(state, case) and case.accused[0] not in state.suspended("contributor")
+
+
 def _draw(state: State, case: Case, voters: list[PeerId], count: int, purpose: str) -> tuple[PeerId, ...]:
     # A leader knows its beacon early, so the seed holds nothing that its allies could try many values of.
     return tuple(draws.sample(voters, count, derive(purpose, state.beacon, case.accuser)))
@@ -105,19 +114,21 @@ def start_trials(state: State, voters: list[PeerId], *, idle: bool) -> None:
     for key in sorted(waiting, key=lambda key: not waiting[key].upheld):
         if len(sitting) >= max(1, len(voters) // VOTERS_PER_TRIAL):
             break
-        if waiting[key].upheld or idle or state.juror_debt < allowance:
+        case = waiting[key]
+        if case.upheld or idle or (state.juror_debt < allowance and not _needs_hearing(state, case)):
             start(key)
 
 
 def call_examiners(state: State, voters: list[PeerId]) -> None:
-    """For each case that must wait. One against the same peer holds it back briefly, in case it is a sham."""
+    """For each case that must wait, unless they have upheld the same charge against the same peer."""
     trials = {key: case for key, case in state.cases.items() if case.charge is not Charge.WITHHOLDING}
-    upheld = {case.accused[0] for case in trials.values() if case.upheld}
-    in_hand = {case.accused[0] for case in trials.values() if called(case)}
+    upheld = {case.matter for case in trials.values() if case.upheld}
+    in_hand = {(c.matter, c.credible) for c in trials.values() if called(c) and _is_new(state, c)}
     for key, case in trials.items():
-        due = case.accused[0] not in in_hand or state.height >= case.opened + WIDENING_BLOCKS
-        if case.accused[0] in upheld:
+        # A like case holds this one back, but may be an ally's sham. So it must be new, and as credible.
+        held = _is_new(state, case) and in_hand & {(case.matter, True), (case.matter, case.credible)}
+        if case.matter in upheld:
             state.cases[key] = replace(case, examiners=())
-        elif due and not called(case) and case.hearing is None:
+        elif not held and not called(case) and case.hearing is None:
             state.cases[key] = replace(case, examiners=_examiners(state, case, voters))
-            in_hand.add(case.accused[0])
+            in_hand.add((case.matter, case.credible))

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from math import ceil
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.numeric.codec import Floats
@@ -12,10 +13,12 @@ from swarmgrad.protocol.exhibits import Exhibits
 from swarmgrad.protocol.jobs import Pin, Recompute, Reproduce, SaveBlobs
 from swarmgrad.protocol.state import Case
 from swarmgrad.protocol.statements import Accusation, Ballot, Charge, Input, read_as
+from swarmgrad.protocol.view import View
 from swarmgrad.protocol.weighing import weigh
 
 ROTA_BLOCKS = 3
-"""A juror gives up its gradient in one block of so many, so that every step keeps enough contributors."""
+ROTA_SHARE = 0.25
+"""Judges give up their gradients in turns, over up to so many blocks if more than this share is called."""
 MIN_ROTA_VOTERS = 16
 
 
@@ -37,6 +40,13 @@ class _Trial:
 def recomputation(accusation: Accusation) -> Recompute:
     given, signer = read_as(accusation.statement, Input), accusation.statement.signer
     return Recompute(given.step, signer, given.effort, given.state_hash, given.column, given.columns)
+
+
+def _rota_blocks(view: View) -> int:
+    """As few as leave every step enough contributors."""
+    trials = (case for case in view.state.cases.values() if case.charge is Charge.GRADIENT)
+    called = {peer for case in trials for peer in juries.called(case)}
+    return min(max(1, ceil(len(called) / (ROTA_SHARE * len(view.grid.voters)))), ROTA_BLOCKS)
 
 
 class Juror:
@@ -97,11 +107,11 @@ class Juror:
         return self._must_defend(trial.case) and not trial.shown
 
     def _is_due(self, trial: _Trial) -> bool:
-        """Only an urgent trial is begun before its exhibit is here, so a sham costs no gradient."""
+        """A case that benches the accused is begun before its exhibit is here. Other shams cost no gradient."""
         case, ctx = trial.case, self._ctx
         # A recomputation can mean a replay, so one that fails is repeated only with the next jury.
         untried = trial.gradient is None and trial.attempted < len(case.panels)
-        ready = trial.blobs is not None or juries.is_urgent(ctx.view.state, case)
+        ready = trial.blobs is not None or case.benches or case.upheld
         return case.charge is Charge.GRADIENT and untried and ready and ctx.me in juries.judges(case)
 
     def _next(self) -> _Trial | None:
@@ -124,7 +134,9 @@ class Juror:
         if not pressed or view.state.vetoes or len(view.grid.voters) < MIN_ROTA_VOTERS:
             self._may_work = True
             return False
-        on_rota = trial is not None and (self._overdue or (view.height + self._ctx.me) % ROTA_BLOCKS == 0)
+        on_rota = trial is not None and (
+            self._overdue or (view.height + self._ctx.me) % _rota_blocks(view) == 0
+        )
         excused, self._overdue = on_rota and not auditing, on_rota and auditing
         self._may_work = excused or (trial is not None and self._is_urgent(trial))
         return excused

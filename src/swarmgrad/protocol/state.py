@@ -42,6 +42,16 @@ class Case(Struct, frozen=True):
         return self.accusation.signer
 
     @property
+    def matter(self) -> tuple[PeerId, Charge]:
+        """Cases on one matter would cost the same peer the same role."""
+        return self.accused[0], self.charge
+
+    @property
+    def benches(self) -> bool:
+        """On the accuser's word alone, it keeps the accused's gradients out for a while."""
+        return self.charge is Charge.GRADIENT and self.credible and self.hearing is None
+
+    @property
     def upheld(self) -> bool:
         return self.hearing in (Finding.SLOPPY, Finding.GUILTY)
 
@@ -106,7 +116,7 @@ class State(Struct, kw_only=True):
     suspensions: dict[Role, dict[PeerId, Suspension]] = {}
     cases: dict[bytes, Case] = {}
     judged: dict[PeerId, int] = {}
-    """For each peer, the height up to which its statements have been punished."""
+    """For each peer, the height up to which small gaps in its inputs can cost it nothing more."""
     juror_debt: int = 0
     """Jurors called beyond the allowance. Those who find against the accused are taken off again."""
     alert_until: int = 0

@@ -1,4 +1,4 @@
-"""Attacks on flaws that came with later mechanisms. journal/second-protocol-review.md tells what each did."""
+"""Attacks on previews, public auditors and withdrawn steps. See journal/second-protocol-review.md."""
 
 from collections.abc import Iterable
 from dataclasses import replace

@@ -1,0 +1,89 @@
+"""Allies who take each other to court. See journal/review-of-trials.md."""
+
+from typing import Any, ClassVar
+
+from swarmgrad.lab.attacks.base import Scene
+from swarmgrad.lab.attacks.gradients import Drift, Size
+from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.protocol.blocks import Signed
+from swarmgrad.protocol.effects import Received
+from swarmgrad.protocol.jobs import Contribute, Contribution, Job, ModelState, SaveBlobs
+from swarmgrad.protocol.juries import is_hung
+from swarmgrad.protocol.run import FULL_EFFORT
+from swarmgrad.protocol.statements import Accusation, Charge, Docket, Input
+from swarmgrad.tasks.base import Vector
+
+_BLANK = bytes(32)
+"""As the digest of an input, it names bytes that nobody has."""
+
+
+class Bodyguard(Drift):
+    """One ally opens a sham case against another, which lies while that case hangs.
+
+    The sham switches vetoes off, and is meant to keep examiners from the true cases.
+    """
+
+    covers: ClassVar[bool] = False
+
+    def gradient(self, honest: Vector, scene: Scene) -> Vector:
+        state, me = scene.view.state, scene.me
+        shams = (case for case in state.cases.values() if case.accuser in self.allies and me in case.accused)
+        return super().gradient(honest, scene) if any(is_hung(state, case) for case in shams) else honest
+
+    def on_height(self) -> None:
+        view = self.ctx.view
+        if self.ctx.me == min(self.allies):
+            phantom = Input(
+                view.height, view.state.step + 1, 0, view.grid.columns, FULL_EFFORT, _BLANK, _BLANK
+            )
+            self.send([max(self.allies)], self.sign_as_twin(phantom))
+
+    def hears(self, received: Received) -> bool:
+        signed, given, ctx = received.message, statement_in(received.message), self.ctx
+        if isinstance(signed, Signed) and isinstance(given, Input) and given.digest == _BLANK:
+            accusation = ctx.sign(Accusation(ctx.view.height, Charge.GRADIENT, signed))
+            self.tell_leaders(Docket(ctx.view.height, (accusation,), ()))
+        return True
+
+
+class Turnstile(Drift):
+    """One ally signs an imprecise input at every height, and the others all accuse it, which is true.
+
+    It needs a task that tolerates rounding. Nobody is banned, and no accuser loses its case.
+    """
+
+    covers: ClassVar[bool] = False
+    punishable: ClassVar[bool] = False
+    share: Size = 0.01
+
+    def start(self) -> None:
+        self._state_hash: bytes | None = None
+
+    def result(self, job: Job[Any], result: Any) -> Any:
+        if isinstance(result, ModelState):
+            self._state_hash = result.state_hash
+        return result
+
+    def gradient(self, honest: Vector, scene: Scene) -> Vector:
+        return super().gradient(honest, scene) if scene.me == min(self.allies) else honest
+
+    def on_height(self) -> None:
+        ctx, view = self.ctx, self.ctx.view
+
+        def computed(result: Contribution | None) -> None:
+            if result and self._state_hash:
+                blob, step, columns = result.inputs[0], view.state.step + 1, view.grid.columns
+                given = Input(view.height, step, 0, columns, FULL_EFFORT, self._state_hash, blob.digest)
+                self.send(self.allies, self.sign_as_twin(given), blob)
+
+        if ctx.me == min(self.allies):
+            ctx.forever.run(Contribute(view, ctx.me, FULL_EFFORT), computed)
+
+    def hears(self, received: Received) -> bool:
+        signed, ctx = received.message, self.ctx
+        bait = received.sender == min(self.allies) != ctx.me and isinstance(statement_in(signed), Input)
+        if bait and isinstance(signed, Signed) and received.blob:
+            ctx.forever.run(SaveBlobs("evidence", ctx.view.height, [received.blob]))
+            accusation = ctx.sign(Accusation(ctx.view.height, Charge.GRADIENT, signed, gross=False))
+            self.tell_leaders(Docket(ctx.view.height, (accusation,), ()))
+        return True

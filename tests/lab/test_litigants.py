@@ -1,0 +1,38 @@
+"""Cases between allies neither shield a liar nor keep jurors at work."""
+
+import pytest
+
+from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.protocol.blocks import Verdict
+from swarmgrad.protocol.effects import Note
+from swarmgrad.tasks import calibrate, thresholds
+
+LITIGANT = "swarmgrad.lab.attacks.litigants:"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_sham_case_lets_no_liar_back_in_before_its_trial(seed):
+    skirmish, opened = Skirmish(LITIGANT + "Bodyguard", 20, 200, seed, gradient_seconds=1), set()
+    liar = min(skirmish.attackers)
+
+    def observe(host, effect):
+        if host.number == 0 and isinstance(effect, Note) and effect.event == "committed":
+            cases = host.peer.ctx.view.state.cases.values()
+            opened.update(case.opened for case in cases if case.accuser not in skirmish.attackers)
+
+    skirmish.simulation.observers.append(observe)
+    skirmish.run_until(lambda: liar in skirmish.banned, further=1)
+    assert skirmish.banned.keys() == {liar}
+    later = [block.work for block in skirmish.checker.blocks if block.work and block.height > min(opened)]
+    assert later and not any(work.share_of(liar) for work in later)
+
+
+def test_allies_cannot_keep_a_jury_at_work_with_true_charges(monkeypatch):
+    monkeypatch.setattr(calibrate, "EXACT", thresholds.SMOOTH)
+    options = {"floats": 4096}
+    skirmish = Skirmish(LITIGANT + "Turnstile", 20, 60, gradient_seconds=1, task_options=options).run()
+    entries = [entry for block in skirmish.checker.blocks for entry in block.entries]
+    verdicts = [entry for entry in entries if isinstance(entry, Verdict) and entry.final]
+    assert not skirmish.banned and skirmish.suspended.keys() == {min(skirmish.attackers)}
+    # One for each suspension, of 16, 32 and 64 blocks.
+    assert len(verdicts) <= 3
