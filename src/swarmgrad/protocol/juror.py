@@ -107,7 +107,7 @@ class Juror:
         return self._must_defend(trial.case) and not trial.shown
 
     def _is_due(self, trial: _Trial) -> bool:
-        """A case that benches the accused is begun before its exhibit is here. Other shams cost no gradient."""
+        """Only a case that benches the accused is begun before its exhibit is here."""
         case, ctx = trial.case, self._ctx
         # A recomputation can mean a replay, so one that fails is repeated only with the next jury.
         untried = trial.gradient is None and trial.attempted < len(case.panels)
