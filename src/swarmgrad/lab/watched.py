@@ -1,0 +1,82 @@
+"""A simulated swarm that never finishes, under the eye of the promise checker, for scripted faults."""
+
+from collections.abc import Collection, Sequence
+from typing import Any
+
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.fakes import MemoryStore
+from swarmgrad.lab.promises import BrokenPromise, Checker
+from swarmgrad.lab.schedules import ENDLESS
+from swarmgrad.lab.simulator import Host, Profile, Rules, Simulation
+from swarmgrad.protocol import bitmap
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.blocks import Signed
+from swarmgrad.protocol.messages import read_sent
+
+
+class WatchedSwarm(Simulation):
+    def __init__(
+        self,
+        peers: int,
+        *,
+        hostile: Sequence[int] = (),
+        attack: str = "",
+        hidden: Collection[int] = (),
+        delay: float = 0.005,
+        seed: int = 0,
+        rules: dict[str, Any] | None = None,
+        **options: Any,
+    ) -> None:
+        """The `hidden` are behind NAT."""
+        profiles = [Profile(delay_seconds=delay, dialable=number not in hidden) for number in range(peers)]
+        for number in hostile:
+            profiles[number].parts = parts_for(attack, first_step=1, settings={}, allies=hostile)
+        super().__init__(profiles, seed, steps=ENDLESS, rules=Rules(**rules or {}), **options)
+        self.checker = Checker(self, frozenset(hostile))
+
+    @property
+    def step(self) -> int:
+        return self.checker.view.state.step
+
+    def advance(self, steps: int, hosts: Sequence[Host] = (), seconds: float = 120) -> float:
+        """Until the swarm, and each of `hosts`, is that many steps further. Returns the time taken."""
+        start, goal = self.now, self.step + steps
+        if not self.run_until(
+            lambda: self.step >= goal and all(self.step_of(host) >= goal for host in hosts), seconds
+        ):
+            raise BrokenPromise(f"stuck at step {self.step}")
+        return self.now - start
+
+    def wait(self, seconds: float) -> None:
+        self.run_until(lambda: False, seconds)
+
+    def restart(self, hosts: Sequence[Host], *, wipe: bool = False) -> None:
+        self.checker.count_saved()
+        for host in hosts:
+            self.crash(host)
+        for host in hosts:
+            host.store = MemoryStore(created=True) if wipe else host.store
+            self.start(host)
+
+    def noted(self, event: str, host: Host | None = None) -> list[dict[str, Any]]:
+        return [n.fields for _, who, n in self.notes if n.event == event and (not host or who == host.number)]
+
+    def contributed(self, host: Host) -> bool:
+        """Whether it is seated, and one of the last three blocks used its gradient."""
+        if host.peer is None or not host.peer.ctx.seated:
+            return False
+        works = [block.work for block in self.checker.blocks[-3:] if block.work]
+        return any(bitmap.contains(work.slices[0].contributors, host.peer.ctx.me) for work in works)
+
+    def sent(self, kind: type) -> list[tuple[Host, fx.Send, Any]]:
+        """A growing list of the sender, the effect and the content, for each message of a kind."""
+        found: list[tuple[Host, fx.Send, Any]] = []
+
+        def observe(host: Host, effect: fx.Effect) -> None:
+            if isinstance(effect, fx.Send):
+                message = read_sent(effect.message) if isinstance(effect.message, Signed) else effect.message
+                if isinstance(message, kind):
+                    found.append((host, effect, message))
+
+        self.observers.append(observe)
+        return found

@@ -1,0 +1,95 @@
+"""Peers that are dead, hung, cut off or gone cost the others time, and only once."""
+
+import pytest
+
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import bitmap
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.messages import Bounce
+
+
+def test_peers_started_in_two_groups_form_one():
+    swarm = WatchedSwarm(8)
+    swarm.partition(range(4), range(4, 8))
+    swarm.wait(30)
+    assert swarm.step == 0
+    swarm.heal()
+    swarm.advance(3, swarm.hosts)
+
+
+@pytest.mark.parametrize(("delay", "round_trips"), [(0.0005, 150), (0.15, 8)])
+def test_one_default_suits_fast_and_slow_links(delay, round_trips):
+    swarm = WatchedSwarm(10, delay=delay)
+    swarm.advance(3)
+    normal = swarm.advance(10) / 10
+    assert normal < round_trips * 2 * delay
+    for block in swarm.checker.blocks[3:]:
+        assert all(bitmap.count(s.contributors) == 10 for s in block.work.slices)
+    # A leader that hangs gives no sign, so only a timeout can replace it.
+    swarm.pause(swarm.hosts[swarm.checker.view.leader(0)])
+    assert swarm.advance(2) < 2 * normal + max(4 * normal, 0.5)
+
+
+@pytest.mark.parametrize("power", [False, True])
+def test_nobody_waits_for_the_dead_step_after_step(power):
+    swarm = WatchedSwarm(16)
+    swarm.advance(3)
+    normal = swarm.advance(8)
+    swarm.crash(swarm.hosts[5], power=power)
+    swarm.advance(5)
+    assert swarm.advance(8) < 1.25 * normal
+
+
+def test_a_full_disk_costs_only_its_owner():
+    swarm = WatchedSwarm(4)
+    swarm.advance(2)
+    swarm.hosts[0].store.full = True
+    swarm.advance(6, swarm.hosts[1:])
+    assert swarm.step_of(swarm.hosts[0]) <= 2
+    swarm.hosts[0].store.full = False
+    swarm.advance(15, swarm.hosts)
+    assert swarm.contributed(swarm.hosts[0])
+
+
+def test_an_evicted_peer_is_readmitted():
+    swarm = WatchedSwarm(5, rules={"absence_blocks": 16})
+    swarm.crash(absent := swarm.hosts[4])
+    swarm.advance(22)
+    assert 4 not in swarm.checker.view.grid.voters
+    swarm.start(absent)
+    swarm.advance(12, [absent])
+    assert swarm.contributed(absent)
+
+
+def test_all_members_can_leave():
+    swarm = WatchedSwarm(6, hidden=[4, 5])
+    swarm.advance(2)
+    for host in swarm.hosts:
+        swarm.feed(host, fx.Leave())
+    assert swarm.run_until(lambda: len(swarm.noted("departed")) == 6, 60)
+
+
+def test_one_neighbour_cannot_depose_a_leader():
+    swarm = WatchedSwarm(8)
+    swarm.advance(2, swarm.hosts)
+    leader = swarm.checker.view.leader(0)
+    for host in swarm.hosts:
+        swarm.feed(host, fx.Received((leader + 1) % 8, Bounce(leader)))
+    swarm.advance(1, swarm.hosts)
+    assert not swarm.noted("round")
+
+
+def test_a_column_that_claims_its_slice_and_does_not_vote_is_redrawn():
+    column = WatchedSwarm(16).checker.view.grid.column_voters[0]
+    swarm = WatchedSwarm(16, hostile=column[: (len(column) + 1) // 2], attack="false-reports")
+    swarm.advance(3)
+    assert swarm.checker.blocks[0].redraw
+
+
+@pytest.mark.parametrize("seed", [11, 17, 26])
+def test_a_hung_leader_that_is_drawn_again_costs_no_second_timeout(seed):
+    swarm = WatchedSwarm(10, delay=0.0005, seed=seed)
+    swarm.advance(3)
+    normal = swarm.advance(10) / 10
+    swarm.pause(swarm.hosts[swarm.checker.view.leader(0)])
+    assert swarm.advance(2) < 2 * normal + max(4 * normal, 0.5)

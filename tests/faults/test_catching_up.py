@@ -1,0 +1,149 @@
+"""Checkpoints and downloads: a peer that is far behind reaches the others, and delays nobody."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from swarmgrad.lab.schedules import Schedule
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.jobs import Tidy
+from swarmgrad.protocol.messages import Give, Want
+
+
+@pytest.fixture
+def small_chunks(monkeypatch):
+    """A checkpoint of many pieces."""
+    monkeypatch.setattr("swarmgrad.protocol.stripes.CHUNK_BYTES", 64)
+
+
+@pytest.mark.usefixtures("small_chunks")
+@pytest.mark.parametrize(
+    ("seconds_per_piece", "archive"),
+    [(0.15, False), (0.3, False), (0.7, True), (0.7, False)],
+)
+def test_a_newcomer_whose_download_spans_many_steps_catches_up(seconds_per_piece, archive):
+    """Without an archive, simulated peers keep only the least history."""
+    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8}, archive=archive)
+    swarm.advance(42)
+    newcomer, feed = swarm.join(Profile()), swarm.feed
+
+    def slow_pieces(host, event):
+        if (
+            host is newcomer
+            and isinstance(event, fx.Done)
+            and getattr(event.request.job, "kind", "") == "checkpoint"
+        ):
+            return swarm.at(2 * seconds_per_piece, lambda: feed(host, event))
+        return feed(host, event)
+
+    swarm.feed = slow_pieces
+    assert swarm.run_until(lambda: swarm.step_of(newcomer) >= 40, 60)
+    assert swarm.step - swarm.step_of(newcomer) >= 10
+    swarm.advance(12, [newcomer])
+    assert swarm.contributed(newcomer)
+
+
+@pytest.mark.usefixtures("small_chunks")
+def test_a_download_that_outlasts_many_checkpoints_wastes_no_piece_and_no_disk():
+    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8})
+    swarm.advance(42)
+    newcomer, feed, saved = swarm.join(Profile()), swarm.feed, []
+
+    def slow_pieces(host, event):
+        if isinstance(event, fx.Done) and getattr(event.request.job, "kind", "") == "checkpoint":
+            saved.append(event.request.job.number)
+            return swarm.at(5, lambda: feed(host, event))
+        return feed(host, event)
+
+    swarm.feed = slow_pieces
+    assert swarm.run_until(lambda: swarm.step_of(newcomer) > 0, 300)
+    pieces = max(fields["pieces"] for fields in swarm.noted("downloading"))
+    # Each move to a newer checkpoint costs its manifest, and at most two pieces of a half-fetched stripe.
+    assert len(set(saved)) >= 4 and len(saved) <= pieces + 3 * len(set(saved))
+    assert max(len(host.store.packs("checkpoint")) for host in swarm.hosts) <= 7
+    swarm.advance(12, [newcomer])
+    assert swarm.contributed(newcomer)
+
+
+@pytest.mark.usefixtures("small_chunks")
+def test_a_published_checkpoint_that_reached_no_disk_is_computed_again():
+    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 16})
+    swarm.advance(34, swarm.hosts)
+    for host in swarm.hosts:
+        swarm.crash(host)
+        del host.store._blobs["checkpoint", 32]
+    swarm.restart(swarm.hosts)
+    swarm.advance(3, swarm.hosts)
+    assert not swarm.noted("downloading") and not swarm.noted("diverged")
+
+
+@pytest.mark.usefixtures("small_chunks")
+def test_no_step_waits_for_a_checkpoint_to_be_written():
+    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 16})
+    swarm.advance(3)
+    normal, feed, written = swarm.advance(8) / 8, swarm.feed, []
+
+    def slow_disk(host, event):
+        if isinstance(event, fx.Done) and isinstance(event.request.job, Tidy):
+            written.append(host)
+            return swarm.at(0.8 * normal, lambda: feed(host, event))
+        return feed(host, event)
+
+    swarm.feed = slow_disk
+    assert max(swarm.advance(1) for _ in range(8)) < 1.3 * normal
+    assert Counter(written) == dict.fromkeys(swarm.hosts, 4)
+
+
+@pytest.mark.usefixtures("small_chunks")
+@pytest.mark.parametrize("seed", range(12))
+def test_schedules_pass_with_checkpoints_of_many_stripes(seed):
+    Schedule(seed).run()
+
+
+@pytest.mark.usefixtures("small_chunks")
+def test_newcomers_fetch_from_many_peers():
+    swarm = WatchedSwarm(8, rules={"checkpoint_steps": 8})
+    swarm.advance(42)
+    gifts, newcomers = swarm.sent(Give), [swarm.join(Profile()) for _ in range(4)]
+    assert swarm.run_until(lambda: all(swarm.step_of(host) >= 40 for host in newcomers), 60)
+    sources = Counter(host.number for host, effect, _ in gifts if effect.urgency == "background")
+    assert len(sources) >= 8 and max(sources.values()) < sources.total() / 4
+
+
+@pytest.mark.parametrize("step", [0, 1, 4, 45])
+def test_a_joiner_has_the_whole_optimizer_state(step):
+    swarm = WatchedSwarm(3, rules={"checkpoint_steps": 4})
+    swarm.advance(step)
+    newcomer, founder = swarm.join(Profile()), swarm.hosts[0]
+    swarm.advance(8, [newcomer])
+    assert swarm.run_until(lambda: swarm.step_of(newcomer) == swarm.step_of(founder), 10)
+    arrays = list(zip(newcomer.engine.model.arrays, founder.engine.model.arrays, strict=True))
+    assert len(arrays) > 1 and all(mine.any() and np.array_equal(mine, theirs) for mine, theirs in arrays)
+
+
+@pytest.mark.usefixtures("small_chunks")
+@pytest.mark.parametrize("power", [False, True])
+def test_recovery_outlives_its_sources(power):
+    swarm = WatchedSwarm(10, rules={"checkpoint_steps": 8})
+    swarm.advance(42)
+    victim, doomed = swarm.hosts[0], []
+
+    def kill_source(host, effect):
+        if (
+            host is victim
+            and isinstance(effect, fx.Send)
+            and isinstance(effect.message, Want)
+            and len(doomed) < 2
+        ):
+            source = swarm.hosts[effect.to[0]]
+            if source not in doomed:
+                doomed.append(source)
+                swarm.at(0, lambda: swarm.crash(source, power=power))
+
+    swarm.observers.append(kill_source)
+    swarm.restart([victim], wipe=True)
+    swarm.advance(12, [victim])
+    assert len(doomed) == 2 and swarm.contributed(victim)

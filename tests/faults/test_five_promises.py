@@ -1,0 +1,61 @@
+"""Each of the five promises, under the fault that threatens it most."""
+
+import numpy as np
+import pytest
+
+from swarmgrad.lab.watched import WatchedSwarm
+
+
+def test_promise_1_a_corrupted_model_is_found_and_replaced():
+    for peers in (2, 3, 7):
+        swarm = WatchedSwarm(peers, rules={"checkpoint_steps": 4})
+        swarm.advance(6, swarm.hosts)
+        victim = swarm.hosts[1]
+        swarm.checker.corrupted.add(1)
+        victim.engine.model.arrays[1][0] += 1
+        swarm.advance(8, swarm.hosts)
+        assert swarm.noted("diverged", victim) or swarm.noted("rebuilding", victim)
+        assert len({fields["state_hash"] for fields in swarm.noted("applied") if fields["step"] == 14}) == 1
+
+
+@pytest.mark.parametrize("instant", range(12))
+def test_promise_2_all_lose_power_at_any_instant(instant):
+    swarm = WatchedSwarm(5, seed=instant)
+    swarm.advance(2)
+    swarm.wait(instant * swarm.advance(1) / 12)
+    swarm.restart(swarm.hosts)
+    saved = swarm.checker.saved_step
+    swarm.advance(2, swarm.hosts)
+    assert saved >= 2 and all(swarm.noted("resumed", host)[-1]["step"] >= saved for host in swarm.hosts)
+
+
+def test_promise_3_no_step_leaves_the_published_radius():
+    swarm = WatchedSwarm(14, hostile=[3, 4], attack="constant")
+    swarm.advance(5, swarm.hosts[:1])
+    for block in [block for block in swarm.checker.blocks if block.work]:
+        slices = [swarm.hosts[0].store.read(name).data for name in block.work.digests]
+        whole = swarm.checker.view.codec(len(slices)).aggregate(slices, block.work.radius)
+        assert 0 < np.linalg.norm(whole) <= 1.001 * block.work.radius / 2 * len(slices) ** 0.5
+
+
+def test_promise_4_restarts_and_accusations_ban_only_the_accuser():
+    swarm = WatchedSwarm(7, hostile=[6], attack="cry-wolf")
+    for number in range(6):
+        swarm.wait(0.07 * (number + 1))
+        swarm.restart([swarm.hosts[number]])
+    swarm.advance(10)
+    assert swarm.checker.view.state.banned == {6}
+
+
+@pytest.mark.parametrize("mesh_peers", [100, 4])
+def test_promise_5_without_two_thirds_the_swarm_pauses_and_then_resumes(mesh_peers):
+    swarm = WatchedSwarm(12, rules={"mesh_peers": mesh_peers})
+    swarm.advance(3)
+    for host in swarm.hosts[:4]:
+        swarm.crash(host)
+    swarm.wait(1)
+    height = swarm.checker.view.height
+    swarm.wait(300)
+    assert swarm.checker.view.height == height and "are needed" in swarm.noted("paused")[-1]["reason"]
+    swarm.start(swarm.hosts[0])
+    assert swarm.advance(3) < 15

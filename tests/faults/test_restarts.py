@@ -1,0 +1,155 @@
+"""Restarts with a sound, an old or an empty disk."""
+
+import gc
+
+import pytest
+
+from swarmgrad.lab.fakes import MemoryStore
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.blocks import Phase
+from swarmgrad.protocol.fetch import Server
+from swarmgrad.protocol.messages import Status
+from swarmgrad.protocol.statements import Certified, Vote
+
+
+def test_the_first_peer_to_restart_finds_the_model_on_its_own_disk():
+    swarm = WatchedSwarm(5, rules={"checkpoint_steps": 4})
+    swarm.advance(10, swarm.hosts)
+    for host in swarm.hosts:
+        swarm.crash(host, power=True)
+    swarm.start(swarm.hosts[3])
+    swarm.wait(5)
+    assert swarm.step_of(swarm.hosts[3]) == 10
+    for number in (0, 1, 2, 4):
+        swarm.start(swarm.hosts[number])
+    swarm.advance(3, swarm.hosts)
+
+
+def test_a_peer_without_contacts_says_why_and_keeps_trying():
+    swarm = WatchedSwarm(4)
+    swarm.advance(3)
+    swarm.partition([0], [1, 2, 3])
+    swarm.restart([member := swarm.hosts[0]])
+    swarm.wait(5)
+    assert "1 of my 4 voters are reachable" in swarm.noted("paused", member)[-1]["reason"]
+    swarm.heal()
+    for host in swarm.hosts:
+        swarm.crash(host)
+    newcomer = swarm.join(Profile())
+    swarm.wait(60)
+    for host in swarm.hosts[:4]:
+        swarm.start(host)
+    swarm.advance(15, swarm.hosts)
+    assert swarm.contributed(member) and swarm.contributed(newcomer)
+
+
+@pytest.mark.parametrize("delay", [0.005, 0.15])
+def test_memory_levels_off_under_churn(delay):
+    """Served requests are remembered for a minute. On fast links the run is shorter, so they are left out."""
+    swarm = WatchedSwarm(4, delay=delay, rules={"checkpoint_steps": 4, "layout_blocks": 8})
+
+    def reachable_objects():
+        """From one peer that stays up, not counting classes, modules or the checker."""
+        seen, queue = {id(swarm), id(swarm.checker), id(swarm.hosts[0])}, [swarm.hosts[0].peer]
+        while queue:
+            item = queue.pop()
+            if (
+                id(item) not in seen
+                and not isinstance(item, type)
+                and "__name__" not in (item if type(item) is dict else ())
+            ):
+                seen.add(id(item))
+                if not (isinstance(item, Server) and delay < 0.1):
+                    queue += gc.get_referents(item)
+        return len(seen)
+
+    sizes = []
+    for goal in range(40, 241, 40):
+        swarm.restart([swarm.hosts[1 + goal % 3]], wipe=goal % 80 == 0)
+        assert swarm.run_until(lambda goal=goal: swarm.step_of(swarm.hosts[0]) >= goal, 600)
+        sizes.append(reachable_objects())
+    assert max(sizes[3:]) < max(sizes[:3]) + 120
+
+
+@pytest.mark.parametrize("old", [False, True])
+def test_a_lost_disk_sits_out_two_blocks_where_others_can_go_on(old):
+    swarm = WatchedSwarm(7)
+    swarm.advance(1)
+    victim, copy = swarm.hosts[2], swarm.hosts[2].store.copy()
+    swarm.advance(5, swarm.hosts)
+    swarm.crash(victim)
+    victim.store = copy if old else MemoryStore(created=True)
+    height, votes = swarm.checker.view.height, swarm.sent(Vote)
+    swarm.start(victim)
+    swarm.advance(8)
+    voted = [vote.height for host, _, vote in votes if host is victim and vote.phase is not Phase.WISH]
+    assert min(voted) >= height + 2
+
+
+@pytest.mark.parametrize(("peers", "lost"), [(2, 1), (3, 1), (4, 2), (7, 3), (7, 6), (12, 7)])
+def test_a_swarm_that_needs_the_votes_of_lost_disks_goes_on(peers, lost):
+    swarm = WatchedSwarm(peers)
+    swarm.advance(4, swarm.hosts)
+    swarm.restart(swarm.hosts[:lost], wipe=True)
+    assert swarm.advance(4, swarm.hosts) < 10
+
+
+def test_a_commit_that_only_lost_disks_saw_is_made_again():
+    swarm = WatchedSwarm(4)
+    swarm.advance(2)
+    leader, certificates = swarm.hosts[swarm.checker.view.leader(0)], swarm.sent(Certified)
+    height = swarm.checker.view.height
+    assert swarm.run_until(lambda: swarm.checker.view.height > height, 10)
+    assert certificates[-1][0] is leader and certificates[-1][2].phase is Phase.COMMIT
+    others = [host for host in swarm.hosts if host is not leader]
+    swarm.restart(others[1:])
+    swarm.restart([leader, others[0]], wipe=True)
+    assert max(host.store.height() for host in swarm.hosts) == height - 1
+    swarm.advance(3, swarm.hosts)
+
+
+def test_a_witness_that_spoke_of_a_block_and_lost_it_in_a_crash_is_heard_again():
+    swarm = WatchedSwarm(2)
+    swarm.advance(2, swarm.hosts)
+    first, second = swarm.hosts
+    swarm.crash(second)
+    swarm.wait(1)
+    swarm.restart([first])
+    swarm.feed(first, fx.Received(1, Status("tell", first.peer.ctx.view.height + 5)))
+    swarm.start(second)
+    swarm.advance(3, swarm.hosts)
+
+
+def test_a_sole_founder_that_lost_its_disk_does_not_begin_a_second_ledger():
+    swarm = WatchedSwarm(1)
+    founder = swarm.hosts[0]
+    for _ in range(4):
+        swarm.join(Profile())
+    swarm.advance(15, swarm.hosts)
+    swarm.partition([0], [1, 2, 3, 4])
+    swarm.restart([founder], wipe=True)
+    swarm.wait(5)
+    assert founder.store.height() == 0 and "ledger was lost" in swarm.noted("paused", founder)[-1]["reason"]
+    swarm.heal()
+    swarm.advance(10, swarm.hosts)
+
+
+def test_peers_behind_nat_recover_through_one_dialable_peer():
+    swarm = WatchedSwarm(8, hidden=range(2, 8))
+    swarm.advance(3)
+    swarm.crash(swarm.hosts[1])
+    swarm.restart(live := [swarm.hosts[0], *swarm.hosts[2:]])
+    swarm.advance(3, live)
+
+
+@pytest.mark.parametrize("mesh_peers", [100, 4])
+def test_everybody_moves_while_the_swarm_is_down(mesh_peers):
+    swarm = WatchedSwarm(12, rules={"mesh_peers": mesh_peers})
+    swarm.advance(3)
+    for host in swarm.hosts:
+        host.port += 1
+    swarm.restart(swarm.hosts)
+    swarm.advance(6, swarm.hosts)
+    assert [member.address for member in swarm.checker.view.state.members] == [h.address for h in swarm.hosts]
