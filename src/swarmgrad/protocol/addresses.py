@@ -1,5 +1,7 @@
 """Addresses that the ledger does not have yet. A paused swarm cannot record them, so they are gossiped."""
 
+from collections import Counter
+
 from msgspec.structs import replace
 
 from swarmgrad.protocol.blocks import Signed
@@ -8,6 +10,7 @@ from swarmgrad.protocol.run import Member, PeerId
 from swarmgrad.protocol.statements import Presence
 
 MOVES_PER_HEIGHT = 4
+"""Of one peer, for each height that it names and each that I am at. A move may go over every link."""
 
 
 class Addresses:
@@ -15,6 +18,8 @@ class Addresses:
         self._ctx = ctx
         self._moves: dict[PeerId, list[tuple[Signed, Presence]]] = {}
         """Each peer's notices at its latest height. The last one counts."""
+        self._taken: Counter[PeerId] = Counter()
+        self._height = ctx.view.height
 
     def member(self, peer: PeerId) -> Member:
         member = self._ctx.view.state.members[peer]
@@ -35,18 +40,22 @@ class Addresses:
         stale = (
             presence.height <= ctx.view.state.announced.get(peer, 0) or presence.height > ctx.view.height + 1
         )
-        if stale or peer == ctx.me or len(known) == MOVES_PER_HEIGHT:
+        if stale or peer == ctx.me or MOVES_PER_HEIGHT in (len(known), self._taken[peer]):
             return False
         if any(move[0] == signed or move[1].height > presence.height for move in known):
             return False
         ctx.view.check_signed(signed)
+        moved = presence.address != self.member(peer).address
         self._moves[peer] = [*known, (signed, presence)]
-        if stalled:
+        self._taken[peer] += moved
+        if moved and stalled:
             ctx.send(sorted(ctx.links - {sender, peer}), signed)
-        return True
+        return moved
 
     def sweep(self) -> None:
         announced = self._ctx.view.state.announced
+        if self._height != self._ctx.view.height:
+            self._taken, self._height = Counter(), self._ctx.view.height
         self._moves = {
             p: moves for p, moves in self._moves.items() if moves[-1][1].height > announced.get(p, 0)
         }

@@ -131,7 +131,8 @@ class Agreement:
     def on_certified(self, certified: Certified) -> None:
         stage, phase = self._stage, certified.phase
         if phase is Phase.COMMIT:
-            news = self.decided is None
+            # Anybody can strip a commit of its proof of audit, so a later copy may add that.
+            news = self.decided is None or bool(certified.audit and not self.decided.audit)
         elif phase is Phase.WISH:
             news = certified.round >= stage.round
         else:
@@ -153,11 +154,19 @@ class Agreement:
             self._save(lambda: None)
         self._on_change()
 
+    def _commit(self) -> Commit | None:
+        """The decided block with its proofs, once I have them all."""
+        decided, lock = self.decided, self.lock
+        if decided is None or (block := self.blocks.get(decided.subject)) is None:
+            return None
+        audit = decided.audit or (lock.proof_of_audit if lock and lock.subject == decided.subject else None)
+        return Commit(block, audit, decided.certificate) if audit or not decode_block(block).work else None
+
     def review(self, *, may_vote: bool) -> None:
         """Take whichever step has become possible."""
-        stage, candidate, lock, decided = self._stage, self.candidate, self.lock, self.decided
-        if decided and decided.subject in self.blocks:
-            return self._on_commit(Commit(self.blocks[decided.subject], decided.audit, decided.certificate))
+        stage, candidate, lock = self._stage, self.candidate, self.lock
+        if commit := self._commit():
+            return self._on_commit(commit)
         if stage.ctx.me not in stage.grid.voters or not may_vote:
             return None
         # A justification has become my lock if it was the newer, so an older lock never stands in the way.

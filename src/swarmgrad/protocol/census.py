@@ -36,7 +36,6 @@ class Census:
     def answer(self, sender: PeerId, poll: Signed) -> None:
         """The answer starts back the way that the poll came, which is known to work."""
         ctx, status = self._ctx, self._status()
-        ctx.view.check_signed(poll)
         signed = ctx.sign(Standing(status.height, poll.nonce, status))
         ctx.send([sender], signed if sender == poll.signer else Routed(poll.signer, signed, detour=True))
 

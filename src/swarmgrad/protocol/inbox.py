@@ -81,7 +81,8 @@ class Inbox:
     def _on_signed(self, sender: PeerId, signed: Signed, blob: Blob | None) -> None:
         ctx, height, statement = self._ctx, self._height(), wire.read_sent(signed)
         if isinstance(statement, wire.Poll):
-            if ctx.me != NOBODY and self._sync.may_reply(sender):
+            ctx.view.check_signed(signed)
+            if ctx.me != NOBODY and self._sync.may_reply(sender, signed.signer):
                 self._services.census.answer(sender, signed)
         elif isinstance(statement, wire.Standing):
             if statement.asker == ctx.nonce:

@@ -86,7 +86,7 @@ def check_entry(view: View, entry: Entry) -> None:
     _enter(view, _draft(view), entry)
 
 
-def _priority(view: View, entry: Entry) -> tuple[int, int]:
+def priority(view: View, entry: Entry) -> tuple[int, int]:
     """Presences cost nothing and could fill every block. So they wait, and frequent ones wait longest."""
     if isinstance(entry, Verdict | Equivocation):
         return 0, 0
@@ -102,7 +102,7 @@ def select_entries(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry
     state, room = _draft(view), MAX_BLOCK_BYTES // 2
     chosen: list[Entry] = []
     news: list[News] = []
-    for entry in sorted(candidates, key=lambda entry: _priority(view, entry)):
+    for entry in sorted(candidates, key=lambda entry: priority(view, entry)):
         if len(chosen) < MAX_ENTRIES and (size := len(encode(entry))) <= room:
             try:
                 news += _enter(view, state, entry)

@@ -1,13 +1,14 @@
 """Entries that I want in the ledger: my own presence or application, and what others hand me."""
 
 from collections.abc import Callable
+from functools import partial
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import ledger, membership
-from swarmgrad.protocol.blocks import Entry, Verdict, encode
+from swarmgrad.protocol.blocks import Entry, Signed, Verdict, encode
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.messages import Submit
-from swarmgrad.protocol.statements import Presence
+from swarmgrad.protocol.statements import Accusation, Presence, read
 
 MAX_WAITING = 6
 MAX_CARRIED_BYTES = 32 << 10
@@ -32,11 +33,17 @@ class Petitions:
         return ""
 
     def submit(self, entry: Entry) -> None:
-        if isinstance(entry, Verdict) or entry in self._waiting or len(self._waiting) >= MAX_WAITING:
+        """My room goes by a block's order of entries, so frequent announcers cannot keep anything out."""
+        if isinstance(entry, Verdict) or entry in self._waiting or len(encode(entry)) > MAX_CARRIED_BYTES:
             return
-        if len(encode(entry)) <= MAX_CARRIED_BYTES and not self._objection(entry):
-            self._waiting.append(entry)
-            self._on_change()
+        if isinstance(entry, Signed) and isinstance(read(entry), Accusation):
+            return  # An accuser has a seat, and so a route of its own.
+        ranked = sorted([*self._waiting, entry], key=partial(ledger.priority, self._ctx.view))[:MAX_WAITING]
+        if entry in ranked and not self._objection(entry):
+            # One that displaces another waits for my next docket, since a leader takes only so many.
+            grew, self._waiting = len(ranked) > len(self._waiting), ranked
+            if grew:
+                self._on_change()
 
     def entries(self) -> list[Entry]:
         self._waiting = [entry for entry in self._waiting if not self._objection(entry)]

@@ -4,7 +4,7 @@ from collections import Counter
 
 from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.messages import Bounce, Message, Routed
+from swarmgrad.protocol.messages import Bounce, Message, Poll, Routed, Standing, read_sent
 from swarmgrad.protocol.run import PeerId
 
 RELAY_QUOTA = 24
@@ -16,7 +16,7 @@ QUOTA_BYTES = 16 << 10
 class Router:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
-        self._used: Counter[tuple[PeerId, bool]] = Counter()
+        self._used: Counter[tuple[PeerId, bool, bool]] = Counter()
 
     def refill(self) -> None:
         self._used.clear()
@@ -39,13 +39,21 @@ class Router:
 
     def relay(self, sender: PeerId, routed: Routed) -> None:
         ctx, own = self._ctx, routed.signed.signer == sender
-        # Separate quotas keep a flood that a neighbour merely passes on from using up its own.
-        self._used[sender, own] += 1 + len(routed.signed.body) // QUOTA_BYTES
-        if sender not in ctx.view.grid.place or self._used[sender, own] > RELAY_QUOTA:
+        if sender not in ctx.view.grid.place:
+            return
+        # Others decide how much a neighbour passes on, and how many polls it answers. Neither may use up
+        # the quota for its votes.
+        kind = type(read_sent(routed.signed))
+        account = sender, own, kind is Standing
+        self._used[account] += 1 + len(routed.signed.body) // QUOTA_BYTES
+        if self._used[account] > RELAY_QUOTA:
             return
         if routed.signed.signer == ctx.me:
             # A forgery. If I delivered it, it would look like junk of my own.
             return
+        if kind is Poll and routed.to in ctx.links:
+            # The poller pays for the answer.
+            self._used[routed.to, True, True] -= 1
         if routed.to == ctx.me or routed.to in ctx.links or (routed.detour and own):
             self._forward(Routed(routed.to, routed.signed))
         elif routed.to in ctx.down:

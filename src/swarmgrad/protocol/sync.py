@@ -1,5 +1,6 @@
 """Comparing notes with neighbours, and fetching the blocks that I have missed."""
 
+from collections import Counter
 from collections.abc import Callable
 from statistics import median_low
 from typing import Literal
@@ -27,7 +28,7 @@ class Sync:
         self._asked_at = 0.0
         self._timer = ctx.forever.child()
         self._reading: set[PeerId] = set()
-        self._replies: dict[PeerId, int] = {}
+        self._replies: Counter[tuple[PeerId, PeerId]] = Counter()
         self._heights: dict[PeerId, int] = {}
         self._followers: set[PeerId] = set()
         self._served: dict[PeerId, int] = {}
@@ -80,9 +81,11 @@ class Sync:
     def refill(self) -> None:
         self._replies.clear()
 
-    def may_reply(self, peer: PeerId) -> bool:
-        self._replies[peer] = self._replies.get(peer, 0) + 1
-        return self._replies[peer] <= REPLIES_PER_BEAT
+    def may_reply(self, sender: PeerId, author: PeerId | None = None) -> bool:
+        """What a neighbour relays for an `author` counts against neither its own requests nor others'."""
+        account = sender, sender if author is None else author
+        self._replies[account] += 1
+        return self._replies[account] <= REPLIES_PER_BEAT
 
     def notice(self, peer: PeerId, height: int) -> None:
         """A peer claims to be at a later height. A false claim costs me one request to it."""

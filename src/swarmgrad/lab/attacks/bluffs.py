@@ -1,0 +1,136 @@
+"""Attacks that made an honest peer act on their word. journal/third-protocol-review.md has the figures."""
+
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import ClassVar
+
+from msgspec import structs
+
+from swarmgrad.lab.attacks.base import Attack
+from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.lab.attacks.network import TwoVersions
+from swarmgrad.protocol.blocks import Phase
+from swarmgrad.protocol.effects import Connect, Send
+from swarmgrad.protocol.messages import Poll, Routed, Status, Submit
+from swarmgrad.protocol.petitions import MAX_WAITING
+from swarmgrad.protocol.routing import RELAY_QUOTA
+from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.statements import Certified, Claim, Presence, Tile, Vote
+
+FOR_EVER = 1 << 40
+
+
+class _Caller(Attack):
+    """Dials every member, and not only its neighbours, and acts on a timer."""
+
+    punishable: ClassVar[bool] = False
+    period: ClassVar[float] = 0.5
+
+    def start(self) -> None:
+        self.ctx.forever.after(0, self._repeat)
+
+    def _repeat(self) -> None:
+        ctx, members = self.ctx, self.ctx.view.state.members
+        ctx.forever.after(self.period, self._repeat)
+        peers = [PeerId(peer) for peer, member in enumerate(members) if member.address and peer != ctx.me]
+        if not ctx.links.issuperset(peers):
+            ctx.effects.append(Connect(frozenset(peers), [members[peer] for peer in peers], searching=False))
+        self.act()
+
+    def on_height(self) -> None:
+        self.act()
+
+    def act(self) -> None:
+        raise NotImplementedError
+
+
+class Truant(_Caller):
+    """Says that it sits out every round, as after a lost disk, so that the others give each one up."""
+
+    def act(self) -> None:
+        self.send(self.victims, Status("tell", self.ctx.view.height, muted_through=FOR_EVER))
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        statement = statement_in(send.message)
+        needed = isinstance(statement, Claim) or (
+            isinstance(statement, Vote) and statement.phase is not Phase.WISH
+        )
+        return [] if needed else [send]
+
+
+class Mirage(_Caller):
+    """Tells peers without a seat that it is far ahead, so that they never feel ready to ask for one."""
+
+    def act(self) -> None:
+        self.send(self._unseated(), Status("tell", FOR_EVER))
+
+    def _unseated(self) -> list[PeerId]:
+        return [peer for peer in self.victims if peer not in self.ctx.view.grid.place]
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        if isinstance(send.message, Status):
+            send = replace(send, to=[peer for peer in send.to if peer not in self._unseated()])
+        return [send]
+
+
+class Doorstop(TwoVersions):
+    """Signs two versions of its tile, but first fills each witness's room for entries with presences."""
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        ctx = self.ctx
+        if not isinstance(statement_in(send.message), Tile):
+            return [send]
+        moves = (Presence(ctx.view.height, f"nowhere{ctx.view.height}:{port}") for port in range(MAX_WAITING))
+        return [*(Send(send.to, Submit(ctx.sign(move))) for move in moves), *super().sends(send)]
+
+
+class Canvass(_Caller):
+    """Polls voters through their relays to the leader, until answers leave no room there for votes."""
+
+    period: ClassVar[float] = 0.05
+
+    def act(self) -> None:
+        ctx, grid, turn = self.ctx, self.ctx.view.grid, sorted(self.allies).index(self.ctx.me)
+        poll, (far_row, far_column) = ctx.sign(Poll(ctx.view.height)), grid.place[ctx.view.leader(0)]
+        for victim in sorted(grid.voters - self.allies):
+            row, column = grid.place[victim]
+            if column == turn:
+                self.send([grid.owner(row, far_column)] * RELAY_QUOTA, Routed(victim, poll))
+            if row == turn:
+                self.send([grid.owner(far_row, column)] * RELAY_QUOTA, Routed(victim, poll))
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        return [] if isinstance(statement_in(send.message), Vote) else [send]
+
+
+class Stripper(Attack):
+    """As leader, sends its commit without the proof of audit, many times over and in each receiver's name."""
+
+    punishable: ClassVar[bool] = False
+    copies: int = 20
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        commit = send.message
+        if not isinstance(commit, Certified) or commit.phase is not Phase.COMMIT or commit.audit is None:
+            return [send]
+        stripped = [Send([p], structs.replace(commit, audit=None, origin=p)) for p in send.to]
+        return stripped * self.copies
+
+
+class Wanderer(Attack):
+    """Announces new addresses for every past height, which a paused swarm would gossip to all its links."""
+
+    punishable: ClassVar[bool] = False
+
+    def start(self) -> None:
+        self._wait(0)
+
+    def _wait(self, height: int) -> None:
+        ctx = self.ctx
+        if height != ctx.view.height:
+            height = ctx.view.height
+            return ctx.forever.after(5, lambda: self._wait(height))
+        for past in range(1, height):
+            for port in range(4):
+                self.send(self.victims[:1], ctx.sign(Presence(past, f"nowhere:{port}")))
+        return None
