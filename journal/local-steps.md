@@ -38,8 +38,16 @@ word. Now the sum is sent without its rate, and the run's one `learning_rate` se
 
 Four steps save half of the exchanges or a little more, for up to twice the gradients. If the saving is half,
 they pay while a gradient takes less than half as long as the exchange, which is a third of the step. Two steps
-gain little. Real swarms on home links reached 1.75 2.6, 2.4 and 2.5 times sooner on three seeds
-([the table](../docs/local-steps.md#measured)).
+gain little.
+
+Real swarms of eight then trained that model over emulated links of 20 to 100 Mbit/s, with round trips of 100 to
+200 ms (`benchmarks/learning.py race TEXT --peers 8 --local-steps 4`). A gradient took about 1% of a step, on a busy
+machine with 32 AMD EPYC cores. Local steps were 2.6, 2.4 and 2.5 times sooner:
+
+| Three seeds | Schedule | Seconds to a held-out loss of 1.75 | Last loss |
+|---|---|---|---|
+| One gradient a step, AdamW with momentum 0.7 | 320 steps | 312, 306, 340 | 1.733, 1.726, 1.750 |
+| 4 local steps | 160 steps | 121, 126, 137 | 1.688, 1.691, 1.702 |
 
 ## What audits see
 

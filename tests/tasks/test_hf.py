@@ -16,6 +16,10 @@ def tiny_config(family, vocabulary):
     sizes |= {"vocab_size": vocabulary, "bos_token_id": 0, "eos_token_id": 0}
     if family == "bert":
         return transformers.BertConfig(hidden_size=32, intermediate_size=64, **sizes)
+    if family == "mixtral":
+        return transformers.MixtralConfig(
+            hidden_size=32, intermediate_size=64, num_key_value_heads=2, **sizes
+        )
     if family == "llama":
         return transformers.LlamaConfig(hidden_size=32, intermediate_size=64, **sizes)
     return transformers.GPT2Config(hidden_size=224, **sizes)  # Its weights span two shards.
@@ -95,6 +99,13 @@ def test_weights_that_transformers_would_make_up_are_refused(founder, folder, st
     transformers.AutoModel.from_pretrained(folder).save_pretrained(folder)
     with pytest.raises(UserError, match=r"no weights for 'lm_head\.weight'"):
         founder.prepare("hf", story, model=str(folder), context=8)
+
+
+@pytest.mark.parametrize("folder", ["mixtral"], indirect=True)
+@pytest.mark.parametrize("local_steps", [1, 2])
+def test_a_choice_of_experts_is_a_kink_even_if_no_nudge_changes_it(founder, folder, story, local_steps):
+    task = founder.task("hf", story, model=str(folder), context=4, batch=1, local_steps=local_steps)
+    assert all(calibrate(task, seed).kinked for seed in range(3))
 
 
 def test_a_token_that_the_model_lacks_is_refused(founder, folder, story):

@@ -29,6 +29,8 @@ class Task(ABC):
 
     bit_reproducible: bool = False
     """True promises the same initial and gradient bytes on every machine. Audits then allow no difference."""
+    has_kinks: bool = False
+    """True says that rounding can make a gradient jump, where that is too rare for calibration to find."""
 
     @abstractmethod
     def initial(self) -> Vector:

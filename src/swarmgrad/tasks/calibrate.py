@@ -64,7 +64,7 @@ def calibrate(
     thresholds = EXACT
     if not task.bit_reproducible:
         thresholds = measure_thresholds(
-            lambda at: _gradient(task, at, _batch(seed, 0)).sketch, initial, trainable, seen
+            lambda at: _gradient(task, at, _batch(seed, 0)).sketch, initial, trainable, seen, task.has_kinks
         )
     return Calibration(
         floats=len(initial),

@@ -36,6 +36,7 @@ class LocalSteps(Task):
         if inner.buffer_floats:
             raise UserError("local steps do not suit a model with running statistics: remove local_steps")
         self._inner, self._count, self._rate = inner, count, rate
+        self.has_kinks = inner.has_kinks
 
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
         point, path, squares = parameters.copy(), np.zeros_like(parameters), np.zeros_like(parameters)

@@ -42,10 +42,10 @@ ROUGH = Thresholds(0.2, 0.5)
 
 
 def measure_thresholds(
-    gradient_at: Callable[[Vector], Sketch], initial: Vector, trainable: int, seen: float
+    gradient_at: Callable[[Vector], Sketch], initial: Vector, trainable: int, seen: float, has_kinks: bool
 ) -> Thresholds:
     """`gradient_at` sketches one fixed batch's gradient. `seen` is how far another machine's was."""
-    roughness = _roughness(gradient_at, initial, trainable)
+    roughness = math.inf if has_kinks else _roughness(gradient_at, initial, trainable)
     usual, error = (KINKED, seen) if roughness == math.inf else (SMOOTH, max(seen, roughness))
     bound = max(usual.suspend_gap, SMOOTH_MARGIN * error)
     # Whatever its cause, so large an error needs more room below a ban than is usual.
