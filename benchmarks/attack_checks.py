@@ -12,6 +12,7 @@ from contextlib import closing
 from pathlib import Path
 from unittest.mock import patch
 
+import launching
 from msgspec.structs import replace
 
 from swarmgrad.cli.main import main
@@ -24,7 +25,7 @@ from swarmgrad.node.home import Home, Settings
 from swarmgrad.node.store import Store
 from swarmgrad.protocol.blocks import Entry, Equivocation, Finding, Verdict, decode_block, encode
 
-VERIFY_REAL = [sys.executable, "-m", "swarmgrad", "verify"]
+VERIFY_REAL = launching.command("verify")
 VERIFY_SIMULATED = [sys.executable, __file__]
 
 

@@ -19,22 +19,23 @@ import sys
 import tempfile
 import time
 import traceback
-from collections import Counter, defaultdict
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import asdict, dataclass
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from statistics import mean
 from typing import Any
 
 import attack_checks as checks
+from launching import events_of, home_of, local, report_of, synthetic, table
 
 from swarmgrad.errors import UserError
 from swarmgrad.lab.attacks import BUILT_IN, check_attack
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.records import open_records, simulated_records
-from swarmgrad.node.events import parse_events
-from swarmgrad.node.home import Home
 from swarmgrad.protocol.grid import HOSTILE_PERCENT
 
 CALM = "calm"
@@ -112,32 +113,27 @@ def in_simulator(cell: Cell, folder: Path) -> Outcome:
 
 def _scenario(cell: Cell) -> str:
     name, settings = parse_attack(cell.attack)
-    lines = ["[[peer]]", f"gradient_seconds = {cell.gradient_seconds}"]
-    if name != CALM:
-        lines += ["[[attack]]", f"name = {name!r}", f"count = {len(cell.attackers)}"]
-        lines += [f"first_step = {FIRST_STEP}"]
-        lines += [f"settings.{key} = {json.dumps(value)}" for key, value in settings.items()]
-    return "\n".join(lines)
+    machines = table("peer", gradient_seconds=cell.gradient_seconds)
+    attack = table("attack", settings, name=name, count=len(cell.attackers), first_step=FIRST_STEP)
+    return machines if name == CALM else machines + attack
 
 
 def on_processes(cell: Cell, folder: Path) -> Outcome:
-    scenario, run = folder / "scenario.toml", folder / "run"
-    scenario.write_text(_scenario(cell))
+    run = folder / "run"
 
     def train(steps: int) -> Line:
         """A later call resumes the same run."""
-        given = {"floats": cell.floats, "peers": cell.peers, "steps": steps, "seed": cell.seed, "dir": run}
+        options = *synthetic(cell.peers, cell.floats, steps), "--seed", cell.seed, "--archive"
         patience = 120 + steps * (5 + 10 * cell.gradient_seconds + cell.peers / 10)
-        command = ["timeout", str(patience), sys.executable, "-m", "swarmgrad", "local", "--archive"]
-        command += ["--task=synthetic", f"--scenario={scenario}", *(f"--{k}={v}" for k, v in given.items())]
+        command = ["timeout", str(patience), *local(run, *options, scenario=_scenario(cell))]
         ran = subprocess.run(command, capture_output=True, text=True)
         if ran.returncode:
             raise BrokenPromise(f"exit {ran.returncode}: {(ran.stdout + ran.stderr)[-300:]}")
-        return json.loads((run / "report.json").read_text())
+        return report_of(run)
 
     def lies() -> dict[int, list[Line]]:
-        logs = {peer: Home(run / "peers" / str(peer)).events_file.read_bytes() for peer in cell.attackers}
-        told = {peer: [e for e in parse_events(log) if e["event"] == "lied"] for peer, log in logs.items()}
+        logs = {peer: events_of(home_of(run, peer)) for peer in cell.attackers}
+        told = {peer: [e for e in log if e["event"] == "lied"] for peer, log in logs.items()}
         return {peer: events for peer, events in told.items() if events}
 
     report = train(steps := cell.min_steps)
@@ -188,25 +184,48 @@ def run_cell(cell: Cell) -> Line:
     return asdict(cell) | found | cost
 
 
+def _total(lines: list[Line], name: str) -> int:
+    return sum(line.get(name, 0) for line in lines)
+
+
+def _free(lines: list[Line]) -> int:
+    return sum(sum(line.get("free", {}).values()) for line in lines)
+
+
+def _goodput(lines: list[Line]) -> float | None:
+    measured = [line["goodput"] for line in lines if "goodput" in line]
+    return mean(measured) if measured else None
+
+
+def _shift(line: Line) -> float:
+    return line.get("worst_shift", 0)
+
+
+def _grouped(lines: list[Line], *names: str) -> dict[Any, list[Line]]:
+    key = itemgetter(*names)
+    return {found: list(group) for found, group in groupby(sorted(lines, key=key), key)}
+
+
 def summarise(lines: list[Line]) -> None:
     """Goodput is a share of the calm cell's in the same column, and seeds are taken together."""
-    groups = defaultdict(list)
-    for line in lines:
-        groups[line["host"], line["peers"], line["gradient_seconds"], line["attack"]].append(line)
-
-    def values(key: tuple, name: str) -> list:
-        return [line[name] for line in groups.get(key, ()) if name in line]
-
-    print(f"{'':44} goodput  shift  banned  liars  free  honest suspended")
-    for key in sorted(groups):
-        calm, goodput = values((*key[:3], CALM), "goodput"), values(key, "goodput")
-        share = f"{mean(goodput) / mean(calm):.0%}" if calm and goodput else "-"
-        free = sum(sum(kinds.values()) for kinds in values(key, "free"))
+    columns = _grouped(lines, "host", "peers", "gradient_seconds", "min_steps")
+    for (host, peers, seconds, steps), column in columns.items():
+        print(f"\n{peers} {host} peers, {seconds} s gradients, at least {steps} steps")
+        print(f"{'':28} goodput  shift  banned  liars  free  honest suspended")
+        calm = _goodput([line for line in column if line["attack"] == CALM])
+        for attack, cells in _grouped(column, "attack").items():
+            share = f"{goodput / calm:.1%}" if calm and (goodput := _goodput(cells)) else "-"
+            print(
+                f"{attack:28} {share:>7} {max(map(_shift, cells)):6.2f} {_total(cells, 'banned'):7}",
+                f"{_total(cells, 'liars'):6} {_free(cells):5} {_total(cells, 'honest_suspended'):5} ",
+                *(fault for line in cells for fault in line["faults"]),
+            )
+        worst = max(column, key=_shift)
         print(
-            f"{key[0]:9} {key[1]:5} {key[3]:28} {share:>7} {max(values(key, 'worst_shift'), default=0):6.2f}",
-            f"{sum(values(key, 'banned')):7} {sum(values(key, 'liars')):6} {free:5}",
-            f"{sum(values(key, 'honest_suspended')):5} ",
-            *(fault for faults in values(key, "faults") for fault in faults),
+            f"{len(column)} cells, {sum(bool(line['faults']) for line in column)} faulty,",
+            f"{_free(column)} liars free, {_total(column, 'bans_verified')} bans verified,",
+            f"{_total(column, 'honest_suspended')} honest peers suspended,",
+            f"worst shift {_shift(worst):.2f} ({worst['attack']})",
         )
 
 
@@ -259,7 +278,7 @@ def main() -> int:
             for done in as_completed([pool.submit(run_cell, cell) for cell in cells_of(options)]):
                 lines.append(done.result())
                 print(json.dumps(lines[-1]), flush=True)
-    return 1 if any(line["faults"] for line in lines) else 2 * any(line["free"] for line in lines)
+    return 1 if any(line["faults"] for line in lines) else 2 * bool(_free(lines))
 
 
 if __name__ == "__main__":

@@ -3,13 +3,11 @@
     python benchmarks/cost_runs.py              # all of them: about 20 minutes, and best on an idle machine
     python benchmarks/cost_runs.py --peers 1 40 --cost cpu
 
-Each result replaces its predecessor in cost_runs.jsonl. Lines with a note come from elsewhere, and stay.
+Each result replaces its predecessor in cost_runs.jsonl. Other lines stay if they have a note,
+which says where they come from.
 """
 
 import argparse
-import json
-import subprocess
-import sys
 import tempfile
 from itertools import chain
 from pathlib import Path
@@ -17,6 +15,7 @@ from pathlib import Path
 import cost_model
 import msgspec
 from cost_model import Job, Record
+from launching import run_swarm, synthetic
 
 STEPS = 10
 """Too few for a checkpoint."""
@@ -40,13 +39,9 @@ SERIES = {
 
 
 def measure(job: Job, folder: Path) -> dict[str, float]:
-    path, run = folder / "scenario.toml", folder / "run"
+    run = folder / "run"
     precision = "[precision]\ninput_bits = {}\ntile_bits = {}\nslice_bits = {}\n".format(*job.bits)
-    path.write_text(f"{job.scenario}\n{precision}", encoding="utf-8")
-    sizes = [f"--peers={job.peers}", f"--floats={job.floats}", f"--steps={STEPS}"]
-    local = ["swarmgrad", "local", "--task=synthetic", f"--dir={run}", f"--scenario={path}", *sizes]
-    subprocess.run([sys.executable, "-m", *local], check=True, stdout=subprocess.DEVNULL)
-    report = json.loads((run / "report.json").read_bytes())
+    report = run_swarm(run, *synthetic(job.peers, job.floats, STEPS), scenario=job.scenario + precision)
     measured = {
         "upload": round(report["upload_bytes_per_peer_step"]),
         "memory": report["peak_memory_bytes"],
@@ -69,8 +64,8 @@ def main() -> None:
             if options.peers[0] <= job.peers <= options.peers[1] and options.cost in (None, cost):
                 with tempfile.TemporaryDirectory() as folder:
                     record = Record(use, job, measure(job, Path(folder)))
-                others = [other for other in chain(*SERIES.values()) if other != job]
-                kept = [old for old in cost_model.read_runs() if old.note or old.job in others]
+                runs = (old for old in cost_model.read_runs() if old.machine or old.job != job)
+                kept = [old for old in runs if old.note or old.job in chain(*SERIES.values())]
                 cost_model.RUNS.write_bytes(msgspec.json.Encoder().encode_lines([*kept, record]))
     cost_model.print_errors(cost_model.read_runs())
 

@@ -4,21 +4,19 @@ python benchmarks/endurance.py DIR --steps 5000
 """
 
 import argparse
-import json
 import random
-import subprocess
 import sys
 import time
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
-from msgspec.structs import replace
+from launching import home_of, local, report_of, synthetic, table, with_little_history
 
 from swarmgrad.node.events import recent_events
 from swarmgrad.node.home import Home
 
-PEERS, WATCHED = 8, (0, 1)
+PEERS, FLOATS, WATCHED = 8, 20_000, (0, 1)
 HISTORY_BYTES = 8 << 20
 """Small enough that a short run reaches it."""
 CURES = {"kill": "restart", "pause": "resume", "partition": "heal", "lose-disk": None, "restart": None}
@@ -35,7 +33,7 @@ def scenario(steps: int) -> str:
         if cure := CURES[action]:
             events.append((cure, victims, step, chance.uniform(0.5, 3)))
     return "".join(
-        f'[[event]]\naction = "{action}"\nnumbers = {numbers}\nstep = {step}\nseconds = {seconds}\n'
+        table("event", action=action, numbers=numbers, step=step, seconds=seconds)
         for action, numbers, step, seconds in events
     )
 
@@ -61,16 +59,10 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=5000)
     options = parser.parse_args()
     options.dir.mkdir(parents=True)
-    (options.dir / "churn.toml").write_text(scenario(options.steps))
     run = options.dir / "run"
-    words = f"-m swarmgrad local --task synthetic --floats 20000 --peers {PEERS} --steps {options.steps}"
-    command = [sys.executable, *words.split(), "--dir", run, "--scenario", options.dir / "churn.toml"]
-    homes = [Home(run / "peers" / str(number)) for number in range(PEERS)]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
-        while launcher.poll() is None and not all(home.pid_file.exists() for home in homes):
-            time.sleep(0.05)
-        for home in homes:
-            home.save_settings(replace(home.settings(), disk_bytes=HISTORY_BYTES))
+    command = local(run, *synthetic(PEERS, FLOATS, options.steps), scenario=scenario(options.steps))
+    homes = [home_of(run, number) for number in range(PEERS)]
+    with with_little_history(command, homes, HISTORY_BYTES) as launcher:
         due = options.steps // 20
         while launcher.poll() is None:
             time.sleep(0.5)
@@ -78,7 +70,7 @@ def main() -> None:
                 if (step := step_of(homes[0])) >= due:
                     print(f"step {step}:", "; ".join(usage(homes[number]) for number in WATCHED), flush=True)
                     due += options.steps // 10
-    report = json.loads((run / "report.json").read_text())
+    report = report_of(run)
     print({key: report[key] for key in ("steps", "violations", "median_step_seconds", "honest_share")})
     sys.exit(launcher.returncode)
 

@@ -9,6 +9,8 @@ import argparse
 import random
 from pathlib import Path
 
+from launching import table
+
 RATE_MBIT = (20, 100)
 # Added to what a peer sends. A round trip pays it at both ends, which makes 100 to 200 ms.
 DELAY_MS = (50, 100)
@@ -21,10 +23,8 @@ def scenario(peers: int, seed: int) -> str:
     for number in range(peers):
         rate_mbit = round(draws.uniform(*RATE_MBIT), 1)
         delay_ms = round(draws.uniform(*DELAY_MS), 1)
-        entries.append(
-            f"[[peer]]\nnumber = {number}\nupload_mbit = {rate_mbit}\n"
-            f"download_mbit = {rate_mbit}\ndelay_ms = {delay_ms}\n"
-        )
+        rates = {"upload_mbit": rate_mbit, "download_mbit": rate_mbit}
+        entries.append(table("peer", number=number, **rates, delay_ms=delay_ms))
     return "\n".join(entries)
 
 

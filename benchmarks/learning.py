@@ -12,23 +12,20 @@ Each exits with 1 if its target is missed.
 """
 
 import argparse
-import json
 import math
 import statistics
-import subprocess
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import home_links
-import numpy as np
+from launching import events_of, home_of, run_swarm
+from precision import train_in_fp32
 
 from swarmgrad.node.home import Home
 from swarmgrad.node.shelf import Shelf
-from swarmgrad.numeric.model import learning_rate
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.registry import load_task
 
@@ -68,29 +65,15 @@ threads = 3
 """
 
 
-def run_swarm(folder: Path, *options: object) -> dict[str, Any]:
-    """The report of `swarmgrad local`, which fails if honest peers ever held different bytes."""
-    command = [sys.executable, "-m", "swarmgrad", "local", "--dir", folder, *options]
-    subprocess.run([str(word) for word in command], check=True, stdout=subprocess.DEVNULL)
-    return json.loads((folder / "report.json").read_text())
-
-
 def loss_in_one_process(home: Home) -> float:
     """Every founder's batch counts here, including any that came too late for the swarm."""
-    import torch
-
     run = home.run()
-    task, spec = load_task(run.task, Machine(Shelf(home.shards).path)), run.optimizer
-    weights, betas = torch.tensor(task.initial()), (spec.momentum, spec.beta2)
-    optimizer = torch.optim.AdamW([weights], betas=betas, eps=spec.epsilon, weight_decay=spec.weight_decay)
-    for step in range(1, run.steps + 1):
-        total = np.zeros(len(weights), np.float32)
-        for peer in range(len(run.founders)):
-            total += task.gradient(weights.numpy(), run.batch_seed(step, peer), 1.0)
-        weights.grad = torch.from_numpy(total / len(run.founders))
-        optimizer.param_groups[0]["lr"] = learning_rate(spec, step - 1)
-        optimizer.step()
-    return task.loss(weights.numpy())
+    task = load_task(run.task, Machine(Shelf(home.shards).path))
+
+    def batches(step: int) -> list[bytes]:
+        return [run.batch_seed(step + 1, peer) for peer in range(len(run.founders))]
+
+    return task.loss(train_in_fp32(task, run.optimizer, map(batches, range(run.steps))))
 
 
 def compare_losses(args: argparse.Namespace, folder: Path) -> bool:
@@ -103,24 +86,21 @@ def compare_losses(args: argparse.Namespace, folder: Path) -> bool:
             print(
                 f"seed {seed}: swarm {report['last_loss']:.4f}, {report['honest_share']:.1%} used", flush=True
             )
-            runs.append((report, pool.submit(loss_in_one_process, Home(folder / str(seed) / "peers" / "0"))))
+            runs.append((report, pool.submit(loss_in_one_process, home_of(folder / str(seed), 0))))
     swarm, alone = [report["last_loss"] for report, _ in runs], [loss.result() for _, loss in runs]
     excess = statistics.mean(swarm) / statistics.mean(alone) - 1
     print("one process:", " ".join(f"{loss:.4f}" for loss in alone))
-    print(f"{runs[0][0]['steps']} steps, {Home(folder / '0/peers/0').run().precision}: {excess:+.2%}")
+    print(f"{runs[0][0]['steps']} steps, {home_of(folder / '0', 0).run().precision}: {excess:+.2%}")
     return excess <= TARGET
 
 
 def mix_machines(args: argparse.Namespace, folder: Path) -> bool:
-    scenario = folder / "machines.toml"
+    run, peers = folder / "run", 6
     hardest = f"local_steps = {args.local_steps}" if args.local_steps > 1 else 'activation = "relu"'
-    scenario.write_text(f"{MIXED_MACHINES}{SMALL_MODEL}{hardest}\n")
-    options = "--data", args.text, "--peers", 6, "--steps", args.steps or 2000, "--scenario", scenario
-    report = run_swarm(folder / "run", *options)
-    lines = (
-        line for file in folder.glob("run/peers/*/events.jsonl") for line in file.read_text().splitlines()
-    )
-    suspicions = sum(json.loads(line)["event"] == "suspect" for line in lines)
+    options = "--data", args.text, "--peers", peers, "--steps", args.steps or 2000
+    report = run_swarm(run, *options, scenario=f"{MIXED_MACHINES}{SMALL_MODEL}{hardest}\n")
+    events = (event for number in range(peers) for event in events_of(home_of(run, number)))
+    suspicions = sum(event["event"] == "suspect" for event in events)
     shown = ("steps", "first_loss", "last_loss", "honest_share", "banned", "suspended")
     print({key: report[key] for key in shown} | {"suspicions": suspicions})
     return not (report["banned"] or report["suspended"])
@@ -129,10 +109,9 @@ def mix_machines(args: argparse.Namespace, folder: Path) -> bool:
 def time_to_target(args: argparse.Namespace, folder: Path, seed: int, local_steps: int) -> float:
     """Until the loss stays under the target. N local steps get a schedule that is sqrt(N) times shorter."""
     name, steps = f"{seed}-{local_steps}", round((args.steps or 320) / math.sqrt(local_steps))
-    scenario = folder / f"{name}.toml"
-    scenario.write_text(f"{home_links.scenario(args.peers, seed)}{RACE}local_steps = {local_steps}\n")
+    scenario = f"{home_links.scenario(args.peers, seed)}{RACE}local_steps = {local_steps}\n"
     options = "--data", args.text, "--peers", args.peers, "--seed", seed, "--steps", steps
-    report = run_swarm(folder / name, *options, "--scenario", scenario)
+    report = run_swarm(folder / name, *options, scenario=scenario)
     last_miss = max(step for step, loss in report["losses"] if loss > args.target)
     reached = next((step for step, _ in report["losses"] if step > last_miss), None)
     seconds = sum(report["step_seconds"][: reached - 1]) if reached else math.inf

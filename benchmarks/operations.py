@@ -16,8 +16,9 @@ import tempfile
 import time
 from pathlib import Path
 
+from launching import command, events_of, home_of, run_swarm, synthetic
+
 from swarmgrad.lab.faults import lose_disk
-from swarmgrad.node.events import parse_events
 from swarmgrad.node.home import Home
 
 CASES = [(1_000_000, 208), (10_000_000, 208), (10_000, 1008), (10_000, 10_000)]
@@ -25,9 +26,8 @@ PEERS = 4
 Figures = dict[str, float]
 
 
-def command(*arguments: object) -> Figures:
+def timed(line: list[str]) -> Figures:
     start = time.monotonic()
-    line = [sys.executable, "-m", "swarmgrad", *map(str, arguments)]
     with subprocess.Popen(line, stdout=subprocess.DEVNULL) as process:
         _, status, usage = os.wait4(process.pid, 0)
     if status:
@@ -41,7 +41,7 @@ def command(*arguments: object) -> Figures:
 
 def last_start(home: Home, steps: int) -> Figures:
     """From the peer's last launch until it applies a step past `steps`. Wall time omits opening its disk."""
-    events = list(parse_events(home.events_file.read_bytes()))
+    events = events_of(home)
     started = [event for event in events if event["event"] == "started"][-1]
     applied = next(event for event in events if event["event"] == "applied" and event["step"] > steps)
     return {
@@ -53,16 +53,14 @@ def last_start(home: Home, steps: int) -> Figures:
 
 def measure(folder: Path, floats: int, steps: int) -> dict[str, Figures]:
     run = folder / "run"
-    keeper, loser = (Home(run / "peers" / str(number)) for number in (1, PEERS - 1))
-    command(
-        "local", "--dir", run, "--task", "synthetic", "--peers", PEERS, "--floats", floats, "--steps", steps
-    )
+    keeper, loser = home_of(run, 1), home_of(run, PEERS - 1)
+    run_swarm(run, *synthetic(PEERS, floats, steps))
     figures = {
-        "verify": command("verify", keeper.path),
-        "export": command("export", keeper.path, folder / "model.safetensors"),
+        "verify": timed(command("verify", keeper.path)),
+        "export": timed(command("export", keeper.path, folder / "model.safetensors")),
     }
     lose_disk(loser)
-    command("local", "--dir", run, "--steps", steps + 1)
+    run_swarm(run, "--steps", steps + 1)
     return figures | {"start-up": last_start(keeper, steps), "catch-up": last_start(loser, steps)}
 
 

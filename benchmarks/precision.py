@@ -10,7 +10,7 @@ import json
 import math
 import statistics
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict, dataclass
 from itertools import product
@@ -38,29 +38,34 @@ class Case:
     peers: int
     bits: str
 
+    def batches(self, step: int) -> list[bytes]:
+        return [derive("batch", self.seed, step, peer) for peer in range(self.peers)]
+
 
 def train(case: Case) -> float:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         spec = prepare_task("text", json.loads(case.options), [Path(case.text)], folder, case.seed)
         task = load_task(spec, Machine(lambda digest: folder / digest.hex()))
-        trainer = train_in_fp32 if case.bits == "fp32" else train_in_swarm
-        return task.loss(trainer(case, task, default_optimizer(spec, case.steps)))
+        optimizer = default_optimizer(spec, case.steps)
+        if case.bits == "fp32":
+            return task.loss(train_in_fp32(task, optimizer, map(case.batches, range(case.steps))))
+        return task.loss(train_in_swarm(case, task, optimizer))
 
 
-def gradients(case: Case, task: Task, parameters: Vector, step: int) -> list[Vector]:
-    seeds = (derive("batch", case.seed, step, peer) for peer in range(case.peers))
+def gradients(task: Task, parameters: Vector, seeds: list[bytes]) -> list[Vector]:
     return [task.gradient(parameters, seed, 1.0).copy() for seed in seeds]
 
 
-def train_in_fp32(case: Case, task: Task, spec: OptimizerSpec) -> Vector:
+def train_in_fp32(task: Task, spec: OptimizerSpec, batches: Iterable[list[bytes]]) -> Vector:
+    """PyTorch's AdamW on the plain mean. `batches` gives the seeds of each step's batches."""
     import torch
 
     weights = torch.tensor(task.initial())
     betas = spec.momentum, spec.beta2
     optimizer = torch.optim.AdamW([weights], betas=betas, eps=spec.epsilon, weight_decay=spec.weight_decay)
-    for step in range(case.steps):
-        weights.grad = torch.from_numpy(np.mean(gradients(case, task, weights.numpy(), step), axis=0))
+    for step, seeds in enumerate(batches):
+        weights.grad = torch.from_numpy(np.mean(gradients(task, weights.numpy(), seeds), axis=0))
         optimizer.param_groups[0]["lr"] = learning_rate(spec, step)
         optimizer.step()
     return weights.numpy()
@@ -72,7 +77,7 @@ def train_in_swarm(case: Case, task: Task, spec: OptimizerSpec) -> Vector:
     codec = Codec(len(initial), COLUMNS[case.peers], Precision(*map(int, case.bits)))
     radius = 0.0
     for step in range(case.steps):
-        vectors = gradients(case, task, model.parameters, step)
+        vectors = gradients(task, model.parameters, case.batches(step))
         inputs = [codec.encode(vector, derive("input", step, peer)) for peer, vector in enumerate(vectors)]
         radius = radius or exchange(codec, inputs, math.inf, step)[1]
         slices, wanted = exchange(codec, inputs, radius, step)

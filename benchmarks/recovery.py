@@ -12,7 +12,7 @@ from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.protocol import bitmap
 
-WARM_UP, WINDOW = 6, 6
+WARM_UP, WINDOW, AIM_STEPS = 6, 6, 3
 
 
 def measure(peers: int, mesh_peers: int, delay: float, seed: int, power: bool) -> tuple[float, list[int]]:
@@ -63,12 +63,20 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=10)
     parser.add_argument("--power", action="store_true", help="victims do not close their links")
     options = parser.parse_args()
+    costs, returns = [], []
     for seed in range(options.seeds):
         lost, steps = measure(options.peers, options.mesh_peers, options.delay, seed, options.power)
         print(
             f"seed {seed}: the kill cost {lost:.2f} steps; victims were back in step {sorted(steps)}",
             flush=True,
         )
+        costs.append(lost)
+        returns += steps
+    print(
+        f"steps lost: median {median(costs):.1f}, {min(costs):.1f} to {max(costs):.1f};",
+        f"{sum(step <= AIM_STEPS for step in returns)} of {len(returns)} restarts were in one of the next",
+        f"{AIM_STEPS} steps, and the latest in step {max(returns)}",
+    )
 
 
 if __name__ == "__main__":

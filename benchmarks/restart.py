@@ -4,14 +4,14 @@ python benchmarks/restart.py DIR --peers 100
 """
 
 import argparse
-import subprocess
-import sys
 from contextlib import closing
 from itertools import pairwise
 from pathlib import Path
 from statistics import median
 
-from swarmgrad.node.events import Event, parse_events
+from launching import events_of, home_of, run_swarm, synthetic, table
+
+from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
 from swarmgrad.node.offline import Reader
 from swarmgrad.protocol import bitmap
@@ -21,7 +21,7 @@ KILL_AT, RESTART_AT, STEPS, WINDOW = 20, 35, 60, 6
 
 def scenario(victims: list[int]) -> str:
     return "".join(
-        f'[[event]]\naction = "{action}"\nnumbers = {victims}\nstep = {step}\n'
+        table("event", action=action, numbers=victims, step=step)
         for action, step in (("kill", KILL_AT), ("restart", RESTART_AT))
     )
 
@@ -43,8 +43,8 @@ def contributors(home: Home) -> dict[int, set[int]]:
 
 
 def report(run: Path, peers: int, victims: list[int]) -> None:
-    homes = [Home(run / "peers" / str(number)) for number in range(peers)]
-    logs = [list(parse_events(home.events_file.read_bytes())) for home in homes]
+    homes = [home_of(run, number) for number in range(peers)]
+    logs = [events_of(home) for home in homes]
     times, used = first_applied(logs), contributors(homes[0])
     normal = median(later - earlier for earlier, later in pairwise(times.values()))
     print(f"median step: {normal:.3f} s")
@@ -65,11 +65,8 @@ def main() -> None:
     parser.add_argument("--floats", type=int, default=100_000)
     options = parser.parse_args()
     options.dir.mkdir(parents=True)
-    victims, run, faults = list(range(7, options.peers, 10)), options.dir / "run", options.dir / "faults.toml"
-    faults.write_text(scenario(victims))
-    words = f"local --task synthetic --floats {options.floats} --peers {options.peers} --steps {STEPS}"
-    command = [sys.executable, "-m", "swarmgrad", *words.split(), "--dir", run, "--scenario", faults]
-    subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+    victims, run = list(range(7, options.peers, 10)), options.dir / "run"
+    run_swarm(run, *synthetic(options.peers, options.floats, STEPS), scenario=scenario(victims))
     report(run, options.peers, victims)
 
 

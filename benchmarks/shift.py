@@ -10,7 +10,6 @@ Exits with 1 if any shift exceeds the radius.
 """
 
 import argparse
-import json
 import statistics
 import sys
 import tempfile
@@ -20,7 +19,7 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
-from learning import run_swarm
+from launching import run_swarm, table
 
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.records import Records, open_records, simulated_records
@@ -52,27 +51,25 @@ def measure(records: Records, hostile: dict[int, str]) -> list[Shift]:
     return [shift for record in records.steps() for shift in shifts(record, hostile)]
 
 
-def on_processes(args: argparse.Namespace, peers: int, hostile: dict[int, str]) -> list[Shift]:
+def on_processes(args: argparse.Namespace, peers: int, hostile: dict[int, str], seed: int) -> list[Shift]:
+    scenario = "".join(
+        table("attack", ATTACKS[kind][1], name=ATTACKS[kind][0], count=count)
+        for kind, count in Counter(hostile.values()).items()
+    )
+    task = ("--data", args.text) if args.text else ("--task", "synthetic", "--floats", FLOATS)
     with tempfile.TemporaryDirectory() as name:
-        folder, scenario = Path(name, "run"), Path(name, "attacks.toml")
-        with scenario.open("w") as file:
-            for kind, count in Counter(hostile.values()).items():
-                attack, settings = ATTACKS[kind]
-                table = ", ".join(f"{key} = {json.dumps(value)}" for key, value in settings.items())
-                print(f'[[attack]]\nname = "{attack}"\ncount = {count}\nsettings = {{{table}}}', file=file)
-        task = ("--data", args.text) if args.text else ("--task", "synthetic", "--floats", FLOATS)
-        size = "--peers", peers, "--steps", args.steps, "--seed", args.seed
-        run_swarm(folder, *task, *size, "--scenario", scenario, "--archive")
+        folder, size = Path(name, "run"), ("--peers", peers, "--steps", args.steps, "--seed", seed)
+        run_swarm(folder, *task, *size, "--archive", scenario=scenario)
         with open_records(folder) as records:
             return measure(records, hostile)
 
 
-def in_simulator(args: argparse.Namespace, peers: int, hostile: dict[int, str]) -> list[Shift]:
+def in_simulator(args: argparse.Namespace, peers: int, hostile: dict[int, str], seed: int) -> list[Shift]:
     profiles = [Profile() for _ in range(peers)]
     for number, kind in hostile.items():
         attack, settings = ATTACKS[kind]
         profiles[number].parts = parts_for(attack, first_step=1, settings=settings, allies=list(hostile))
-    simulation = Simulation(profiles, args.seed, steps=args.steps, options={"floats": FLOATS}, archive=True)
+    simulation = Simulation(profiles, seed, steps=args.steps, options={"floats": FLOATS}, archive=True)
     with patch.object(evidence, "measure", lambda *_: 0.0) if args.blind else nullcontext():
         if not simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) >= args.steps, 3600):
             raise RuntimeError("the swarm stalled")
@@ -85,17 +82,18 @@ def main() -> None:
     names = [*ATTACKS, ALL_AT_ONCE]
     parser.add_argument("--attacks", nargs="+", default=names, choices=names, metavar="NAME")
     parser.add_argument("--steps", type=int, default=10)
-    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--seeds", type=int, default=1, help="runs of each attack, taken together")
     parser.add_argument("--text", type=Path, help="on real processes, train on this file and not the bowl")
     parser.add_argument("--simulate", action="store_true")
     parser.add_argument("--blind", action="store_true", help="in the simulator, let every audit pass")
     args = parser.parse_args()
     if (args.blind and not args.simulate) or (args.text and args.simulate):
         parser.error("--blind needs --simulate, and --text needs real processes")
-    worst = 0.0
+    run, worst = in_simulator if args.simulate else on_processes, 0.0
     for peers in args.peers:
         for attack in args.attacks:
-            found = (in_simulator if args.simulate else on_processes)(args, peers, deal(attack, peers))
+            hostile = deal(attack, peers)
+            found = [shift for seed in range(args.seeds) for shift in run(args, peers, hostile, seed)]
             ratio = max(shift.distance / shift.radius for shift in found)
             spreads = [shift.radius / shift.spread for shift in found]
             attacked = sum(shift.hostile_inputs > 0 for shift in found)

@@ -4,15 +4,10 @@ python benchmarks/slow_newcomer.py DIR --mbit 21
 """
 
 import argparse
-import subprocess
 import sys
-import time
 from pathlib import Path
 
-from msgspec.structs import replace
-
-from swarmgrad.node.events import parse_events
-from swarmgrad.node.home import Home
+from launching import events_of, home_of, local, synthetic, table, with_little_history
 
 PEERS, FLOATS, GRADIENT_SECONDS, JOIN_AT = 3, 8_000_000, 0.4, 50
 SHOWN = ("downloading", "loaded", "joined", "resumed")
@@ -22,10 +17,10 @@ def scenario(mbit: float) -> str:
     """The first event restarts the founders without a disk budget."""
     return (
         "[precision]\nslice_bits = 2\n[rules]\ncheckpoint_steps = 8\n"
-        f"[[peer]]\ngradient_seconds = {GRADIENT_SECONDS}\n"
-        f"[[peer]]\nnumber = {PEERS}\ndownload_mbit = {mbit}\n"
-        f'[[event]]\naction = "restart"\nnumbers = {list(range(PEERS))}\nstep = 3\n'
-        f'[[event]]\naction = "join"\nnumber = {PEERS}\nstep = {JOIN_AT}\n'
+        + table("peer", gradient_seconds=GRADIENT_SECONDS)
+        + table("peer", number=PEERS, download_mbit=mbit)
+        + table("event", action="restart", numbers=list(range(PEERS)), step=3)
+        + table("event", action="join", number=PEERS, step=JOIN_AT)
     )
 
 
@@ -36,17 +31,12 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=330)
     options = parser.parse_args()
     options.dir.mkdir(parents=True)
-    run, links = options.dir / "run", options.dir / "links.toml"
-    links.write_text(scenario(options.mbit))
-    words = f"local --task synthetic --floats {FLOATS} --peers {PEERS} --steps {options.steps}"
-    command = [sys.executable, "-m", "swarmgrad", *words.split(), "--dir", run, "--scenario", links]
-    *founders, newcomer = (Home(run / "peers" / str(number)) for number in range(PEERS + 1))
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
-        while launcher.poll() is None and not all(home.pid_file.exists() for home in founders):
-            time.sleep(0.05)
-        for home in founders:
-            home.save_settings(replace(home.settings(), disk_bytes=0))
-    events, step = list(parse_events(newcomer.events_file.read_bytes())), 0
+    run = options.dir / "run"
+    command = local(run, *synthetic(PEERS, FLOATS, options.steps), scenario=scenario(options.mbit))
+    *founders, newcomer = (home_of(run, number) for number in range(PEERS + 1))
+    with with_little_history(command, founders, 0) as launcher:
+        launcher.wait()
+    events, step = events_of(newcomer), 0
     for event in events:
         step = event["step"] if event["event"] == "committed" else step
         if event["event"] in SHOWN:

@@ -5,16 +5,14 @@ python benchmarks/visitors.py --visitors 0 8 32
 
 import argparse
 import asyncio
-import json
 import multiprocessing
 import secrets
-import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
 
 import uvloop
+from launching import run_swarm, synthetic
 
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.node.home import Home
@@ -22,7 +20,7 @@ from swarmgrad.node.transport import Transport
 from swarmgrad.protocol.blocks import encode
 from swarmgrad.protocol.messages import Status
 
-PEERS, STEPS = 4, 60
+PEERS, FLOATS, STEPS = 4, 1_000_000, 60
 
 
 class Deaf:
@@ -60,12 +58,9 @@ def measure(count):
         flooder = multiprocessing.Process(target=run_flood, args=(folder, count), daemon=True)
         if count:
             flooder.start()
-        options = f"--task synthetic --peers {PEERS} --floats 1000000 --steps {STEPS}".split()
-        command = [sys.executable, "-m", "swarmgrad", "local", *options, "--dir", folder]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        report = run_swarm(folder, *synthetic(PEERS, FLOATS, STEPS))
         if count:
             flooder.kill()
-        report = json.loads((folder / "report.json").read_text())
     print(f"{count} visitors: goodput {report['goodput']:.1f}, p99 step {report['p99_step_seconds']:.2f} s")
 
 
