@@ -18,6 +18,8 @@ from swarmgrad.protocol.run import PeerId
 
 Action = Callable[[], object]
 Given = TypeVarTuple("Given")
+_Entry = tuple[float, int, Callable[..., object], tuple[object, ...]]
+SLOTS_PER_SECOND = 1 << 14
 
 
 @dataclass
@@ -50,7 +52,10 @@ class Host:
     names: dict[int, PeerId] = field(default_factory=dict)
     wanted: dict[int, str] = field(default_factory=dict)
     """The address at which it dials each host."""
-    queues: defaultdict[Queue, list[fx.Perform]] = field(default_factory=lambda: defaultdict(list))
+    queues: defaultdict[Queue, list[tuple[bool, int, fx.Perform]]] = field(
+        default_factory=lambda: defaultdict(list)
+    )
+    """Heaps, in the order of a real peer's workers."""
     working: dict[Queue, fx.Perform] = field(default_factory=dict)
     uploads: deque[tuple[int, int, fx.Send]] = field(default_factory=deque)
     arrivals: dict[int, float] = field(default_factory=dict)
@@ -69,15 +74,23 @@ class Host:
 
 
 class Clock:
-    """Actions wait with their arguments, since millions of closures would fill the memory."""
+    """Actions wait with their arguments, since millions of closures would fill the memory.
+
+    They are filed by short slots of time, because one deep heap would keep missing the processor's cache.
+    """
 
     def __init__(self) -> None:
         self.now = 0.0
-        self._agenda: list[tuple[float, int, Callable[..., object], tuple[object, ...]]] = []
+        self._agenda: dict[int, list[_Entry]] = {}
+        self._slots: list[int] = []
         self._order = itertools.count()
 
     def at(self, delay: float, action: Callable[[*Given], object], *given: *Given) -> None:
-        heapq.heappush(self._agenda, (self.now + delay, next(self._order), action, given))
+        when = self.now + delay
+        if (entries := self._agenda.get(slot := int(when * SLOTS_PER_SECOND))) is None:
+            entries = self._agenda[slot] = []
+            heapq.heappush(self._slots, slot)
+        heapq.heappush(entries, (when, next(self._order), action, given))
 
     def later(self, host: Host, delay: float, action: Callable[[*Given], object], *given: *Given) -> None:
         """Like `at`, but a crash of the host cancels it and a pause holds it back."""
@@ -85,9 +98,11 @@ class Clock:
 
     def step(self, end: float) -> bool:
         """Run the next action, or move on to `end` and return False if there is none until then."""
-        if not self._agenda or self._agenda[0][0] > end:
+        if not self._slots or (entries := self._agenda[self._slots[0]])[0][0] > end:
             self.now = end
             return False
-        self.now, _, action, given = heapq.heappop(self._agenda)
+        self.now, _, action, given = heapq.heappop(entries)
+        if not entries:
+            del self._agenda[heapq.heappop(self._slots)]
         action(*given)
         return True

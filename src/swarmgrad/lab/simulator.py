@@ -1,6 +1,8 @@
 """A seeded simulator of clock, network and disk that runs the real protocol and the real arithmetic."""
 
 import gc
+import heapq
+import itertools
 import random
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
@@ -20,6 +22,7 @@ from swarmgrad.node.shelf import Shelf
 from swarmgrad.node.workers import RETRY_SECONDS
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs, ledger, messages
+from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.peer import Memory
 from swarmgrad.protocol.run import FULL_EFFORT, Rules
@@ -30,7 +33,7 @@ from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
 __all__ = ["Host", "Profile", "Rules", "Simulation"]
 
 STATEMENTS_PER_HOST = 4
-"""The size of the cache of decoded statements that all hosts share."""
+"""The size of the caches of statements that all hosts share."""
 
 
 class Simulation:
@@ -49,7 +52,9 @@ class Simulation:
         """`scale` makes each blob take as long to send as one that many times larger."""
         self.random, self.seed, self.archive = random.Random(seed), seed, archive
         self._clock = Clock()
-        self._read_sent = lru_cache(STATEMENTS_PER_HOST * len(profiles))(messages.read_sent)
+        self._job_order = itertools.count()
+        shared = lru_cache(STATEMENTS_PER_HOST * len(profiles))
+        self._read_sent, self._digest = shared(messages.read_sent), shared(vars(Signed)["digest"].fget)
         self._wires = Wires(self._clock, self.random, self.feed, len(profiles), scale)
         self.hosts = self._wires.hosts
         self.notes: list[tuple[float, int, fx.Note]] = []
@@ -104,11 +109,14 @@ class Simulation:
 
     @contextmanager
     def _thrifty(self) -> Iterator[None]:
-        """Decode a statement once for all its readers, and collect garbage as seldom as a lone peer does."""
+        """Decode and hash a statement once for all, and collect garbage as seldom as a lone peer does."""
         usual = gc.get_threshold()
         gc.set_threshold(usual[0] * len(self.hosts), *usual[1:])
         try:
-            with patch.object(messages, "read_sent", self._read_sent):
+            with (
+                patch.object(messages, "read_sent", self._read_sent),
+                patch.object(Signed, "digest", property(self._digest)),
+            ):
                 yield
         finally:
             gc.set_threshold(*usual)
@@ -186,7 +194,8 @@ class Simulation:
             case fx.Send():
                 self._wires.send(host, effect)
             case fx.Perform():
-                host.queues[effect.job.queue].append(effect)
+                entry = effect.job.deferrable, next(self._job_order), effect
+                heapq.heappush(host.queues[effect.job.queue], entry)
                 self._work(host, effect.job.queue)
             case fx.Note():
                 self.notes.append((self.now, host.number, effect))
@@ -200,15 +209,15 @@ class Simulation:
                 self._wires.disconnect(host, effect.peer)
 
     def _work(self, host: Host, name: jobs.Queue) -> None:
-        if name in host.working:
-            return
-        queue = host.queues[name] = [request for request in host.queues[name] if request.wanted()]
-        if not queue:
-            return
-        request = queue.pop(min(range(len(queue)), key=lambda index: queue[index].job.deferrable))
-        host.working[name] = request
-        seconds = host.profile.disk_seconds if name is jobs.Queue.DISK else 0.001
+        queue = host.queues[name]
+        while queue and name not in host.working:
+            if (request := heapq.heappop(queue)[2]).wanted():
+                self._begin(host, request)
+
+    def _begin(self, host: Host, request: fx.Perform) -> None:
         job = request.job
+        host.working[job.queue] = request
+        seconds = host.profile.disk_seconds if job.queue is jobs.Queue.DISK else 0.001
         cached = isinstance(job, jobs.Contribute) and host.engine and host.engine.prepared(job)
         if isinstance(job, jobs.Contribute | jobs.Recompute) and not cached:
             seconds = host.profile.gradient_seconds * job.effort / FULL_EFFORT
