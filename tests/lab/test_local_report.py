@@ -2,7 +2,8 @@
 
 import pytest
 
-from swarmgrad.lab.report import Chronicle, StepRecord, build_report
+from swarmgrad.lab.chronicle import Chronicle, Turnout
+from swarmgrad.lab.report import build_report
 from swarmgrad.lab.watch import Tail, Trace
 from swarmgrad.protocol.bitmap import pack
 
@@ -17,7 +18,7 @@ def live(trace, number, steps, started=0.0, state_hash="aa"):
 
 
 def chronicle(*steps, peers=4, **rest):
-    records = [StepRecord(pack(range(peers)), b"", [pack(used) for used in slices]) for slices in steps]
+    records = [Turnout(pack(range(peers)), b"", [pack(used) for used in slices]) for slices in steps]
     return Chronicle([bytes([peer]) for peer in range(peers)], records, **rest)
 
 

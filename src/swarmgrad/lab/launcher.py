@@ -5,12 +5,12 @@ import time
 from contextlib import closing, suppress
 
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.lab.chronicle import Chronicle, read_chronicle
 from swarmgrad.lab.crew import Crew
 from swarmgrad.lab.faults import Faults
 from swarmgrad.lab.nursery import OUTPUT, Exited
 from swarmgrad.lab.process import read_orders
 from swarmgrad.lab.progress import Progress
-from swarmgrad.lab.report import Chronicle, read_chronicle
 from swarmgrad.lab.swarm import Swarm
 from swarmgrad.lab.watch import Tail, Trace
 from swarmgrad.node.events import Event

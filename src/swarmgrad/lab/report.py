@@ -2,64 +2,21 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Sequence
-from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
-from msgspec import Struct
 
-from swarmgrad.crypto.keys import TrustingVerifier
-from swarmgrad.errors import Invalid
+from swarmgrad.lab.chronicle import Chronicle
 from swarmgrad.lab.watch import Trace
 from swarmgrad.node.events import Event
-from swarmgrad.node.history import commits
-from swarmgrad.node.home import Home, write_durably
-from swarmgrad.node.store import Store
-from swarmgrad.protocol import bitmap, ledger
+from swarmgrad.node.home import write_durably
+from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.run import FULL_EFFORT
 
 FORMAT = 1
 Report = dict[str, Any]
-
-
-class StepRecord(Struct, frozen=True, array_like=True):
-    """Peers are bitmaps of ledger ids."""
-
-    seated: bytes
-    banned: bytes
-    contributors: list[bytes]
-    """For each slice."""
-
-
-class Chronicle(Struct):
-    """What a report needs of a ledger."""
-
-    keys: list[bytes] = []
-    """By ledger id."""
-    steps: list[StepRecord] = []
-    banned: dict[int, int] = {}
-    """The step at which each was banned."""
-    suspended: set[int] = set()
-    late_rounds: int = 0
-
-
-def read_chronicle(home: Home) -> Chronicle:
-    """Replays the ledger, as far as it is sound."""
-    view, chronicle = ledger.genesis(home.run(), home.run_blob().digest, TrustingVerifier()), Chronicle()
-    with suppress(Invalid), closing(Store(home.path, readonly=True)) as store:
-        for commit in commits(store):
-            before, (block, view) = view, ledger.accept(view, commit)
-            chronicle.late_rounds += commit.certificate.round > 0
-            if block.work:
-                used = [result.contributors for result in block.work.slices]
-                seated, banned = bitmap.pack(before.grid.place), bitmap.pack(view.state.banned)
-                chronicle.steps.append(StepRecord(seated, banned, used))
-            chronicle.banned |= {news.peer: block.step for news in view.news if news.event == "banned"}
-            chronicle.suspended |= {news.peer for news in view.news if news.event == "suspended"}
-    chronicle.keys = [member.key for member in view.state.members]
-    return chronicle
 
 
 def _ratio(part: float, whole: float) -> float | None:

@@ -67,8 +67,6 @@ class Trace:
     last_step: int = 0
     lives: defaultdict[int, list[Life]] = field(default_factory=lambda: defaultdict(list))
     applied: defaultdict[int, int] = field(default_factory=lambda: defaultdict(int))
-    computed: defaultdict[int, float] = field(default_factory=lambda: defaultdict(float))
-    """Full gradients computed for each step."""
     efforts: dict[tuple[int, int], int] = field(default_factory=dict)
     """By peer and step, where it was less than full. An auditor that was excused has zero."""
     losses: dict[int, float | None] = field(default_factory=dict)
@@ -93,7 +91,6 @@ class Trace:
             case "applied" | "replayed":
                 self._applied(number, event)
             case "computed":
-                self.computed[event["step"]] += event["effort"] / FULL_EFFORT
                 self.efforts.pop((number, event["step"]), None)
                 if event["effort"] < FULL_EFFORT:
                     self.efforts[number, event["step"]] = event["effort"]
