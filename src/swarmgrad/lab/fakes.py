@@ -118,7 +118,7 @@ class MemoryStore(Store):
     def get(self, name: str) -> bytes | None:
         return self._named.get(name)
 
-    def write_pack(self, kind: str, number: int, blobs: Iterable[Blob], durable: bool = True) -> None:
+    def write_pack(self, kind: str, number: int, blobs: Iterable[Blob]) -> None:
         self._require_writable()
         live = kind in ("checkpoint", "initial")
         pack = self._blobs.setdefault((kind, number), {})
