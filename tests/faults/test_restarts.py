@@ -10,6 +10,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.blocks import Phase
 from swarmgrad.protocol.fetch import Server
+from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.messages import Status
 from swarmgrad.protocol.statements import Certified, Vote
 
@@ -153,3 +154,25 @@ def test_everybody_moves_while_the_swarm_is_down(mesh_peers):
     swarm.restart(swarm.hosts)
     swarm.advance(6, swarm.hosts)
     assert [member.address for member in swarm.checker.view.state.members] == [h.address for h in swarm.hosts]
+
+
+def test_newcomers_do_not_go_on_from_a_block_that_its_only_voter_has_not_saved():
+    """The founder would come back as the whole quorum of its ledger, and resume behind them."""
+    swarm = WatchedSwarm(1, rules={"min_peers": 5})
+    founder = swarm.hosts[0]
+    newcomers = [swarm.join(Profile()) for _ in range(4)]
+
+    def fill_disk(host, effect):
+        job = getattr(effect, "job", None)
+        if host is founder and isinstance(job, SaveCommits) and len(job.view.grid.voters) == 5:
+            founder.store.full = founder.life == 1
+
+    swarm.observers.append(fill_disk)
+    assert swarm.run_until(lambda: founder.store.full, 10)
+    swarm.wait(10)
+    swarm.partition([0], range(1, 5))
+    swarm.restart([founder])
+    founder.store.full = False
+    swarm.wait(1)
+    swarm.heal()
+    swarm.advance(5, [founder, *newcomers])

@@ -2,6 +2,8 @@
 
 import pytest
 
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.addresses import MOVES_PER_HEIGHT
 from swarmgrad.protocol.blocks import Phase
@@ -63,6 +65,21 @@ def test_a_paused_swarm_gossips_only_a_few_moves_of_each_peer():
     swarm.wait(12)
     for honest in swarm.hosts[5:12]:
         assert 0 < sum(host is honest for host, _, _ in notices) <= 2 * MOVES_PER_HEIGHT
+
+
+def test_strangers_that_claim_to_be_far_ahead_do_not_keep_a_peer_from_its_seat():
+    swarm = WatchedSwarm(5, rules={"absence_blocks": 16})
+    swarm.crash(absent := swarm.hosts[4])
+    swarm.advance(22)
+    for _ in range(6):
+        swarm.join(
+            Profile(parts=parts_for(BLUFF + "Mirage", first_step=1, settings={}, allies=[])), invited=False
+        )
+    swarm.partition([4], range(4))
+    swarm.start(absent)
+    swarm.wait(3)
+    swarm.heal()
+    assert swarm.run_until(lambda: swarm.contributed(absent) and absent.peer.ctx.view.height > 30, 20)
 
 
 def test_half_a_column_that_says_it_sits_out_is_redrawn():

@@ -19,8 +19,8 @@ class Chain:
         self,
         ctx: Context,
         last: Commit | None,
-        on_block: Callable[[Commit, Block], dict[str, float]],
-        on_saved: Callable[[State], None],
+        on_block: Callable[[Block], dict[str, float]],
+        on_saved: Callable[[State, Commit], None],
     ) -> None:
         """`on_block` runs once the view has moved past the block, and returns my timings for it."""
         self._ctx, self._on_block, self._on_saved = ctx, on_block, on_saved
@@ -44,12 +44,12 @@ class Chain:
             accepted.append(commit)
             self.last = commit
             self._find_myself(known)
-            self._report(block, commit.certificate.round, self._on_block(commit, block))
+            self._report(block, commit.certificate.round, self._on_block(block))
         state = ctx.view.state
 
         def saved(_: None) -> None:
             self._saved_height = state.height
-            self._on_saved(state)
+            self._on_saved(state, accepted[-1])
 
         if accepted:
             ctx.forever.run(SaveCommits(accepted, ctx.view), saved)

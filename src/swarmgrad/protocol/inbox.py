@@ -117,11 +117,9 @@ class Inbox:
         if status.mode != "tell" and self._sync.may_reply(sender):
             if status.mode == "hello" or status.height > mine:
                 self._sync.say("tell", [sender])
-            if status.mode != "hello" and status.height < mine:
-                if status.height + 1 == mine or self._services.server.allow_page(sender, status.height):
+            if status.mode == "follow" or (status.mode == "ask" and status.height < mine):
+                if status.height + 1 >= mine or self._services.server.allow_page(sender, status.height):
                     self._sync.send_commits(sender, status.height)
-            elif status.mode == "follow":
-                self._sync.add_follower(sender)
             elif status.height == mine and (height := self._height()):
                 height.repair(sender, status)
         self._learn(sender, status)

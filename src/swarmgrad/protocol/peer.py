@@ -29,6 +29,7 @@ from swarmgrad.protocol.replica import Replica
 from swarmgrad.protocol.routing import Router
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.stage import Stage, expiry
+from swarmgrad.protocol.state import State
 from swarmgrad.protocol.statements import Docket
 from swarmgrad.protocol.sync import Sync
 from swarmgrad.protocol.vault import Vault
@@ -84,7 +85,7 @@ class Peer:
             height=lambda: self._height, commit=self._commit, reconsider=self._reconsider,
         )  # fmt: skip
         last = memory.tail[-1] if memory.tail else None
-        self._chain = Chain(ctx, last, self._end_height, self.replica.saved)
+        self._chain = Chain(ctx, last, self._end_height, self._saved)
 
     @property
     def deadline(self) -> float | None:
@@ -184,10 +185,7 @@ class Peer:
             self.ctx.nonce = derive("nonce", self.ctx.nonce, self.ctx.options.secret)[:8]
 
     def _decide(self, commit: Commit) -> None:
-        """My own agreement has ended. If its certificate came without a sound audit, others have one."""
-        if not self._commit([commit]) and self._height:
-            self._height.agreement.decided = None
-            self._sync.say("ask", self.ctx.some_links(2))
+        self._commit([commit])
 
     def _commit(self, commits: Sequence[Commit]) -> bool:
         if not self._chain.extend(commits):
@@ -203,7 +201,7 @@ class Peer:
         self._petitions.check_departure()
         return True
 
-    def _end_height(self, commit: Commit, block: Block) -> dict[str, float]:
+    def _end_height(self, block: Block) -> dict[str, float]:
         """Returns the height's marks, which are none if I took no part in it."""
         ctx, height, marks = self.ctx, self._height, {}
         if self._last_auditor:
@@ -220,11 +218,14 @@ class Peer:
         self._height = None
         self._recovery.end()
         self._court.exhibits.record(ctx.view.news)
-        self._sync.committed(commit)
         self.replica.learn(block)
         if block.work:
             self._contributor.learn(block.work)
         return marks
+
+    def _saved(self, state: State, commit: Commit) -> None:
+        self._sync.saved(state.height, commit)
+        self.replica.saved(state)
 
     def _begin(self) -> None:
         """Take part in the current height, once my ledger, my model and my standing allow it."""
@@ -262,7 +263,8 @@ class Peer:
 
     def _knock(self) -> None:
         if not self.ctx.seated:
-            self._petitions.knock(ready=self.replica.nearly_current and self._sync.abreast)
+            abreast = self._sync.is_abreast(self._neighbourhood.wanted)
+            self._petitions.knock(ready=self.replica.nearly_current and abreast)
 
     def _docket_changed(self) -> None:
         if not self._docket_due:

@@ -1,7 +1,7 @@
 """Comparing notes with neighbours, and fetching the blocks that I have missed."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from statistics import median_low
 from typing import Literal
 
@@ -22,7 +22,8 @@ NEAR_BLOCKS = 4
 class Sync:
     def __init__(self, ctx: Context, status: Callable[[], Status]) -> None:
         self._ctx, self._status = ctx, status
-        self._recent: Commit | None = None
+        self._saved_height = ctx.view.state.height
+        self._last_saved: Commit | None = None
         self._ahead: dict[PeerId, int] = {}
         self._waiting: PeerId | None = None
         self._asked_at = 0.0
@@ -30,7 +31,8 @@ class Sync:
         self._reading: set[PeerId] = set()
         self._replies: Counter[tuple[PeerId, PeerId]] = Counter()
         self._heights: dict[PeerId, int] = {}
-        self._followers: set[PeerId] = set()
+        self._followers: dict[PeerId, int] = {}
+        """Who waits for which block that I have not saved yet."""
         self._served: dict[PeerId, int] = {}
         """The height up to which I have sent each member blocks."""
 
@@ -43,18 +45,14 @@ class Sync:
         status = replace(self._status(), mode=mode, step_seconds=self._ctx.step_seconds)
         self._ctx.send(peers, status, urgency=urgency)
 
-    def committed(self, commit: Commit) -> None:
-        ctx, self._recent = self._ctx, commit
-        for peer in sorted(self._followers):
-            self._send(peer, ctx.view.state.height, [commit])
-        self._followers.clear()
-
-    def add_follower(self, peer: PeerId) -> None:
-        """It takes no part in my height, so nothing else would tell it of the next block."""
-        self._followers.add(peer)
+    def saved(self, height: int, commit: Commit) -> None:
+        self._saved_height, self._last_saved = height, commit
+        followers, self._followers = self._followers, {}
+        for peer, start in sorted(followers.items()):
+            self.send_commits(peer, start)
 
     def forget(self, peer: PeerId) -> None:
-        self._followers.discard(peer)
+        self._followers.pop(peer, None)
         self._heights.pop(peer, None)
         self._served.pop(peer, None)
         self._ahead.pop(peer, None)
@@ -66,12 +64,10 @@ class Sync:
         """I know of nobody who is ahead."""
         return self._waiting is None
 
-    @property
-    def abreast(self) -> bool:
-        """Most neighbours, when they last said, were not far ahead of where I am."""
-        return (
-            bool(self._heights) and median_low(self._heights.values()) <= self._ctx.view.height + NEAR_BLOCKS
-        )
+    def is_abreast(self, chosen: Collection[PeerId]) -> bool:
+        """Most of these, when they last said, were not far ahead. Callers may be any number of liars."""
+        heights = [height for peer, height in self._heights.items() if peer in chosen]
+        return bool(heights) and median_low(heights) <= self._ctx.view.height + NEAR_BLOCKS
 
     def hear(self, peer: PeerId, height: int) -> None:
         self._heights[peer] = height
@@ -137,17 +133,19 @@ class Sync:
         return urgency
 
     def send_commits(self, peer: PeerId, start: int) -> None:
+        """Now, or once I have saved the first. Newcomers that it seats could go on without its voters."""
         ctx = self._ctx
-        behind = ctx.view.height - start
 
         def send(commits: list[Commit]) -> None:
             self._reading.discard(peer)
             urgency = self._send(peer, start, commits)
-            if start + len(commits) < ctx.view.height:
+            if start + len(commits) <= self._saved_height:
                 self.say("tell", [peer], urgency)
 
-        if behind == 1 and self._recent:
-            send([self._recent])
+        if start > self._saved_height:
+            self._followers[peer] = start
+        elif start == self._saved_height and self._last_saved:
+            send([self._last_saved])
         elif peer not in self._reading:
             self._reading.add(peer)
             ctx.forever.run(ReadCommits(max(start, 1)), send)
