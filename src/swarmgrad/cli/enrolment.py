@@ -6,7 +6,6 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from swarmgrad.cli.terminal import say
 from swarmgrad.errors import UserError
 from swarmgrad.node import addresses, capacity
 from swarmgrad.node.bootstrap import fetch_run
@@ -18,6 +17,7 @@ from swarmgrad.protocol.run import Run, decode_run
 from swarmgrad.tasks.custom import import_factory
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.registry import BUILT_IN
+from swarmgrad.terminal import say
 
 _LIBRARIES = {"text": ("torch",), "hf": ("transformers", "torch")}
 _PLACES = {"machine": "this machine", "private": "a private network", "internet": "the internet"}

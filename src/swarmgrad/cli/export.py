@@ -12,11 +12,11 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
 from swarmgrad.cli.options import add_folder
-from swarmgrad.cli.terminal import say
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.offline import Reader
 from swarmgrad.node.packs import sync_directory
+from swarmgrad.terminal import say
 
 
 def configure(parser: ArgumentParser) -> None:

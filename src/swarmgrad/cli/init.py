@@ -5,13 +5,13 @@ from argparse import ArgumentParser, Namespace
 from pathlib import Path
 
 from swarmgrad.cli.options import add_addresses, add_home
-from swarmgrad.cli.terminal import say
 from swarmgrad.errors import UserError
 from swarmgrad.node import addresses, capacity
 from swarmgrad.node.founding import found, settle
 from swarmgrad.node.home import Home, Settings
 from swarmgrad.node.runfile import TEMPLATE, RunFile
 from swarmgrad.protocol.signing import member_of
+from swarmgrad.terminal import say
 
 
 def configure(parser: ArgumentParser) -> None:

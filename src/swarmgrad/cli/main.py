@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.terminal import say
 
 COMMANDS = {
     "local": "train with a whole swarm on this machine",
@@ -60,8 +61,7 @@ def main(words: Sequence[str] | None = None) -> int:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         return 141
     except (UserError, Invalid, OSError) as error:
-        message = "".join(char if char.isprintable() else " " for char in str(error))
-        print(f"swarmgrad: {message}", file=sys.stderr)
+        say(f"swarmgrad: {error}", sys.stderr)
         return 1 if isinstance(error, Invalid) else 2
     except MemoryError:
         print("swarmgrad: out of memory: close other programs, or use a smaller model", file=sys.stderr)

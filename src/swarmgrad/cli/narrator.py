@@ -6,9 +6,9 @@ from collections import deque
 from contextlib import suppress
 from typing import TextIO
 
-from swarmgrad.cli.terminal import inert
 from swarmgrad.node.events import Event
 from swarmgrad.protocol.context import Context
+from swarmgrad.terminal import inert
 
 TERMINAL_SECONDS, LOG_SECONDS = 0.2, 10.0
 REPEAT_SECONDS = 60.0

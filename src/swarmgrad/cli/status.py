@@ -10,10 +10,10 @@ from datetime import timedelta
 import msgspec
 
 from swarmgrad.cli.options import add_folder
-from swarmgrad.cli.terminal import inert
 from swarmgrad.node.home import Home
 from swarmgrad.node.overview.report import Ban, Overview, PeerRow
 from swarmgrad.node.overview.watcher import Watcher
+from swarmgrad.terminal import inert
 
 LISTED_PEERS = 32
 

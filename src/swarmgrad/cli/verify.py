@@ -6,10 +6,10 @@ from itertools import groupby
 from math import isfinite
 
 from swarmgrad.cli.options import add_folder
-from swarmgrad.cli.terminal import say
 from swarmgrad.node.home import Home
 from swarmgrad.node.retrial import Ban
 from swarmgrad.node.verification import verify
+from swarmgrad.terminal import say
 
 
 def configure(parser: ArgumentParser) -> None:

@@ -5,14 +5,10 @@ import sys
 import time
 
 from swarmgrad.lab.watch import Trace
+from swarmgrad.terminal import inert
 
 TERMINAL_SECONDS, LOG_SECONDS = 0.2, 5.0
 RECENT_STEPS = 10
-
-
-def plain(text: str) -> str:
-    """Other peers supply some of these words, which must not be able to drive a terminal."""
-    return "".join(character if character.isprintable() else " " for character in text)
 
 
 class Progress:
@@ -22,7 +18,7 @@ class Progress:
         self._due = 0.0
 
     def say(self, text: str) -> None:
-        print(self._erase + plain(text), flush=True)
+        print(self._erase + inert(text), flush=True)
 
     def show(self) -> None:
         if time.monotonic() < self._due:

@@ -1,10 +1,8 @@
 """A peer's folder: its key, the run file and its own settings."""
 
-import fcntl
 import os
 import secrets
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
@@ -15,7 +13,7 @@ from msgspec import Meta, Struct
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
-from swarmgrad.node.packs import sync_directory
+from swarmgrad.node.packs import lock_directory, sync_directory
 from swarmgrad.protocol.run import Address, Run, decode_run
 
 FORMAT = 1
@@ -111,20 +109,10 @@ class Home:
         except (FileNotFoundError, NotADirectoryError):
             raise UserError(f"{self.path} is not a peer's folder: it has no {path.name}") from None
 
-    @contextmanager
-    def locked(self) -> Iterator[None]:
+    def locked(self) -> AbstractContextManager[None]:
         """Takes the lock that a running peer holds on its packs."""
-        with ExitStack() as held:
-            if self.packs.is_dir():
-                descriptor = os.open(self.packs, os.O_RDONLY)
-                held.callback(os.close, descriptor)
-                try:
-                    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                except BlockingIOError:
-                    raise UserError(
-                        f"a peer is running in {self.path}: stop it, or choose another --home"
-                    ) from None
-            yield
+        taken = f"a peer is running in {self.path}: stop it, or choose another --home"
+        return lock_directory(self.packs, taken) if self.packs.is_dir() else nullcontext()
 
     def create_identity(self, seed: bytes | None = None) -> Identity:
         """Make a key unless there is one."""

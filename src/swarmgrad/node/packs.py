@@ -10,19 +10,20 @@ freeing and allocating their pages and disk blocks at every step.
 """
 
 import errno
+import fcntl
 import os
 import re
 import secrets
 import struct
 import threading
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob, derive
-from swarmgrad.errors import Invalid
+from swarmgrad.errors import Invalid, UserError
 
 _MAGIC = b"SGPACK\x00\x01"
 _ENTRY = struct.Struct("<32sQ")
@@ -250,6 +251,20 @@ def sync_directory(directory: Path, files: Iterable[Path] = ()) -> None:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+@contextmanager
+def lock_directory(directory: Path, complaint: str) -> Iterator[None]:
+    """Hold `directory` against other processes, or raise `complaint` if one holds it."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise UserError(complaint) from None
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def _load(path: Path) -> _Pack:

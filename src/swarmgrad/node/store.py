@@ -1,14 +1,12 @@
 """Everything that a peer keeps on disk: records in SQLite, and tensors in pack files."""
 
-import fcntl
-import os
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node.packs import Packs, sync_directory
+from swarmgrad.node.packs import Packs, lock_directory, sync_directory
 from swarmgrad.node.records import Records, move_aside
 
 DATABASE = "ledger.sqlite"
@@ -35,7 +33,9 @@ class Store:
                 self._records = Records(database, readonly=True)
             else:
                 _make_directory(packs)
-                opened.callback(os.close, _lock(packs))
+                # Two processes that shared a store would vote twice and sweep away each other's packs.
+                taken = f"another peer is using {directory}: stop it or choose another directory"
+                opened.enter_context(lock_directory(packs, taken))
                 self._records = _open_or_begin_again(database)
             opened.callback(self._records.close)
             self._packs = Packs(packs, readonly)
@@ -123,19 +123,6 @@ def _make_directory(directory: Path) -> None:
         _make_directory(directory.parent)
         directory.mkdir(exist_ok=True)
         sync_directory(directory.parent)
-
-
-def _lock(packs: Path) -> int:
-    """Two processes that shared a store would vote twice and sweep away each other's packs."""
-    descriptor = os.open(packs, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        os.close(descriptor)
-        raise UserError(
-            f"another peer is using {packs.parent}: stop it or choose another directory"
-        ) from None
-    return descriptor
 
 
 def _open_or_begin_again(database: Path) -> Records:

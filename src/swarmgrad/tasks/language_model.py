@@ -10,6 +10,7 @@ from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.corpus import Corpus, Windows
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.torch_task import Batch, Model, TorchTask
+from swarmgrad.terminal import inert
 
 HELD_OUT_BATCHES = 8
 TEMPERATURE = 0.6
@@ -56,4 +57,4 @@ class LanguageModelTask(TorchTask[Model]):
 
 def printable(text: str) -> str:
     """Strangers shaped the model, so what it writes must not be able to drive a terminal."""
-    return "".join(character if character.isprintable() or character == "\n" else " " for character in text)
+    return "\n".join(map(inert, text.split("\n")))
