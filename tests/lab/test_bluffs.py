@@ -67,19 +67,32 @@ def test_a_paused_swarm_gossips_only_a_few_moves_of_each_peer():
         assert 0 < sum(host is honest for host, _, _ in notices) <= 2 * MOVES_PER_HEIGHT
 
 
+def add_mirages(swarm, count):
+    for _ in range(count):
+        parts = parts_for(BLUFF + "Mirage", first_step=1, settings={}, allies=[])
+        swarm.join(Profile(parts=parts), invited=False)
+
+
 def test_strangers_that_claim_to_be_far_ahead_do_not_keep_a_peer_from_its_seat():
     swarm = WatchedSwarm(5, rules={"absence_blocks": 16})
     swarm.crash(absent := swarm.hosts[4])
     swarm.advance(22)
-    for _ in range(6):
-        swarm.join(
-            Profile(parts=parts_for(BLUFF + "Mirage", first_step=1, settings={}, allies=[])), invited=False
-        )
+    add_mirages(swarm, 16)
     swarm.partition([4], range(4))
     swarm.start(absent)
     swarm.wait(3)
     swarm.heal()
     assert swarm.run_until(lambda: swarm.contributed(absent) and absent.peer.ctx.view.height > 30, 20)
+
+
+def test_strangers_do_not_keep_peers_from_fetching_a_commit_that_its_leader_withheld():
+    seconds = []
+    for strangers in 0, 60:
+        swarm = WatchedSwarm(7, hostile=[6], attack="stall")
+        swarm.advance(3)
+        add_mirages(swarm, strangers)
+        seconds.append(swarm.advance(60))
+    assert seconds[1] < 1.5 * seconds[0]
 
 
 def test_half_a_column_that_says_it_sits_out_is_redrawn():

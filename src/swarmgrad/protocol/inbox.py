@@ -73,7 +73,7 @@ class Inbox:
                 taking_part = height is not None
                 if self._commit(message.commits[ctx.view.height - message.start :]):
                     self._sync.answered(sender)
-                    if not taking_part and self._sync.level:
+                    if not taking_part and not self._sync.is_ahead(sender):
                         self._sync.say("follow", [sender])
                 elif message.start + len(message.commits) > ctx.view.height:
                     self._neighbourhood.ignored.add(sender)
@@ -105,15 +105,15 @@ class Inbox:
         if sender == self._ctx.me or height < mine:
             return
         decided = isinstance(message, Certified) and message.phase is Phase.COMMIT
+        near = sender in self._neighbourhood.wanted
         if height + decided > mine:
-            self._sync.notice(sender, height + decided)
+            self._sync.notice(sender, height + decided, chosen=near)
         if height <= mine + 1 and sender >= 0:
-            near = sender in self._neighbourhood.wanted
             self._early.keep(self._ctx.view, sender, height, message, blob, near=near)
 
     def _on_status(self, sender: PeerId, status: wire.Status) -> None:
         mine = self._ctx.view.height
-        self._sync.hear(sender, status.height)
+        self._sync.hear(sender, status.height, chosen=sender in self._neighbourhood.wanted)
         if status.mode != "tell" and self._sync.may_reply(sender):
             if status.mode == "hello" or status.height > mine:
                 self._sync.say("tell", [sender])

@@ -25,6 +25,8 @@ class Sync:
         self._saved_height = ctx.view.state.height
         self._last_saved: Commit | None = None
         self._ahead: dict[PeerId, int] = {}
+        self._callers: set[PeerId] = set()
+        """Those that are ahead, they say, and that I did not choose. They may be any number of liars."""
         self._waiting: PeerId | None = None
         self._asked_at = 0.0
         self._timer = ctx.forever.child()
@@ -59,20 +61,18 @@ class Sync:
         if peer == self._waiting:
             self._pursue()
 
-    @property
-    def level(self) -> bool:
-        """I know of nobody who is ahead."""
-        return self._waiting is None
+    def is_ahead(self, peer: PeerId) -> bool:
+        return self._ahead.get(peer, 0) > self._ctx.view.height
 
     def is_abreast(self, chosen: Collection[PeerId]) -> bool:
         """Most of these, when they last said, were not far ahead. Callers may be any number of liars."""
         heights = [height for peer, height in self._heights.items() if peer in chosen]
         return bool(heights) and median_low(heights) <= self._ctx.view.height + NEAR_BLOCKS
 
-    def hear(self, peer: PeerId, height: int) -> None:
+    def hear(self, peer: PeerId, height: int, *, chosen: bool) -> None:
         self._heights[peer] = height
         if height > self._ctx.view.height:
-            self.notice(peer, height)
+            self.notice(peer, height, chosen=chosen)
 
     def refill(self) -> None:
         self._replies.clear()
@@ -83,21 +83,23 @@ class Sync:
         self._replies[account] += 1
         return self._replies[account] <= REPLIES_PER_BEAT
 
-    def notice(self, peer: PeerId, height: int) -> None:
+    def notice(self, peer: PeerId, height: int, *, chosen: bool) -> None:
         """A peer claims to be at a later height. A false claim costs me one request to it."""
         self._ahead[peer] = height
-        if self._waiting is None:
+        (self._callers.discard if chosen else self._callers.add)(peer)
+        if self._waiting is None or (self._waiting in self._callers and self._is_promising(peer)):
             self._pursue()
 
     def _pursue(self) -> None:
         ctx = self._ctx
         self._timer.close()
-        self._ahead = {
-            p: height for p, height in self._ahead.items() if height > ctx.view.height and p in ctx.links
-        }
-        self._waiting = None
-        if self._ahead:
-            peer = min(ctx.random.sample(sorted(self._ahead), min(3, len(self._ahead))), key=self._strikes)
+        self._ahead = {p: height for p, height in self._ahead.items() if self.is_ahead(p) and p in ctx.links}
+        self._callers &= self._ahead.keys()
+        self._waiting, sources = None, sorted(self._ahead)
+        if any(map(self._is_promising, sources)):
+            sources = [peer for peer in sources if peer not in self._callers]
+        if sources:
+            peer = min(ctx.random.sample(sources, min(3, len(sources))), key=self._strikes)
             self._waiting = peer
             self.say("ask", [peer])
             self._timer = ctx.forever.child()
@@ -107,11 +109,15 @@ class Sync:
                 max(2 * usual, min(RETRY_SECONDS, ctx.step_seconds)), lambda: self._abandon(peer)
             )
 
+    def _is_promising(self, peer: PeerId) -> bool:
+        return peer not in self._callers and not self._strikes(peer)
+
     def _strikes(self, peer: PeerId) -> int:
         return self._ctx.strikes["sync", peer]
 
     def _abandon(self, peer: PeerId) -> None:
-        self._ctx.strikes["sync", peer] += 1
+        if self.is_ahead(peer):
+            self._ctx.strikes["sync", peer] += 1
         self._ahead.pop(peer, None)
         self._pursue()
 

@@ -1,7 +1,6 @@
 """Attacks that made an honest peer act on their word. journal/third-protocol-review.md has the figures."""
 
 from collections.abc import Iterable
-from dataclasses import replace
 from typing import ClassVar
 
 from msgspec import structs
@@ -59,18 +58,13 @@ class Truant(_Caller):
 
 
 class Mirage(_Caller):
-    """Tells peers without a seat that it is far ahead, so that they never feel ready to ask for one."""
+    """Tells everybody that it is far ahead, and hands out nothing. It needs no seat."""
 
     def act(self) -> None:
-        self.send(self._unseated(), Status("tell", FOR_EVER))
-
-    def _unseated(self) -> list[PeerId]:
-        return [peer for peer in self.victims if peer not in self.ctx.view.grid.place]
+        self.send(self.victims, Status("tell", FOR_EVER))
 
     def sends(self, send: Send) -> Iterable[Send]:
-        if isinstance(send.message, Status):
-            send = replace(send, to=[peer for peer in send.to if peer not in self._unseated()])
-        return [send]
+        return [send] if isinstance(send.message, Status) and send.message.mode == "ask" else []
 
 
 class Doorstop(TwoVersions):
