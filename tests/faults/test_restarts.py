@@ -5,6 +5,7 @@ import gc
 import pytest
 
 from swarmgrad.lab.fakes import MemoryStore
+from swarmgrad.lab.promises import stored_promises
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
@@ -176,3 +177,35 @@ def test_newcomers_do_not_go_on_from_a_block_that_its_only_voter_has_not_saved()
     swarm.wait(1)
     swarm.heal()
     swarm.advance(5, [founder, *newcomers])
+
+
+def test_a_peer_that_rebuilds_its_model_vouches_for_no_round_that_is_not_on_its_disk():
+    swarm = WatchedSwarm(10)
+    swarm.advance(3, swarm.hosts)
+    victim = swarm.hosts[0]
+    swarm.checker.corrupted.add(0)
+    victim.engine.model.arrays[1][0] += 1
+    height = swarm.checker.view.height + 1
+    assert swarm.run_until(lambda: victim.store.height() == height - 1, 5)
+    leaders = [swarm.hosts[swarm.checker.view.leader(round)] for round in range(3)]
+    assert victim not in leaders
+    victim.profile.disk_seconds = 5
+    swarm.crash(leaders[0])
+    swarm.crash(leaders[1])
+
+    def check(host, _):
+        if host is victim and (status := victim.peer._status()).height == height:
+            kept = stored_promises(victim)
+            assert status.saved_round <= (kept.round if kept.height == height else 0)
+
+    swarm.observers.append(check)
+    swarm.advance(3)
+    assert swarm.noted("rebuilding", victim)
+
+
+def test_a_peer_that_polls_distant_voters_takes_up_their_pace():
+    swarm = WatchedSwarm(60, rules={"mesh_peers": 4})
+    normal = swarm.advance(4) / 4
+    swarm.restart([host := swarm.hosts[0]])
+    assert swarm.run_until(lambda: len(swarm.noted("resumed", host)) == 2, 10)
+    assert normal / 2 < host.peer.ctx.step_seconds < 2 * normal

@@ -36,15 +36,11 @@ class Agreement:
         on_commit: Callable[[Commit], None],
     ) -> None:
         """`acceptable` holds the checks that need my model and my disk. It is asked at each `review`."""
-        self._stage, self._acceptable, self._on_change, self._on_commit = (
-            stage,
-            acceptable,
-            on_change,
-            on_commit,
-        )
+        self._stage, self._acceptable = stage, acceptable
+        self._on_change, self._on_commit = on_change, on_commit
         if promises is None or promises.height != stage.height:
             promises = Promises(stage.height)
-        stage.round = self.saved_round = promises.round
+        stage.round, self.saved_round = promises.round, 0
         self._doubt, self._wish_due = doubt, -1
         self._prevoted, self._precommitted = promises.prevoted, promises.precommitted
         self.entry, self.lock = promises.entry, promises.lock
@@ -55,6 +51,9 @@ class Agreement:
         self.decided: Certified | None = None
         self.divided_round = -1
         """The last round whose leader has proposed two blocks."""
+        if promises.round:
+            # After a rebuild these promises come from memory, and their write may have been dropped.
+            self._save(lambda: None)
 
     @property
     def promises(self) -> Promises:
