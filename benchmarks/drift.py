@@ -1,6 +1,6 @@
 """How far can 15% of colluders drag the model with a small bias, and how many lies does each get committed?
 
-    python benchmarks/drift.py curves --plot docs/drift.png
+    python benchmarks/drift.py curves --seeds 4 --plot docs/drift.png
     python benchmarks/drift.py lies --peers 100 --starts together alone sacrifice --trials 40
     python benchmarks/drift.py inexact --text TEXT --steps 2000
 
@@ -85,7 +85,7 @@ def lies_of(store: Store, begins: list[int]) -> list[int]:
     return [lies[peer] for peer, begin in enumerate(begins) if begin != NEVER]
 
 
-def curve(bias: float, audited: bool, peers: int, steps: int) -> dict[str, Any]:
+def curve(bias: float, audited: bool, peers: int, steps: int, seed: int) -> dict[str, Any]:
     """The distance moved along the attackers' direction, and along a typical one, every 10 steps."""
     begins, points = [FIRST_LIE] * (peers * HOSTILE_PERCENT // 100), []
     measure = evidence.measure if audited else lambda *_: 0.0
@@ -95,7 +95,7 @@ def curve(bias: float, audited: bool, peers: int, steps: int) -> dict[str, Any]:
         patch.multiple(auditor, FRUGAL_VOTERS=0, SAFE_DUTY=0),
         patch.object(evidence, "measure", measure),
     ):
-        simulation = Simulation(swarm(peers, begins, bias), seed=1, steps=steps, options=FLAT_BOWL)
+        simulation = Simulation(swarm(peers, begins, bias), seed=seed, steps=steps, options=FLAT_BOWL)
         witness, direction = simulation.hosts[-1], drift_direction(simulation.run)
         for step in range(10, steps + 1, 10):
             if not simulation.run_until(lambda step=step: simulation.step_of(witness) >= step, 600):
@@ -104,7 +104,8 @@ def curve(bias: float, audited: bool, peers: int, steps: int) -> dict[str, Any]:
             along = -float(moved @ direction)
             points.append((step, along, float(np.std(moved + along * direction))))
             simulation.notes.clear()
-    return {"bias": bias, "audited": audited, "lies": lies_of(witness.store, begins), "points": points}
+    lies = lies_of(witness.store, begins)
+    return {"bias": bias, "audited": audited, "seed": seed, "lies": lies, "points": points}
 
 
 def plot(curves: list[dict[str, Any]], path: Path) -> None:
@@ -116,7 +117,7 @@ def plot(curves: list[dict[str, Any]], path: Path) -> None:
             steps, along, chance = np.array(found["points"]).T
             name, colour = ("swarmgrad", "tab:blue") if found["audited"] else ("clipping alone", "tab:red")
             axes.plot(steps, along, colour, label=name)
-            if found["audited"]:
+            if found["audited"] and found["seed"] == 1:
                 axes.fill_between(steps, -2 * chance, 2 * chance, color="0.88", label="chance (2 s.d.)")
         axes.set_yscale("symlog", linthresh=10)
         axes.set(title=f"bias: {bias:.1%} of the noise".replace(".0%", "%"), xlabel="step")
@@ -242,6 +243,7 @@ def main() -> None:
     )
     parser.add_argument("--trials", type=int, default=20)
     parser.add_argument("--seed", type=int, default=0, help="lies: of the first trial")
+    parser.add_argument("--seeds", type=int, default=1, help="curves: draws of the largest bias with audits")
     parser.add_argument("--gap", type=int, default=40, help="lies: steps between liars that start in turn")
     parser.add_argument("--slices", type=int, default=0, help="lies: lie in only this many slices")
     parser.add_argument("--busy", action="store_true", help="lies: gradients take most of each step")
@@ -260,7 +262,9 @@ def main() -> None:
                 ]
                 print(summarize(list(pool.map(count_lies, trials))), flush=True)
             return
-        cases = [(bias, audited, args.peers, args.steps) for bias in BIASES for audited in (True, False)]
+        size = args.peers, args.steps
+        cases = [(bias, audited, *size, 1) for bias in BIASES for audited in (True, False)]
+        cases += [(BIASES[0], True, *size, seed) for seed in range(2, args.seeds + 1)]
         curves = list(pool.map(curve, *zip(*cases, strict=True)))
     for found in curves:
         print(json.dumps({**found, "points": np.round(found["points"], 2).tolist()}))
