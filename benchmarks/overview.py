@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.node.history import SNAPSHOT, commits, latest_view
 from swarmgrad.node.home import Home
+from swarmgrad.node.overview.chain import REPLAY_BLOCKS
 from swarmgrad.node.overview.watcher import Watcher
 from swarmgrad.node.store import Store
 from swarmgrad.protocol import ledger
@@ -47,6 +48,10 @@ def main() -> None:
     parser.add_argument("home", type=Path)
     parser.add_argument("--blocks", type=int, default=100_000)
     arguments = parser.parse_args()
+    if arguments.blocks <= 2 * REPLAY_BLOCKS:
+        parser.error(
+            f"give over {2 * REPLAY_BLOCKS} blocks: a short ledger is replayed, and copies fail that"
+        )
     with tempfile.TemporaryDirectory() as folder:
         pad(Home(arguments.home), home := Home(Path(folder)), arguments.blocks)
         for name in ("ledger.sqlite", "events.jsonl"):

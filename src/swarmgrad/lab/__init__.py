@@ -9,6 +9,7 @@ On real processes, as `swarmgrad local` does:
 In one process, on a seeded clock:
     simulator, hosts, wires, fakes          the machines, their network, signatures and disks
     schedules, mishaps, promises            random faults, and a check of each promise under them
+    watched                                 a swarm under that check, for faults that a test scripts
 
 For both:
     attacks, drill                          hostile peers, and one for an organizer's own run

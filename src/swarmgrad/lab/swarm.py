@@ -1,7 +1,6 @@
 """A lab run's folder: founding it, and making each peer's home ready to start."""
 
 import argparse
-import fcntl
 import os
 import secrets
 import shutil
@@ -23,7 +22,7 @@ from swarmgrad.lab.process import Role
 from swarmgrad.lab.sites import Site
 from swarmgrad.node.founding import Charter, found, settle
 from swarmgrad.node.home import Contact, Home, Pass, Settings, write_durably
-from swarmgrad.node.packs import sync_directory
+from swarmgrad.node.packs import lock_directory, sync_directory
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.run import Run
 from swarmgrad.protocol.signing import Domain, member_of
@@ -183,15 +182,10 @@ def _locked(folder: Path) -> Iterator[None]:
         raise UserError(f"{folder} is a file: give a folder as --dir")
     made = [path for path in (folder, *folder.parents) if not path.exists()]
     folder.mkdir(parents=True, exist_ok=True)
-    descriptor = os.open(folder, os.O_RDONLY)
     try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise UserError(f"a swarm is running in {folder}: stop it, or give another --dir") from None
-        yield
+        with lock_directory(folder, f"a swarm is running in {folder}: stop it, or give another --dir"):
+            yield
     finally:
-        os.close(descriptor)
         with suppress(OSError):
             for path in made:
                 path.rmdir()
