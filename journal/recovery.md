@@ -40,7 +40,8 @@ its holder wishes to leave it, and the mark of a loss lasts until the doubtful h
 
 A peer that is merely behind cannot tell itself from an old copy, so it is fenced too. That is the usual state
 of half the swarm after a power cut, and rounds lost to timeouts would make every such restart slow. So a peer
-says which rounds it sits out, and when those and the dead leave no quorum, everybody wishes at once.
+says which rounds it sits out, and when those and the dead leave no quorum, everybody wishes at once. Liars
+can say so too, which is why [only a certain failure counts](third-protocol-review.md#what-worked).
 
 A peer that is behind still counts as a witness. If it did not, two-thirds coming back would not be enough.
 The price is that an old copy uses up one voter of slack. The schedules allow one at a time.
@@ -85,6 +86,7 @@ handshakes. Replaying before the `started` event would have improved the figure 
 A start also hashed every pack and read every block. Nothing depended on that, since every read checks its hash:
 it only heals the folder. A patrol in the background alone would let a short run end with its damage still
 there. So a start checks the newest packs, and all of them if one is bad, and the patrol does the rest.
+At commit a034bc2, opening a store took 0.02 CPU seconds with 100 MB in it or with 1 GB, and 0.35 s more for 10,000 packs.
 
 ## Hangs
 
@@ -110,5 +112,8 @@ count against its inputs.
 - Peers that lose power leave their links open for 14 s (10 in the simulator), and gathers need two strikes each to drop
   them. A tenth of 100 peers lost that way cost 3.4 to 5.8 steps, against under 1 for a kill.
 - Timeouts can stay long after a fault. The slowest schedules take about 100 s to heal, against a median of 2 s.
+- A small swarm loses rounds while some of its voters are dead. Of 10 simulated peers, none dead cost no round in 400
+  steps. In the 60 steps after a death, one dead peer made 1 to 3 blocks late. Three made 2 to 6 late, or over 20
+  with gradients of 3 s, where a step then took 8 to 11 s on average.
 - A start still reads each pack's index, at 35 microseconds a pack. Loading them lazily would need every reader
   to tell "absent" from "not yet known".

@@ -3,8 +3,6 @@
 from collections.abc import Callable, Iterable
 from statistics import median
 
-from msgspec.structs import replace
-
 from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.messages import Poll, Routed, Standing, Status
@@ -37,7 +35,7 @@ class Census:
 
     def answer(self, sender: PeerId, poll: Signed) -> None:
         """The answer starts back the way that the poll came, which is known to work."""
-        ctx, status = self._ctx, replace(self._status(), step_seconds=self._ctx.step_seconds)
+        ctx, status = self._ctx, self._status()
         signed = ctx.sign(Standing(status.height, poll.nonce, status))
         ctx.send([sender], signed if sender == poll.signer else Routed(poll.signer, signed, detour=True))
 

@@ -166,9 +166,8 @@ class Peer:
             return self._height.status()
         promises, height = self._promises, self.ctx.view.height
         kept = (promises.entry, promises.lock) if promises and promises.height == height else ()
-        return wire.Status(
-            "tell", height, proofs=tuple(proof for proof in kept if proof), blank=self._recovery.blank
-        )
+        proofs, seconds = tuple(proof for proof in kept if proof), self.ctx.step_seconds
+        return wire.Status("tell", height, proofs=proofs, blank=self._recovery.blank, step_seconds=seconds)
 
     def _reconsider(self) -> None:
         if self._height:

@@ -23,6 +23,7 @@ def status(stage: Stage, agreement: Agreement, plan: SignedPlan | None, recovery
         lacks_block=agreement.lacks_block,
         saved_round=-1 if recovery.forgetful else agreement.saved_round,
         muted_through=recovery.muted_through,
+        step_seconds=stage.ctx.step_seconds,
     )
 
 

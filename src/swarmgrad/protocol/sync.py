@@ -44,8 +44,7 @@ class Sync:
         peers: list[PeerId],
         urgency: Urgency = "control",
     ) -> None:
-        status = replace(self._status(), mode=mode, step_seconds=self._ctx.step_seconds)
-        self._ctx.send(peers, status, urgency=urgency)
+        self._ctx.send(peers, replace(self._status(), mode=mode), urgency=urgency)
 
     def saved(self, height: int, commit: Commit) -> None:
         self._saved_height, self._last_saved = height, commit
