@@ -80,19 +80,19 @@ class Auditor:
     @property
     def _drawn(self) -> bool:
         stage, me = self._stage, self._stage.ctx.me
-        return me in stage.grid.voters and stage.view.is_drawn(me, self._ticket, stage.round)
+        return me in stage.grid.voters and stage.view.is_drawn(me, self._ticket, stage.setbacks)
 
     @property
     def may_overrun(self) -> bool:
         """I may compute more than one gradient. A failed round may have lacked nothing but audits."""
-        return not self._thrifty or self._stage.round > (1 if self._slow else 0)
+        return not self._thrifty or self._stage.setbacks > (1 if self._slow else 0)
 
     @property
     def active(self) -> bool:
         view = self._stage.view
-        if self.judging and not self._stage.round and self._stage.ctx.me not in view.on_duty:
+        if self.judging and not self._stage.setbacks and self._stage.ctx.me not in view.on_duty:
             return False
-        spared = len(view.on_duty) >= SAFE_DUTY and not (view.alert or self._stage.round)
+        spared = len(view.on_duty) >= SAFE_DUTY and not (view.alert or self._stage.setbacks)
         return self._volunteering or self._needed or (self.may_overrun and self._drawn and not spared)
 
     @property

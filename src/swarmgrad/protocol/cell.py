@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import X
 from swarmgrad.protocol.auditor import Auditor
 from swarmgrad.protocol.column import Column
 from swarmgrad.protocol.messages import Abstain, Inspect, Push, WantHeader, WantTile
@@ -70,7 +71,7 @@ class Cell:
         stage = self._stage
         match message:
             case Abstain(tiles=True):
-                self.column.gather.excuse(sender)
+                self.column.excuse(sender)
             case Abstain():
                 deserted = self._deserted
                 for owner in self._makers.values():
@@ -84,23 +85,29 @@ class Cell:
             case WantTile() if message.fingerprint in self.column.tiles:
                 in_column = sender in stage.grid.column_members[stage.column]
                 if in_column and self._services.server.allow(sender, message.fingerprint):
-                    self.column.serve(sender, message.fingerprint)
+                    self.column.serve(sender, message.fingerprint, self._services.server.lane(sender))
             case WantHeader() if held := self.column.tiles.get(message.fingerprint):
                 if sender in stage.grid.voters and self._services.server.allow(sender, message.fingerprint):
                     stage.ctx.send([sender], held.signed)
 
     def on_link_down(self, peer: PeerId) -> None:
-        for gather in (self.column.gather, *(owner.gather for owner in self._makers.values())):
-            gather.excuse(peer)
+        for owner in self._makers.values():
+            owner.gather.excuse(peer)
+        if self._stage.training:
+            self.column.excuse(peer)
         self._excuse_unauditable()
 
     def _excuse_unauditable(self) -> None:
         """A tile whose possible auditors are all gone will never be ready, so nobody waits for its owner."""
         stage, grid = self._stage, self._stage.grid
-        if gone := stage.ctx.down.intersection(grid.column_voters[stage.column]):
+        ctx = stage.ctx
+        gone = ctx.down.intersection(grid.column_voters[stage.column])
+        if "e" in X:
+            gone |= {p for p in grid.column_voters[stage.column] if p in ctx.links and (not ctx.is_lively(p) or ctx.strikes["tile", p] >= 5)}
+        if gone:
             for row in grid.tiles[stage.column]:
                 if gone.issuperset(grid.tile_auditors(row, stage.column, stage.view.state.beacon)):
-                    self.column.gather.excuse(grid.owner(row, stage.column))
+                    self.column.excuse(grid.owner(row, stage.column))
 
     def review(self) -> None:
         stage = self._stage

@@ -7,6 +7,7 @@ from statistics import median_low
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol import bitmap
+from swarmgrad.protocol.context import X
 from swarmgrad.protocol.blocks import Signed, SliceResult, require
 from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.evidence import split
@@ -149,17 +150,24 @@ class Column:
             self._compute(self._plan)
         elif self.reported and not self._report_due:
             self._report_due = True
-            stage.scope.after(JITTER_SECONDS + stage.elapsed / 4, self.report)
+            stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, self.report)
         elif self.gather.closed and not self.reported:
             self._report_if_useful()
         self._on_change()
+
+    def excuse(self, owner: PeerId) -> None:
+        """No tile will come from this owner."""
+        self.gather.excuse(owner)
+        if self.gather.exhausted and not self.reported:
+            self.report()
 
     def _report_if_useful(self) -> None:
         """A plan of too few contributors would fail, so while I hold no more I wait for the other tiles."""
         stage = self._stage
         contributors = sum(len(self.tiles[name].tile.inputs) for name in self.ready.values())
         covered = stage.grid.rows_covered(self.ready, stage.column)
-        if contributors >= stage.view.min_contributors or covered >= MOST * stage.grid.rows:
+        enough = contributors >= stage.view.min_contributors or covered >= MOST * stage.grid.rows
+        if enough or self.gather.exhausted:
             self.report()
 
     def report(self) -> None:
@@ -196,13 +204,13 @@ class Column:
         for fingerprint in lacking:
             if peers and (attempt or fingerprint not in coming):
                 ctx.send([ctx.random.choice(peers)], WantTile(stage.height, fingerprint))
-        stage.scope.after(JITTER_SECONDS + stage.elapsed / 4, lambda: self._pull(plan, attempt + 1))
+        stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, lambda: self._pull(plan, attempt + 1))
 
-    def serve(self, peer: PeerId, fingerprint: bytes) -> None:
+    def serve(self, peer: PeerId, fingerprint: bytes, lane) -> None:
         ctx = self._stage.ctx
         if (held := self._attested.get(fingerprint)) and (attestation := self.attestation_of(held)):
             ctx.send([peer], attestation)
-            ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), expires=self._stage.expiry)
+            ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), lane, expires=self._stage.expiry)
 
     def _compute(self, plan: TileList) -> None:
         stage, ctx, key = self._stage, self._stage.ctx, plan_digest(plan)

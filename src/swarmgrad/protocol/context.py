@@ -20,6 +20,8 @@ from swarmgrad.protocol.statements import Statement
 from swarmgrad.protocol.view import View
 
 R = TypeVar("R")
+import os
+X = os.environ.get("X", "")
 NOBODY = PeerId(-1)
 STRIKE, MAX_STRIKES = 2, 6
 """Being late adds this many points and being in time takes one off, so that alternating does not pay."""
@@ -132,6 +134,10 @@ class Context:
 
     def is_lively(self, peer: PeerId) -> bool:
         return peer in self.links and self.heard.get(peer, -2) >= self.view.height - 1
+
+    def has_spoken(self, peer: PeerId) -> bool:
+        """It has sent me something during this height."""
+        return self.heard.get(peer, -1) >= self.view.height
 
     def note(self, event: str, **fields: Any) -> None:
         self.effects.append(Note(event, fields))

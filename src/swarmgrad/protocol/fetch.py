@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import X
 from swarmgrad.protocol.blocks import MAX_BLOCK_BYTES
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.jobs import CHUNK_BYTES, ReadBlobs
@@ -140,6 +141,8 @@ class Fetcher:
             choices = sorted(ctx.links - pull.tried)
             if picky and any(map(self._is_responsive, ctx.links)):
                 choices = [peer for peer in choices if self._is_responsive(peer)]
+        if picky and "a" in X:
+            choices = [peer for peer in choices if ctx.has_spoken(peer)] or choices
         busy = Counter(other.source for pulls in self._pulls.values() for other in pulls if other.scope.open)
         return min(ctx.random.sample(choices, min(3, len(choices))), key=busy.__getitem__, default=None)
 
@@ -172,7 +175,9 @@ class Fetcher:
         return self._patience("bulk", sum(pull.size[-1] for pull in pulls if pull.source is not None))
 
     def _patience(self, kind: str, size: int) -> float:
-        return 0.1 + 3 * self._ctx.pace.typical(kind, 1e-6) * (size + ROUND_TRIP_BYTES)
+        pace = self._ctx.pace
+        guess = min(1e-6, pace.typical("upload", 1e-6)) if kind == "fetch" and "b" in X else 1e-6
+        return 0.1 + 3 * pace.typical(kind, guess) * (size + ROUND_TRIP_BYTES)
 
 
 class Server:
@@ -184,6 +189,7 @@ class Server:
         self._reading: Counter[PeerId] = Counter()
         self._since = 0.0
         self._spent: Counter[PeerId] = Counter()
+        self._hurried: Counter[PeerId] = Counter()
         self._renewed = -1, 0.0
         """The height and the time at which the rations were last renewed."""
 
@@ -201,6 +207,7 @@ class Server:
         if self._renewed[0] != view.height or ctx.now > self._renewed[1] + ctx.step_seconds:
             self._renewed = view.height, ctx.now
             self._spent.clear()
+            self._hurried.clear()
         aggregate = view.grid.columns * view.codec().size("slice")
         return not self._is_rationed(peer) or self._spent[peer] < max(aggregate, CHUNK_BYTES)
 
@@ -210,6 +217,12 @@ class Server:
             self._since = self._ctx.now
         self._served[peer, what] += 1
         return self._served[peer, what] <= REPEATS
+
+    def lane(self, peer: PeerId) -> str:
+        if "k" not in X: return "step"
+        self._has_ration(peer)
+        self._hurried[peer] += 1
+        return "step" if self._hurried[peer] <= (1 if "K" in X else 2) else "background"
 
     def allow_page(self, peer: PeerId, start: int) -> bool:
         """A page of the ledger counts like a blob of the largest size that it may have."""
@@ -223,7 +236,7 @@ class Server:
         def answer(blob: Blob | None, *, fresh: bool) -> None:
             if blob and self._has_ration(sender) and self.allow(sender, digest):
                 self._spent[sender] += blob.size
-                ctx.send([sender], Give(), blob, "step" if fresh else "background")
+                ctx.send([sender], Give(), blob, self.lane(sender) if fresh else "background")
             else:
                 ctx.send([sender], Lack(digest))
 

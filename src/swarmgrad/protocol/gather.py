@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
+from swarmgrad.protocol.context import X
 from swarmgrad.protocol.context import STRIKE, Context, Scope
 from swarmgrad.protocol.run import PeerId
 
@@ -36,12 +37,19 @@ class Gather:
         tardy = sorted((p for p in reachable if p != ctx.me and self._strikes(p) > STRIKE), key=self._strikes)
         self._expected = set(reachable)
         self._missing = set(reachable).difference(tardy[::-1][: (len(reachable) + 1) // 3])
+        if "f" in X:
+            self._missing -= {p for p in tardy if not ctx.is_lively(p)}
         self._others = len(self._missing - {ctx.me})
         scope.after(0, self._review)
 
     @property
     def hopeless(self) -> bool:
         return not (self._missing or self._arrived)
+
+    @property
+    def exhausted(self) -> bool:
+        """Nobody is left who could still arrive."""
+        return self._expected <= self._arrived
 
     def _strikes(self, peer: PeerId) -> int:
         """A stand-in has no record yet of its new row, where the silent owner that it replaces still sits."""
@@ -72,16 +80,20 @@ class Gather:
             return
         waiting = len(self._missing - {self._ctx.me})
         here = 1 - waiting / self._others if self._others else 0
-        tier = (here >= 0.5) + (here >= MOST)
+        tier = (here >= 0.5) + (here >= MOST) + (here >= 0.93 and "g" in X)
         if not self._missing and self._arrived:
             self.close()
         elif tier > self._tier:
             self._tier = tier
-            self._limit(self._slack if tier == 1 else self._slack / 2)
+            self._limit(self._slack / 2 ** (tier - 1))
 
     def _limit(self, slack: float) -> None:
         # A peer that heard of the last commit late has seen little time pass, however slow the links are.
-        delay = JITTER_SECONDS + slack * max(self._ctx.now - self._start, self._ctx.step_seconds / 8)
+        taken = max(self._ctx.now - self._start, self._ctx.step_seconds / 8)
+        computing = min(taken, 8 * self._ctx.pace.typical("gradient", 0))
+        if ("h" in X and self._duty == "tile") or ("i" in X and self._duty == "input"):
+            taken -= computing / 2
+        delay = JITTER_SECONDS + slack * taken
         if self._deadline is None or self._ctx.now + delay < self._deadline:
             self._deadline = self._ctx.now + delay
             self._scope.after(delay, self.close)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import cases, evidence, juries, ledger
+from swarmgrad.protocol.context import X
 from swarmgrad.protocol.agreement import Agreement, prevote_phase
 from swarmgrad.protocol.blocks import Block, Certificate, Entry, Finding, Phase, Signed, Verdict, Work, encode
 from swarmgrad.protocol.gather import JITTER_SECONDS
@@ -179,10 +180,13 @@ class Leader:
             elif audits := self._audits():
                 self._propose(Work(stage.view.radius, slices, audits), entries)
         elif self.planner.is_thin(self._keys):
-            # Only a new height can help, so nobody should wait out the rounds that lead to one.
-            if stage.round < ledger.REDRAW_ROUND:
-                self.resign()
-            self.give_up()
+            self._abandon()
+
+    def _abandon(self) -> None:
+        """Only a new height can help, so nobody should wait out the rounds that lead to one."""
+        if self._stage.round < ledger.REDRAW_ROUND:
+            self.resign()
+        self.give_up()
 
     def _reconsider(self) -> None:
         """An accusation often comes just after the proposal. I then leave the step to a successor's veto."""
@@ -215,6 +219,8 @@ class Leader:
         if columns:
             self._planned, self._keys = stage.round, [plan_digest(tiles) for tiles in columns]
             stage.ctx.send([stage.ctx.me], stage.ctx.sign(Plan(stage.height, stage.round, columns)))
+        elif self.planner.is_bare:
+            self._abandon()
 
     def _audits(self) -> tuple[Signed, ...]:
         """The notes that the block needs. I give more audits than that a moment, as one may stop the step."""

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable
 
+from swarmgrad.protocol.context import X
 from swarmgrad.protocol.agreement import Agreement
 from swarmgrad.protocol.leader import idle_seconds
 from swarmgrad.protocol.ledger import REDRAW_ROUND
@@ -107,7 +108,7 @@ class Pacemaker:
         failed = ctx.strikes["leader", leader]
         unseen = failed > 0 and stage.view.state.seen[leader] <= failed < stage.height
         silent = unseen and leader != ctx.me and not ctx.is_lively(leader)
-        return self._lost(leader) or (stage.round == 0 and silent)
+        return self._lost(leader) or (stage.round == 0 and (silent or stage.skips))
 
     def check_round(self, sitting_out: set[PeerId], *, forfeit: bool) -> None:
         """A round that cannot succeed gets no timeout: its leader, a column or a quorum is missing."""

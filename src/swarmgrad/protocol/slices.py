@@ -3,6 +3,7 @@
 from collections import Counter
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import X
 from swarmgrad.protocol.gather import JITTER_SECONDS
 from swarmgrad.protocol.messages import Offer, Push
 from swarmgrad.protocol.run import PeerId
@@ -43,10 +44,11 @@ class Slices:
         # Without links into that column, my own column is next best: each member has it from another row.
         sources = makers if len(makers) > 1 else grid.column_members[stage.column]
         if column == stage.column:
-            return sources, JITTER_SECONDS + stage.elapsed / 2
+            return sources, JITTER_SECONDS + stage.exchanging / 2
         unreliable = not ctx.is_lively(owner) or ctx.is_tardy("push", owner)
+        unreliable |= "d" in X and not ctx.has_spoken(owner)
         ctx.strike("push", owner)
         self._awaited.add(column)
         if unreliable or self.offers.get(column, digest) != digest:
             return sources, 0
-        return sources, JITTER_SECONDS + stage.elapsed / (2 if column in self.offers else 3)
+        return sources, JITTER_SECONDS + stage.exchanging / (2 if column in self.offers else 3)

@@ -2,9 +2,11 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
+from functools import cached_property
 from typing import Literal
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import X
 from swarmgrad.protocol.blocks import Block, Entry, Equivocation, Signed, encode
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Expire
@@ -64,9 +66,26 @@ class Stage:
         """The next leader. Votes speak for themselves, so it can certify them for a leader that does not."""
         return self.view.leader(self.round + 1)
 
+    @cached_property
+    def skips(self) -> bool:
+        first = self.view.leader(0)
+        return "l" in X and self.training and first in self.view.state.resting and self.view.leader(1) not in self.view.state.resting
+
+    @property
+    def setbacks(self) -> int:
+        return max(0, self.round - self.skips)
+
     @property
     def elapsed(self) -> float:
         return self.ctx.now - self.started
+
+    @property
+    def exchanging(self) -> float:
+        """The part of `elapsed` that went on messages, which is what says how long another one may take."""
+        if "c" not in X:
+            return self.elapsed
+        computing = FULL_EFFORT * self.ctx.pace.typical("gradient", 0)
+        return self.elapsed - min(computing, self.marks.get("inputs", 0))
 
     @property
     def doomed(self) -> bool:
@@ -135,6 +154,9 @@ class Stage:
             self._report(signed, detour=detour)
 
     def _report(self, signed: Signed, *, detour: bool) -> None:
+        ctx = self.ctx
+        if "j" in X and self.leader != ctx.me and self.leader not in ctx.links:
+            detour = detour or not any(map(ctx.has_spoken, self.grid.relays(ctx.me, self.leader)))
         self.router.to(self.leader, signed, detour=detour)
         if self.overdue_round == self.round and self.deputy != self.leader:
             self.router.to(self.deputy, signed)

@@ -1,6 +1,8 @@
 """An owner's duty: clip one or two rows' inputs into a tile, have it audited, and hand it to the column."""
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import X
+from swarmgrad.protocol import fetch
 from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.cases import CHALLENGE_BLOCKS
 from swarmgrad.protocol.gather import JITTER_SECONDS, Gather
@@ -81,7 +83,7 @@ class TileOwner:
         auditor = min(untried, key=self._unreliability)
         self._asked[auditor] = ctx.now
         stage.post([auditor], Inspect(stage.height, tile), bundle)
-        patience = JITTER_SECONDS + 2 * ctx.pace.typical("attest", stage.elapsed)
+        patience = JITTER_SECONDS + 2 * ctx.pace.typical("attest", stage.exchanging)
         stage.scope.after(patience, lambda: self._ask_auditor(tile, bundle))
 
     def _unreliability(self, peer: PeerId) -> tuple[bool, int]:
@@ -97,6 +99,7 @@ class TileOwner:
             if not self._attested:
                 self._attested = True
                 ctx.pace.record("attest", ctx.now - self._asked[signed.signer])
+                ctx.pace.record("upload", (ctx.now - self._asked[signed.signer]) / (stage.codec.size("input") + fetch.ROUND_TRIP_BYTES))
                 members = stage.grid.column_members[stage.column]
                 # To myself as well: the auditor may have used up its own room in my column with false ones.
                 stage.post(members, signed)
