@@ -21,14 +21,14 @@ from home_links import DELAY_MS, RATE_MBIT
 
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.lab.simulator import Profile
-from swarmgrad.protocol import bitmap, column, fetch, tiles
+from swarmgrad.protocol import bitmap, column, fetch, serving, tiles
 
 CALM = "calm"
 ATTACKS = [CALM, "silent", "lurk", "selective", "last-moment", "idle", "unpunishable"]
 FLOATS = 2000
 SIZES = [
     (tiles, "SMALL_TILE_BYTES"), (column, "SMALL_SLICE_BYTES"),
-    (fetch, "ROUND_TRIP_BYTES"), (fetch, "CHUNK_BYTES"),
+    (fetch, "ROUND_TRIP_BYTES"), (serving, "CHUNK_BYTES"),
 ]  # fmt: skip
 
 

@@ -10,9 +10,9 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.blocks import Phase
-from swarmgrad.protocol.fetch import Server
 from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.messages import Status
+from swarmgrad.protocol.serving import Server
 from swarmgrad.protocol.statements import Certified, Vote
 
 

@@ -3,8 +3,8 @@
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Options
 from swarmgrad.protocol.effects import Perform
-from swarmgrad.protocol.fetch import REPEATS, Server
 from swarmgrad.protocol.messages import Give
+from swarmgrad.protocol.serving import REPEATS, Server
 
 BLOB = Blob.of(b"a slice")
 

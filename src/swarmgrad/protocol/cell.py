@@ -3,7 +3,6 @@
 from collections.abc import Callable
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.context import X
 from swarmgrad.protocol.auditor import Auditor
 from swarmgrad.protocol.column import Column
 from swarmgrad.protocol.messages import Abstain, Inspect, Push, WantHeader, WantTile
@@ -44,7 +43,7 @@ class Cell:
         auditing, pressed = self.auditor.replaces_gradient, stage.training and self.auditor.pressed
         judging = juror.plan(pressed=pressed, auditing=auditing)
         if stage.training:
-            self._excuse_unauditable()
+            self.column.write_off()
             contributor.begin(stage, auditing or judging, self._contributed)
         juror.work()
         self.auditor.judging = pressed and juror.busy and not auditing
@@ -71,7 +70,8 @@ class Cell:
         stage = self._stage
         match message:
             case Abstain(tiles=True):
-                self.column.excuse(sender)
+                if stage.training:
+                    self.column.excuse(sender)
             case Abstain():
                 deserted = self._deserted
                 for owner in self._makers.values():
@@ -95,19 +95,7 @@ class Cell:
             owner.gather.excuse(peer)
         if self._stage.training:
             self.column.excuse(peer)
-        self._excuse_unauditable()
-
-    def _excuse_unauditable(self) -> None:
-        """A tile whose possible auditors are all gone will never be ready, so nobody waits for its owner."""
-        stage, grid = self._stage, self._stage.grid
-        ctx = stage.ctx
-        gone = ctx.down.intersection(grid.column_voters[stage.column])
-        if "e" in X:
-            gone |= {p for p in grid.column_voters[stage.column] if p in ctx.links and (not ctx.is_lively(p) or ctx.strikes["tile", p] >= 5)}
-        if gone:
-            for row in grid.tiles[stage.column]:
-                if gone.issuperset(grid.tile_auditors(row, stage.column, stage.view.state.beacon)):
-                    self.column.excuse(grid.owner(row, stage.column))
+            self.column.write_off()
 
     def review(self) -> None:
         stage = self._stage
@@ -116,7 +104,7 @@ class Cell:
             if self.column.gather.closed and not self._timed:
                 self._timed = True
                 stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))
-            if not self._hurried and 2 * len(self.column.ready) >= len(stage.grid.tiles[stage.column]):
+            if not self._hurried and self.column.moving_on:
                 self._hurried = True
                 for owner in self._makers.values():
                     owner.gather.hurry()

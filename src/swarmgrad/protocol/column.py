@@ -7,9 +7,9 @@ from statistics import median_low
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol import bitmap
-from swarmgrad.protocol.context import X
 from swarmgrad.protocol.blocks import Signed, SliceResult, require
 from swarmgrad.protocol.court import Court
+from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.evidence import split
 from swarmgrad.protocol.gather import JITTER_SECONDS, MOST, Gather
 from swarmgrad.protocol.jobs import Clipping, ClipSlice
@@ -60,6 +60,8 @@ class Column:
         self._versions: Counter[tuple[str, int]] = Counter()
         self._plan: TileList | None = None
         self._report_due = False
+        self._lost: set[int] = set()
+        """Rows whose tiles nobody waits for."""
         owners = {grid.owner(row, stage.column) for row in range(grid.rows)}
         self.gather = Gather(
             stage.ctx, stage.scope, "tile", sorted(owners), TILE_SLACK, self._report_if_useful
@@ -144,8 +146,7 @@ class Column:
             return
         self._attested[fingerprint] = held
         self.ready.setdefault(held.tile.row, fingerprint)
-        if all(row in self.ready for row in stage.grid.tiles_owned(held.signed.signer)):
-            self.gather.arrive(held.signed.signer)
+        self._account_for(held.signed.signer)
         if self._plan is not None:
             self._compute(self._plan)
         elif self.reported and not self._report_due:
@@ -155,19 +156,42 @@ class Column:
             self._report_if_useful()
         self._on_change()
 
+    def _account_for(self, owner: PeerId) -> None:
+        rows = self._stage.grid.tiles_owned(owner)
+        if all(row in self.ready or row in self._lost for row in rows):
+            self.gather.arrive(owner) if any(row in self.ready for row in rows) else self.excuse(owner)
+
     def excuse(self, owner: PeerId) -> None:
         """No tile will come from this owner."""
         self.gather.excuse(owner)
         if self.gather.exhausted and not self.reported:
             self.report()
 
+    def write_off(self) -> None:
+        """Stop waiting for each tile whose senders, or possible auditors, are all gone."""
+        stage, ctx, grid = self._stage, self._stage.ctx, self._stage.grid
+        gone = ctx.down.union(filter(ctx.is_silent, grid.column_voters[stage.column]))
+        for row in grid.tiles[stage.column] if gone else ():
+            if grid.senders(row, stage.column) <= gone or gone.issuperset(self._auditors(row)):
+                self._lost.add(row)
+                self._account_for(grid.owner(row, stage.column))
+
+    @property
+    def _has_contributors(self) -> bool:
+        inputs = sum(len(self.tiles[name].tile.inputs) for name in self.ready.values())
+        return inputs >= self._stage.view.min_contributors
+
+    @property
+    def moving_on(self) -> bool:
+        """Most of the tiles are here, or half of them are and would do for a step."""
+        surplus = 2 * len(self.ready) - len(self._stage.grid.tiles[self._stage.column])
+        return surplus > 0 or (surplus == 0 and self._has_contributors)
+
     def _report_if_useful(self) -> None:
         """A plan of too few contributors would fail, so while I hold no more I wait for the other tiles."""
         stage = self._stage
-        contributors = sum(len(self.tiles[name].tile.inputs) for name in self.ready.values())
         covered = stage.grid.rows_covered(self.ready, stage.column)
-        enough = contributors >= stage.view.min_contributors or covered >= MOST * stage.grid.rows
-        if enough or self.gather.exhausted:
+        if self._has_contributors or covered >= MOST * stage.grid.rows or self.gather.exhausted:
             self.report()
 
     def report(self) -> None:
@@ -206,11 +230,11 @@ class Column:
                 ctx.send([ctx.random.choice(peers)], WantTile(stage.height, fingerprint))
         stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, lambda: self._pull(plan, attempt + 1))
 
-    def serve(self, peer: PeerId, fingerprint: bytes, lane) -> None:
+    def serve(self, peer: PeerId, fingerprint: bytes, lane: Urgency) -> None:
         ctx = self._stage.ctx
         if (held := self._attested.get(fingerprint)) and (attestation := self.attestation_of(held)):
             ctx.send([peer], attestation)
-            ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), lane, expires=self._stage.expiry)
+            ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), lane, self._stage.expiry)
 
     def _compute(self, plan: TileList) -> None:
         stage, ctx, key = self._stage, self._stage.ctx, plan_digest(plan)

@@ -20,8 +20,6 @@ from swarmgrad.protocol.statements import Statement
 from swarmgrad.protocol.view import View
 
 R = TypeVar("R")
-import os
-X = os.environ.get("X", "")
 NOBODY = PeerId(-1)
 STRIKE, MAX_STRIKES = 2, 6
 """Being late adds this many points and being in time takes one off, so that alternating does not pay."""
@@ -76,6 +74,8 @@ class Context:
         """The height at which each peer last sent me anything."""
         self.strikes: Counter[tuple[str, PeerId]] = Counter()
         """Points against a peer for being late with a duty."""
+        self.failed_leaders: dict[PeerId, int] = {}
+        """The last height at which each peer let a round of its own time out."""
         self.forgers: set[PeerId] = set()
         self.nonce = derive("nonce", options.secret)[:8]
         self.timers: list[tuple[float, int, Scope, Callable[[], None]]] = []
@@ -88,6 +88,11 @@ class Context:
     @property
     def seated(self) -> bool:
         return self.me in self.view.grid.place
+
+    @property
+    def member_links(self) -> set[PeerId]:
+        """Strangers are free, and could outnumber the peers that will answer."""
+        return {peer for peer in self.links if peer >= 0} or self.links
 
     @property
     def step_seconds(self) -> float:
@@ -118,7 +123,8 @@ class Context:
 
     def some_links(self, count: int) -> list[PeerId]:
         """Random linked peers, of which those heard from lately come first."""
-        peers = self.random.sample(sorted(self.links), min(3 * count, len(self.links)))
+        links = sorted(self.member_links if self.seated else self.links)
+        peers = self.random.sample(links, min(3 * count, len(links)))
         return sorted(peers, key=lambda peer: not self.is_lively(peer))[:count]
 
     def strike(self, duty: str, peer: PeerId) -> None:
@@ -136,8 +142,13 @@ class Context:
         return peer in self.links and self.heard.get(peer, -2) >= self.view.height - 1
 
     def has_spoken(self, peer: PeerId) -> bool:
-        """It has sent me something during this height."""
+        """It has sent me something during this very height."""
         return self.heard.get(peer, -1) >= self.view.height
+
+    def is_silent(self, peer: PeerId) -> bool:
+        """A peer without a tile may have nothing to tell me, so it must also have failed in some duty."""
+        failed = self.is_tardy("tile", peer) or peer in self.view.quiet
+        return failed and peer in self.links and not self.is_lively(peer)
 
     def note(self, event: str, **fields: Any) -> None:
         self.effects.append(Note(event, fields))

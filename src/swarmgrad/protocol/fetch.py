@@ -1,24 +1,21 @@
-"""Pulling blobs by digest from whichever peers have them, and serving theirs in turn."""
+"""Pulling blobs by digest from whichever peers have them."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from math import inf
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.context import X
-from swarmgrad.protocol.blocks import MAX_BLOCK_BYTES
 from swarmgrad.protocol.context import Context, Scope
-from swarmgrad.protocol.jobs import CHUNK_BYTES, ReadBlobs
-from swarmgrad.protocol.messages import Give, Lack, Want
+from swarmgrad.protocol.messages import Want
 from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.serving import READS_PER_PEER
 
-REPEATS = 3
-"""How often one peer may have the same blob from me within a minute."""
-READS_PER_PEER = 8
 PICKY_SWEEPS = 4
 """Silent peers are asked in only one of so many sweeps."""
 ROUND_TRIP_BYTES = 1 << 18
 """Added to each size, so that one estimate of seconds for a byte fits small blobs as well as large ones."""
+SLOW_SECONDS_PER_BYTE = 1e-6
 
 
 @dataclass(eq=False)
@@ -30,6 +27,7 @@ class _Pull:
     preferred: Sequence[PeerId]
     exclusive: bool
     bulk: bool
+    givers: set[PeerId] | None
     tried: set[PeerId] = field(default_factory=set)
     source: PeerId | None = None
     asked_at: float = 0
@@ -61,15 +59,17 @@ class Fetcher:
         delay: float = 0,
         exclusive: bool = False,
         bulk: bool = False,
+        givers: set[PeerId] | None = None,
     ) -> None:
         """`delay` lets a blob that is probably on its way arrive. `exclusive` asks only `preferred`.
 
         `bulk` pulls may fill my link, so each is overdue only once there has been time for them all.
+        Whoever answers is added to `givers`.
         """
         sizes = size if isinstance(size, range) else range(size, size + 1)
         if (blob := self._ctx.held(digest)) and blob.size in sizes:
             return then(blob)
-        pull = _Pull(digest, sizes, scope, then, preferred, exclusive, bulk)
+        pull = _Pull(digest, sizes, scope, then, preferred, exclusive, bulk, givers)
         self._pulls.setdefault(digest, []).append(pull)
         return self._retry(pull, delay)
 
@@ -80,16 +80,24 @@ class Fetcher:
         then: Callable[[list[Blob]], None],
         preferred: Sequence[PeerId],
     ) -> None:
-        blobs: dict[bytes, Blob] = {}
-        sizes = dict(wanted)
+        """For blobs that are kept together. Only one is searched for: whoever has that has the rest."""
+        sizes, givers = dict(wanted), set[PeerId]()
+        held = filter(None, map(self._ctx.held, sizes))
+        blobs = {blob.digest: blob for blob in held if blob.size == sizes[blob.digest]}
+        unasked = deque(digest for digest in sizes if digest not in blobs)
+
+        def go_on() -> None:
+            if len(blobs) == len(sizes):
+                then([blobs[digest] for digest, _ in wanted])
+            while unasked and len(sizes) - len(blobs) - len(unasked) < (READS_PER_PEER if givers else 1):
+                digest = unasked.popleft()
+                self.get(digest, sizes[digest], scope, collect, [*sorted(givers), *preferred], givers=givers)
 
         def collect(blob: Blob) -> None:
             blobs[blob.digest] = blob
-            if len(blobs) == len(sizes):
-                then([blobs[digest] for digest, _ in wanted])
+            go_on()
 
-        for digest, size in sizes.items():
-            self.get(digest, size, scope, collect, preferred)
+        go_on()
 
     def arrived(self, sender: PeerId, blob: Blob) -> None:
         for pull in self._pulls.pop(blob.digest, ()):
@@ -101,6 +109,8 @@ class Fetcher:
                 self._ctx.pace.record("bulk" if pull.bulk else "fetch", seconds_per_byte)
                 self._ctx.forgive("fetch", sender, struck=pull.timeouts > 0)
             if pull.scope.open and blob.size in pull.size:
+                if pull.givers is not None:
+                    pull.givers.add(sender)
                 pull.then(blob)
 
     def refused(self, sender: PeerId, digest: bytes | None = None) -> None:
@@ -138,10 +148,10 @@ class Fetcher:
         if picky:
             choices = [peer for peer in choices if self._is_responsive(peer) or self._is_untried(peer)]
         if not choices and not pull.exclusive and len(pull.tried) < len(pull.preferred) + 4:
-            choices = sorted(ctx.links - pull.tried)
+            choices = sorted((ctx.member_links if picky else ctx.links) - pull.tried)
             if picky and any(map(self._is_responsive, ctx.links)):
                 choices = [peer for peer in choices if self._is_responsive(peer)]
-        if picky and "a" in X:
+        if picky:
             choices = [peer for peer in choices if ctx.has_spoken(peer)] or choices
         busy = Counter(other.source for pulls in self._pulls.values() for other in pulls if other.scope.open)
         return min(ctx.random.sample(choices, min(3, len(choices))), key=busy.__getitem__, default=None)
@@ -175,86 +185,9 @@ class Fetcher:
         return self._patience("bulk", sum(pull.size[-1] for pull in pulls if pull.source is not None))
 
     def _patience(self, kind: str, size: int) -> float:
-        pace = self._ctx.pace
-        guess = min(1e-6, pace.typical("upload", 1e-6)) if kind == "fetch" and "b" in X else 1e-6
-        return 0.1 + 3 * pace.typical(kind, guess) * (size + ROUND_TRIP_BYTES)
-
-
-class Server:
-    """Answers requests from memory or disk. Old data goes out behind the step's own traffic."""
-
-    def __init__(self, ctx: Context) -> None:
-        self._ctx = ctx
-        self._served: Counter[tuple[PeerId, bytes]] = Counter()
-        self._reading: Counter[PeerId] = Counter()
-        self._since = 0.0
-        self._spent: Counter[PeerId] = Counter()
-        self._hurried: Counter[PeerId] = Counter()
-        self._renewed = -1, 0.0
-        """The height and the time at which the rations were last renewed."""
-
-    def _is_rationed(self, peer: PeerId) -> bool:
-        """A peer that votes is not catching up, unless it has restarted since, which a newer link shows."""
-        view = self._ctx.view
-        if peer not in view.grid.voters or peer in view.quiet:
-            return False
-        # A vote shows in the block after its own.
-        return view.state.seen[peer] > self._ctx.linked.get(peer, 0) + 1
-
-    def _has_ration(self, peer: PeerId) -> bool:
-        """A rationed peer needs no more of me than about one aggregate a step."""
-        ctx, view = self._ctx, self._ctx.view
-        if self._renewed[0] != view.height or ctx.now > self._renewed[1] + ctx.step_seconds:
-            self._renewed = view.height, ctx.now
-            self._spent.clear()
-            self._hurried.clear()
-        aggregate = view.grid.columns * view.codec().size("slice")
-        return not self._is_rationed(peer) or self._spent[peer] < max(aggregate, CHUNK_BYTES)
-
-    def allow(self, peer: PeerId, what: bytes) -> bool:
-        if self._ctx.now - self._since > 60:
-            self._served.clear()
-            self._since = self._ctx.now
-        self._served[peer, what] += 1
-        return self._served[peer, what] <= REPEATS
-
-    def lane(self, peer: PeerId) -> str:
-        if "k" not in X: return "step"
-        self._has_ration(peer)
-        self._hurried[peer] += 1
-        return "step" if self._hurried[peer] <= (1 if "K" in X else 2) else "background"
-
-    def allow_page(self, peer: PeerId, start: int) -> bool:
-        """A page of the ledger counts like a blob of the largest size that it may have."""
-        allowed = self._has_ration(peer) and self.allow(peer, b"page" + start.to_bytes(8))
-        self._spent[peer] += allowed * MAX_BLOCK_BYTES
-        return allowed
-
-    def want(self, sender: PeerId, digest: bytes) -> None:
-        ctx = self._ctx
-
-        def answer(blob: Blob | None, *, fresh: bool) -> None:
-            if blob and self._has_ration(sender) and self.allow(sender, digest):
-                self._spent[sender] += blob.size
-                ctx.send([sender], Give(), blob, self.lane(sender) if fresh else "background")
-            else:
-                ctx.send([sender], Lack(digest))
-
-        def read(blobs: list[Blob | None]) -> None:
-            self._reading -= Counter([sender])
-            answer(blobs[0], fresh=False)
-
-        if (blob := ctx.held(digest)) or self._reading[sender] >= READS_PER_PEER:
-            answer(blob, fresh=self._is_neighbour(sender) and digest not in ctx.unhurried)
-        elif not self._has_ration(sender) or (
-            self._served[sender, digest] >= REPEATS and not self.allow(sender, digest)
-        ):
-            answer(None, fresh=False)
-        else:
-            self._reading[sender] += 1
-            ctx.forever.run(ReadBlobs([digest]), read)
-
-    def _is_neighbour(self, peer: PeerId) -> bool:
-        """Any member may dial me, but no step waits for what I send to the others."""
-        ctx, grid = self._ctx, self._ctx.view.grid
-        return peer in grid.place and (ctx.view.meshed or (ctx.seated and peer in grid.neighbours(ctx.me)))
+        ctx, guess = self._ctx, SLOW_SECONDS_PER_BYTE
+        if kind == "fetch":
+            # A calm swarm fetches nothing, but a tile's inputs take longer to be attested than one to come.
+            attest = ctx.pace.typical("attest", inf)
+            guess = min(guess, attest / (ctx.view.codec().size("input") + ROUND_TRIP_BYTES))
+        return 0.1 + 3 * ctx.pace.typical(kind, guess) * (size + ROUND_TRIP_BYTES)

@@ -2,8 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
-from swarmgrad.protocol.context import X
-from swarmgrad.protocol.context import STRIKE, Context, Scope
+from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.run import PeerId
 
 JITTER_SECONDS = 0.04
@@ -34,11 +33,14 @@ class Gather:
         self._arrived: set[PeerId] = set()
         self.closed = False
         reachable = [peer for peer in peers if peer not in ctx.down]
-        tardy = sorted((p for p in reachable if p != ctx.me and self._strikes(p) > STRIKE), key=self._strikes)
+        tardy = sorted(filter(self._is_tardy, reachable), key=lambda peer: -ctx.strikes[duty, peer])
+        silent = [peer for peer in tardy if not ctx.is_lively(peer)]
+        slow = [peer for peer in tardy if ctx.is_lively(peer)]
         self._expected = set(reachable)
-        self._missing = set(reachable).difference(tardy[::-1][: (len(reachable) + 1) // 3])
-        if "f" in X:
-            self._missing -= {p for p in tardy if not ctx.is_lively(p)}
+        # Of the slow I give up on a third at most, since a quorum needs the rest anyway.
+        self._missing = self._expected.difference(
+            silent, slow[: max(0, (len(reachable) + 1) // 3 - len(silent))]
+        )
         self._others = len(self._missing - {ctx.me})
         scope.after(0, self._review)
 
@@ -51,10 +53,10 @@ class Gather:
         """Nobody is left who could still arrive."""
         return self._expected <= self._arrived
 
-    def _strikes(self, peer: PeerId) -> int:
+    def _is_tardy(self, peer: PeerId) -> bool:
         """A stand-in has no record yet of its new row, where the silent owner that it replaces still sits."""
         ctx = self._ctx
-        return max(ctx.strikes[self._duty, peer], 0 if ctx.is_lively(peer) else ctx.strikes["tile", peer])
+        return peer != ctx.me and (ctx.is_tardy(self._duty, peer) or ctx.is_silent(peer))
 
     def arrive(self, peer: PeerId) -> None:
         """Also call this after the close: it is how a tardy peer is found punctual again."""
@@ -80,20 +82,16 @@ class Gather:
             return
         waiting = len(self._missing - {self._ctx.me})
         here = 1 - waiting / self._others if self._others else 0
-        tier = (here >= 0.5) + (here >= MOST) + (here >= 0.93 and "g" in X)
+        tier = (here >= 0.5) + (here >= MOST)
         if not self._missing and self._arrived:
             self.close()
         elif tier > self._tier:
             self._tier = tier
-            self._limit(self._slack / 2 ** (tier - 1))
+            self._limit(self._slack if tier == 1 else self._slack / 2)
 
     def _limit(self, slack: float) -> None:
         # A peer that heard of the last commit late has seen little time pass, however slow the links are.
-        taken = max(self._ctx.now - self._start, self._ctx.step_seconds / 8)
-        computing = min(taken, 8 * self._ctx.pace.typical("gradient", 0))
-        if ("h" in X and self._duty == "tile") or ("i" in X and self._duty == "input"):
-            taken -= computing / 2
-        delay = JITTER_SECONDS + slack * taken
+        delay = JITTER_SECONDS + slack * max(self._ctx.now - self._start, self._ctx.step_seconds / 8)
         if self._deadline is None or self._ctx.now + delay < self._deadline:
             self._deadline = self._ctx.now + delay
             self._scope.after(delay, self.close)

@@ -99,6 +99,7 @@ class Grid:
         self.column_voters = [[p for p in members if p in self.voters] for members in self.column_members]
         self._owners = [self._choose_owners(layout, column, unfit) for column in range(self.columns)]
         self._rows_owned: dict[PeerId, tuple[int, ...]] = {}
+        self._neighbours: dict[PeerId, frozenset[PeerId]] = {}
         self.tiles = [self._pair_rows(owners) for owners in self._owners]
         """For each column, the rows that each tile covers. A tile goes by the first of them."""
 
@@ -175,11 +176,13 @@ class Grid:
             peers.update(*(self.row_members[owned] for owned in self.rows_owned(relay)))
         return peers
 
-    def neighbours(self, peer: PeerId) -> set[PeerId]:
-        served = [self.row_members[row] for row in self.rows_owned(peer)]
-        if served:
-            served.append(self.column_members[self.place[peer][1]])
-        return self.hubs(peer).union(*served) - {peer}
+    def neighbours(self, peer: PeerId) -> frozenset[PeerId]:
+        if peer not in self._neighbours:
+            served = [self.row_members[row] for row in self.rows_owned(peer)]
+            if served:
+                served.append(self.column_members[self.place[peer][1]])
+            self._neighbours[peer] = frozenset(self.hubs(peer).union(*served) - {peer})
+        return self._neighbours[peer]
 
     def tile_auditors(self, row: int, column: int, seed: bytes) -> list[PeerId]:
         """Two candidates, so that one silent auditor does not waste the tile."""

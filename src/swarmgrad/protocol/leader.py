@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import cases, evidence, juries, ledger
-from swarmgrad.protocol.context import X
 from swarmgrad.protocol.agreement import Agreement, prevote_phase
 from swarmgrad.protocol.blocks import Block, Certificate, Entry, Finding, Phase, Signed, Verdict, Work, encode
 from swarmgrad.protocol.gather import JITTER_SECONDS

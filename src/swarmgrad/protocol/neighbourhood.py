@@ -38,9 +38,7 @@ class Neighbourhood:
         ctx, members = self._ctx, self._ctx.view.state.members
         if ctx.me not in grid.place:
             return set()
-        peers = (
-            set(grid.place) if len(grid.place) <= ctx.view.run.rules.mesh_peers else grid.neighbours(ctx.me)
-        )
+        peers = grid.place if len(grid.place) <= ctx.view.run.rules.mesh_peers else grid.neighbours(ctx.me)
         return {peer for peer in peers if members[peer].address or members[ctx.me].address} - {ctx.me}
 
     def update(self) -> None:

@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Callable
 
-from swarmgrad.protocol.context import X
 from swarmgrad.protocol.agreement import Agreement
 from swarmgrad.protocol.leader import idle_seconds
 from swarmgrad.protocol.ledger import REDRAW_ROUND
@@ -53,7 +52,7 @@ class Pacemaker:
         if stage.round != self._round:
             self._timeouts += self._timed_out
             if self._timed_out:
-                ctx.strikes["leader", stage.view.leader(self._round)] = stage.height
+                ctx.failed_leaders[stage.view.leader(self._round)] = stage.height
             self._timed_out = False
             self._round, self._wishes, self._collector = stage.round, 0, None
         elif what == self._waiting:
@@ -103,12 +102,12 @@ class Pacemaker:
         return stage.grid.relays(ctx.me, peer) - ctx.down <= self._bounces[peer]
 
     def _leaderless(self) -> bool:
-        """The leader is lost, or it let an earlier round time out and has given no sign of life since."""
+        """The leader is lost or resting, or it let a round time out and has given no sign of life since."""
         stage, ctx, leader = self._stage, self._stage.ctx, self._stage.leader
-        failed = ctx.strikes["leader", leader]
+        failed = ctx.failed_leaders.get(leader, 0)
         unseen = failed > 0 and stage.view.state.seen[leader] <= failed < stage.height
         silent = unseen and leader != ctx.me and not ctx.is_lively(leader)
-        return self._lost(leader) or (stage.round == 0 and (silent or stage.skips))
+        return self._lost(leader) or (stage.round == 0 and (silent or stage.skips_leader))
 
     def check_round(self, sitting_out: set[PeerId], *, forfeit: bool) -> None:
         """A round that cannot succeed gets no timeout: its leader, a column or a quorum is missing."""

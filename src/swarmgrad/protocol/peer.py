@@ -17,7 +17,7 @@ from swarmgrad.protocol.context import NOBODY, Context, Options
 from swarmgrad.protocol.contributor import Contributor
 from swarmgrad.protocol.court import Court
 from swarmgrad.protocol.early import Early
-from swarmgrad.protocol.fetch import Fetcher, Server
+from swarmgrad.protocol.fetch import Fetcher
 from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.inbox import Inbox
 from swarmgrad.protocol.jobs import CHUNK_BYTES, Promises
@@ -28,6 +28,7 @@ from swarmgrad.protocol.recovery import Recovery
 from swarmgrad.protocol.replica import Replica
 from swarmgrad.protocol.routing import Router
 from swarmgrad.protocol.services import Services
+from swarmgrad.protocol.serving import Server
 from swarmgrad.protocol.stage import Stage, expiry
 from swarmgrad.protocol.state import State
 from swarmgrad.protocol.statements import Docket

@@ -65,7 +65,8 @@ class Planner:
         grid = self._stage.grid
         covered = grid.rows_covered(dict(self._tiles(column)), column)
         # Once a round has failed, no more tiles are likely, and a third may have enough contributors.
-        enough_rows = 3 * covered > grid.rows if self._stage.setbacks else covered >= MIN_ROW_SHARE * grid.rows
+        failed = self._stage.setbacks > 0
+        enough_rows = 3 * covered > grid.rows if failed else covered >= MIN_ROW_SHARE * grid.rows
         return enough_rows and self._reports[column] >= self._needed(column)
 
     def on_claim(self, signed: Signed, claim: Claim) -> None:
@@ -101,23 +102,23 @@ class Planner:
                 stage.ctx.send([witness], self._claims[peer][0])
 
     def _has_heard_all(self, column: int) -> bool:
-        """Members that hold too few tiles report only when no more can come."""
+        """A member that holds too few tiles reports only once no more are likely."""
         stage = self._stage
         return all(p in self._holdings or p in stage.ctx.down for p in stage.grid.column_voters[column])
 
     @property
     def is_bare(self) -> bool:
-        """A column will never have the tiles for a plan."""
+        """Some column will not get the tiles for a plan."""
         return self._has_heard_all(self._stuck) and not self._viable(self._stuck)
 
     def is_thin(self, keys: list[bytes]) -> bool:
-        """A slice has too few contributors though most of its tiles are in. Tiles are made only once."""
-        stage = self._stage
+        """A slice has too few contributors, and few tiles can still come. Tiles are made only once."""
+        stage, grid = self._stage, self._stage.grid
         return any(
             (result := settled.get(key))
             and bitmap.count(result.contributors) < stage.view.min_contributors
             and (
-                stage.grid.rows_covered(bitmap.unpack(result.rows), column) >= MOST * stage.grid.rows
+                grid.rows_covered(bitmap.unpack(result.rows), column) >= MOST * grid.rows
                 or self._has_heard_all(column)
             )
             for column, (settled, key) in enumerate(zip(self._settled, keys, strict=True))

@@ -2,10 +2,10 @@
 
 from swarmgrad.protocol.agreement import Agreement
 from swarmgrad.protocol.blocks import Signed
-from swarmgrad.protocol.fetch import Server
 from swarmgrad.protocol.messages import Locked, Status
 from swarmgrad.protocol.recovery import Recovery
 from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.serving import Server
 from swarmgrad.protocol.stage import Stage
 from swarmgrad.protocol.statements import Plan
 

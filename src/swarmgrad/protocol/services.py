@@ -7,11 +7,12 @@ from swarmgrad.protocol.blocks import Commit
 from swarmgrad.protocol.census import Census
 from swarmgrad.protocol.contributor import Contributor
 from swarmgrad.protocol.court import Court
-from swarmgrad.protocol.fetch import Fetcher, Server
+from swarmgrad.protocol.fetch import Fetcher
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.petitions import Petitions
 from swarmgrad.protocol.recovery import Recovery
 from swarmgrad.protocol.routing import Router
+from swarmgrad.protocol.serving import Server
 from swarmgrad.protocol.sync import Sync
 from swarmgrad.protocol.vault import Vault
 

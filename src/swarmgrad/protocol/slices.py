@@ -3,7 +3,6 @@
 from collections import Counter
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.context import X
 from swarmgrad.protocol.gather import JITTER_SECONDS
 from swarmgrad.protocol.messages import Offer, Push
 from swarmgrad.protocol.run import PeerId
@@ -45,8 +44,7 @@ class Slices:
         sources = makers if len(makers) > 1 else grid.column_members[stage.column]
         if column == stage.column:
             return sources, JITTER_SECONDS + stage.exchanging / 2
-        unreliable = not ctx.is_lively(owner) or ctx.is_tardy("push", owner)
-        unreliable |= "d" in X and not ctx.has_spoken(owner)
+        unreliable = not ctx.has_spoken(owner) or ctx.is_tardy("push", owner)
         ctx.strike("push", owner)
         self._awaited.add(column)
         if unreliable or self.offers.get(column, digest) != digest:

@@ -2,11 +2,9 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
-from functools import cached_property
 from typing import Literal
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.context import X
 from swarmgrad.protocol.blocks import Block, Entry, Equivocation, Signed, encode
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Expire
@@ -42,7 +40,7 @@ class Stage:
         """When each part of the step ended, in seconds from the start.
 
         All are logged, and three also steer waits: "gradient" a round's timeout (`Cell.worked`), "inputs" the
-        leader's wait for audits, and "proposal" the estimate of how long agreement takes.
+        waits for audits and messages, and "proposal" the estimate of how long agreement takes.
         """
         self.round = 0
         self.overdue_round = -1
@@ -50,6 +48,9 @@ class Stage:
         few = view.state.step == 0 and len(self.grid.voters) < view.run.rules.min_peers
         finished = view.state.step >= ctx.options.stop_at
         self.training = not (few or finished)
+        rests = [view.leader(round) in view.state.resting for round in range(2)]
+        self.skips_leader = self.training and rests[0] and not rests[1]
+        """The first leader has been failing with its tiles, so we skip its round as gradients are made."""
         self.settled = finished and view.settled
         self._outbox: defaultdict[PeerId, list[tuple[Message, Blob | None, int]]] = defaultdict(list)
         self._for_leader: dict[type[Statement], Signed] = {}
@@ -66,14 +67,10 @@ class Stage:
         """The next leader. Votes speak for themselves, so it can certify them for a leader that does not."""
         return self.view.leader(self.round + 1)
 
-    @cached_property
-    def skips(self) -> bool:
-        first = self.view.leader(0)
-        return "l" in X and self.training and first in self.view.state.resting and self.view.leader(1) not in self.view.state.resting
-
     @property
     def setbacks(self) -> int:
-        return max(0, self.round - self.skips)
+        """The rounds that have failed, apart from one that was skipped."""
+        return max(0, self.round - self.skips_leader)
 
     @property
     def elapsed(self) -> float:
@@ -81,9 +78,7 @@ class Stage:
 
     @property
     def exchanging(self) -> float:
-        """The part of `elapsed` that went on messages, which is what says how long another one may take."""
-        if "c" not in X:
-            return self.elapsed
+        """The part of `elapsed` that went on messages, and so says how long another one may take."""
         computing = FULL_EFFORT * self.ctx.pace.typical("gradient", 0)
         return self.elapsed - min(computing, self.marks.get("inputs", 0))
 
@@ -154,10 +149,10 @@ class Stage:
             self._report(signed, detour=detour)
 
     def _report(self, signed: Signed, *, detour: bool) -> None:
-        ctx = self.ctx
-        if "j" in X and self.leader != ctx.me and self.leader not in ctx.links:
-            detour = detour or not any(map(ctx.has_spoken, self.grid.relays(ctx.me, self.leader)))
-        self.router.to(self.leader, signed, detour=detour)
+        ctx, leader = self.ctx, self.leader
+        if self.training and not self.view.meshed and leader != ctx.me and leader not in ctx.links:
+            detour = detour or not any(map(ctx.has_spoken, self.grid.relays(ctx.me, leader)))
+        self.router.to(leader, signed, detour=detour)
         if self.overdue_round == self.round and self.deputy != self.leader:
             self.router.to(self.deputy, signed)
 

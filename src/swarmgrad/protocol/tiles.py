@@ -1,8 +1,6 @@
 """An owner's duty: clip one or two rows' inputs into a tile, have it audited, and hand it to the column."""
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.context import X
-from swarmgrad.protocol import fetch
 from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.cases import CHALLENGE_BLOCKS
 from swarmgrad.protocol.gather import JITTER_SECONDS, Gather
@@ -99,7 +97,6 @@ class TileOwner:
             if not self._attested:
                 self._attested = True
                 ctx.pace.record("attest", ctx.now - self._asked[signed.signer])
-                ctx.pace.record("upload", (ctx.now - self._asked[signed.signer]) / (stage.codec.size("input") + fetch.ROUND_TRIP_BYTES))
                 members = stage.grid.column_members[stage.column]
                 # To myself as well: the auditor may have used up its own room in my column with false ones.
                 stage.post(members, signed)
