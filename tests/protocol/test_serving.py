@@ -33,3 +33,12 @@ def test_a_request_that_would_be_refused_reads_nothing(court):
             read.then([BLOB])
     reads = sum(isinstance(effect, Perform) for effect in ctx.effects)
     assert reads == sum(getattr(effect, "message", None) == Give() for effect in ctx.effects) == REPEATS + 1
+
+
+def test_a_neighbour_gets_only_a_few_blobs_ahead_of_my_own_work(court):
+    ctx, server = server_of(court)
+    for blob in (Blob.of(bytes([number])) for number in range(5)):
+        ctx.hold(blob, 1)
+        server.want(1, blob.digest)
+    server.want(2, blob.digest)
+    assert [send.urgency for send in ctx.effects] == ["step"] * 2 + ["background"] * 3 + ["step"]

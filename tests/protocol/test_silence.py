@@ -1,0 +1,69 @@
+"""What a swarm does not wait for. All times are simulated."""
+
+from collections import Counter
+
+from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.effects import Received, Tick
+from swarmgrad.protocol.messages import Give, Lack
+from swarmgrad.protocol.statements import Attestation
+
+
+def test_a_resting_leader_is_passed_over_before_the_tiles_are_in():
+    swarm = WatchedSwarm(20, hostile=[17, 18, 19], attack="lurk", delay=0.03)
+    skipped = set()
+
+    def observe(host, _):
+        view = host.peer.ctx.view
+        if view.leader(0) in view.state.resting and view.leader(1) < 17:
+            skipped.add(view.height)
+
+    swarm.observers.append(observe)
+    swarm.advance(60)
+    blocks = [block for block in swarm.noted("committed", swarm.hosts[0]) if block["height"] in skipped]
+    assert len(blocks) >= 3
+    for block in blocks:
+        assert block["round"] == 1
+        assert block["marks"]["plan"] - block["marks"]["tiles"] < 0.25
+
+
+def test_nobody_waits_for_the_tiles_of_a_dead_row():
+    swarm = WatchedSwarm(12, rules={"layout_blocks": 1000})
+    usual = swarm.advance(8) / 8
+    for peer in swarm.checker.view.grid.row_members[0]:
+        swarm.crash(swarm.hosts[peer])
+    swarm.advance(6)
+    assert swarm.advance(10) / 10 < 1.3 * usual
+
+
+def test_a_step_without_tiles_is_given_up_as_soon_as_all_have_said_so():
+    swarm = WatchedSwarm(10, delay=0.03)
+
+    def deafen(peer):
+        handle = peer.handle
+
+        def without_attestations(event, now):
+            said = statement_in(event.message) if isinstance(event, Received) else None
+            return handle(Tick() if isinstance(said, Attestation) and said.height == 9 else event, now)
+
+        peer.handle = without_attestations
+
+    for host in swarm.hosts:
+        deafen(host.peer)
+    swarm.advance(10)
+    assert swarm.checker.blocks[8].redraw
+    marks = swarm.noted("committed", swarm.hosts[0])[8]["marks"]
+    assert marks["commit"] - marks["tiles"] < 0.8
+
+
+def test_the_exhibits_of_a_wrong_slice_are_searched_for_once():
+    skirmish, answers = Skirmish("bad-slice", 120, steps=3, archive=True), Counter()
+
+    def observe(_, effect):
+        answers[type(getattr(effect, "message", None))] += 1
+
+    skirmish.simulation.observers.append(observe)
+    skirmish.run()
+    assert skirmish.banned
+    assert answers[Lack] < answers[Give] / 3
