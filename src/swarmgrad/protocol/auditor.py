@@ -66,6 +66,8 @@ class Auditor:
         """A step has time for only one gradient of mine."""
         self._thrifty = slow or (self.pressed and not view.alert)
         """One gradient more than my share would hold up this step, or make me late for the next."""
+        self._hurried = self.pressed and view.redoing
+        """Everybody audits, but a second gradient of mine would run over into the next step."""
         self._idle = ctx.busy < BUSY_SHARE and not (slow or contributor.compute_bound)
         self._volunteering = self._idle and self._lot < _idle_share(view)
         # Where one is on duty, the swarm is too small to have a hostile member.
@@ -90,7 +92,8 @@ class Auditor:
     @property
     def active(self) -> bool:
         view = self._stage.view
-        if self.judging and not self._stage.setbacks and self._stage.ctx.me not in view.on_duty:
+        dispensable = self._hurried or self._stage.ctx.me not in view.on_duty
+        if self.judging and not self._stage.setbacks and dispensable:
             return False
         spared = len(view.on_duty) >= SAFE_DUTY and not (view.alert or self._stage.setbacks)
         return self._volunteering or self._needed or (self.may_overrun and self._drawn and not spared)
@@ -117,7 +120,8 @@ class Auditor:
         if not any(audit.found for audit in self._audits):
             present = _senders(ready) if column.reported else set()
             hopeful = self._audits and self._audits[-1].target in present
-            if self.may_overrun and not hopeful and (target := self._choose(present)) is not None:
+            again = self.may_overrun and (self._stage.setbacks or not self._hurried)
+            if again and not hopeful and (target := self._choose(present)) is not None:
                 self._begin(target)
             for audit in self._audits[-1:]:
                 self._inspect(audit, ready)

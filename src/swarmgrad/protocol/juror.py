@@ -64,6 +64,8 @@ class Juror:
         self._may_work = False
         self._overdue = False
         """An audit took my last turn on the rota."""
+        self._skipped = -1
+        """The last committed step, when I last gave up my gradient."""
 
     def ballots(self) -> list[Ballot]:
         return [ballot for trial in self._trials.values() for ballot in trial.ballots.values()]
@@ -125,7 +127,7 @@ class Juror:
         return bool(trial.case.panels) and juries.is_urgent(self._ctx.view.state, trial.case)
 
     def plan(self, *, pressed: bool, auditing: bool) -> bool:
-        """Call as a height begins. Returns whether a trial takes the place of my gradient.
+        """Call as a height begins. Returns whether I give up my gradient, other than for `auditing`.
 
         A `pressed` peer has time for one gradient in a step, and an `auditing` one has spent it.
         """
@@ -133,12 +135,15 @@ class Juror:
         # After a veto my own gradient is ready, so there is time for another.
         if not pressed or view.state.vetoes or len(view.grid.voters) < MIN_ROTA_VOTERS:
             self._may_work = True
-            return False
+            # If I gave it up before the veto, it would now come too late.
+            return pressed and view.redoing and self._skipped == view.state.step
         on_rota = trial is not None and (
             self._overdue or (view.height + self._ctx.me) % _rota_blocks(view) == 0
         )
         excused, self._overdue = on_rota and not auditing, on_rota and auditing
         self._may_work = excused or (trial is not None and self._is_urgent(trial))
+        if excused or auditing:
+            self._skipped = view.state.step
         return excused
 
     @property

@@ -109,15 +109,18 @@ class View:
         """Accusations act before their trial, unless one has lately proved empty."""
         return self.state.height >= self.state.wary_until
 
+    @property
+    def redoing(self) -> bool:
+        """A veto has dropped this step, so most of its gradients are ready and it will be quick."""
+        return self.state.vetoes > 0 and not self.state.redraws
+
     @cached_property
     def benched(self) -> frozenset[PeerId]:
         """Seated peers whose gradients are not wanted."""
         presumed = {
             case.accused[0]
             for case in self.state.cases.values()
-            if case.charge is Charge.GRADIENT
-            and case.credible
-            and case.hearing is None
+            if case.benches
             and ((case.heeded and self.trusting) or self.height <= case.opened + BRIEF_BENCH_BLOCKS)
         }
         return frozenset(presumed | self._upheld(Charge.GRADIENT) | self.state.suspended("contributor"))
