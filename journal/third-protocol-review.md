@@ -17,8 +17,8 @@ are in `tests/faults/test_restarts.py`. Figures are from the simulator, and from
 | `Canvass` | Answers to polls used up a voter's quota at its relays, which then dropped its votes and wishes | 40 relayed peers: stuck from step 7, in round 0 | 10 steps in 2.1 s, against 2.0 s without polls |
 | a founder's crash | A sole founder sent newcomers the block that seated them before it had saved that | it resumed at step 0, with step 36 saved | nobody gets a block that its sender has not saved |
 | `Doorstop` | A peer carried six entries for others, first come, and its own proofs queued with them | two versions of every tile for 100 steps, no ban | both banned within 20 steps |
-| `Mirage` | A peer asked for a seat only if most of its links were not far ahead | with 40 strangers, an evicted peer of 7 was not back in 30 s (3 seeds) | back in 0.9 to 8.6 s, against 0.6 to 1.0 s without them |
-| `Mirage` | Blocks were asked of one peer at a time, drawn from all that claimed to be ahead | 60 strangers and a leader that withholds commits: 60 steps took 22.4 s, against 9.5 s | 11.1 s |
+| `Mirage` | A peer asked for a seat only if most of its links were not far ahead | with 40 strangers, an evicted peer of 7 was not back in 30 s (3 seeds) | back in 0.6 to 0.8 s, as without them |
+| `Mirage` | Blocks were asked of one peer at a time, drawn from all that claimed to be ahead | 60 strangers and a leader that withholds commits: 60 steps took 22.4 s, against 9.5 s | 9.6 s, against 9.5 s |
 | `Stripper` | A commit without its proof of audit was refused and forgotten, so each copy was news again | 20 copies a turn: honest peers sent 52,422 messages in 40 steps, against 11,837 | 12,313 |
 | `Wanderer` | Four new addresses were gossiped for each height that a notice named, past ones too | at height 61 a paused peer passed on 480 notices, to all its links | 8 |
 | a rebuild | A peer that rebuilt its model took the promises in its memory for saved | it vouched for round 2 with round 0 on its disk. The fence behind a lost disk relies on that word | it writes them again |
@@ -26,7 +26,8 @@ are in `tests/faults/test_restarts.py`. Figures are from the simulator, and from
 
 **`Truant` and `Mirage` share a cause.** Both rules took a peer's links for a fair sample of the swarm. Anybody can dial,
 and a peer behind NAT links only to the dialable, so attackers can be most of that sample. The rule that skips a round now
-counts against the whole quorum, and the rules of catching up go by the peers that were dialled.
+counts against the whole quorum, and the rules of catching up go by the peers that were dialled. Strangers also drew most
+random requests for blobs, which alone kept that evicted peer out for up to 8.6 s. Members are now asked first.
 
 That has a price where relays hide most voters from each other, since rounds that cannot succeed now run to their timeouts.
 With 16 of 40 relayed peers wiped at once, the next three steps take 7 to 12 s, against 1.2 to 2.0 s (4 seeds). A mesh

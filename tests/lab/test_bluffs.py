@@ -85,6 +85,20 @@ def test_strangers_that_claim_to_be_far_ahead_do_not_keep_a_peer_from_its_seat()
     assert swarm.run_until(lambda: swarm.contributed(absent) and absent.peer.ctx.view.height > 30, 20)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_strangers_do_not_hold_up_the_download_of_a_checkpoint(seed):
+    swarm = WatchedSwarm(5, seed=seed, rules={"checkpoint_steps": 8})
+    add_mirages(swarm, 40)
+    swarm.crash(absent := swarm.hosts[4])
+    swarm.advance(45)
+    swarm.partition([4], range(4))
+    swarm.start(absent)
+    swarm.wait(3)
+    swarm.heal()
+    assert swarm.advance(1, [absent]) < 2
+    assert swarm.noted("downloading", absent)
+
+
 def test_strangers_do_not_keep_peers_from_fetching_a_commit_that_its_leader_withheld():
     seconds = []
     for strangers in 0, 60:
