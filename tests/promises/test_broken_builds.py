@@ -65,6 +65,11 @@ MUTANTS = {
         trials.wrong_tiles,
         {"tile-audit"},
     ),
+    "no_second_audits": Mutant(
+        [Edit("protocol/auditor.py", "return drawn and tile.column in columns", "return False")],
+        trials.allied_tiles,
+        {"no-free-lie"},
+    ),
     "jurors_convict_unseen": Mutant(
         [Edit("protocol/juror.py", "self._cast(trial, found)", "self._cast(trial, Finding.GUILTY)")],
         trials.false_accusations,

@@ -22,6 +22,7 @@ TRIED = {
     trials.local_steps: {"tile-audit", "shift", "ban-evidence"},
     trials.storm: {*ARCHIVED, "no-honest-ban", "ban-evidence"},
     trials.wrong_tiles: {*ARCHIVED, "ban-evidence"},
+    trials.allied_tiles: {*ARCHIVED, "no-free-lie", "ban-evidence"},
     trials.wrong_gradients: {*ARCHIVED, "ban-evidence"},
     trials.shared_seats: {*ARCHIVED, "ban-evidence"},
     trials.false_accusations: {*ARCHIVED, "no-honest-ban", "ban-evidence"},

@@ -2,6 +2,7 @@
 
 import json
 import re
+from collections import Counter
 
 import numpy as np
 from blake3 import blake3
@@ -10,9 +11,12 @@ from safetensors import safe_open
 from checker.history import HOLDING, History
 from checker.swarm import Swarm
 from checker.verdict import Verdict
-from swarmgrad.lab.records import open_records
+from swarmgrad.lab.records import StepRecord, TileRecord, open_records
 
 ROUNDING = 1 + 1e-4
+ATTESTERS = 2
+FREE_LIES = 40
+"""A second audit finds about one wrong tile in five, so this many pass by luck once in thousands of runs."""
 
 
 def exports(swarm: Swarm, history: History) -> list[Verdict]:
@@ -51,9 +55,29 @@ def ledgers(swarm: Swarm, history: History) -> list[Verdict]:
     return [accepted, evidence]
 
 
+def _among_allies(step: StepRecord, tile: TileRecord, attackers: set[int]) -> bool:
+    """Whether the tile's owner is hostile, and so is another member of its column drawn to attest it."""
+    grid, row, column = step.view.grid, tile.statement.row, tile.statement.column
+    drawn = set(grid.tile_auditors(row, column, step.view.state.beacon))
+    lawful = len(drawn) <= ATTESTERS and drawn <= set(grid.column_members[column]) - {tile.owner}
+    return lawful and tile.owner in attackers and not drawn.isdisjoint(attackers)
+
+
+def _no_free_lie(liars: list[int], history: History) -> Verdict:
+    """`liars` has the owner of each wrong tile that was committed. Those who keep at it end up banned."""
+    verdict = Verdict("no-free-lie")
+    banned = {event["peer"] for _, event in history.of("banned")}
+    free = Counter(owner for owner in liars if owner not in banned)
+    if liars:
+        verdict.expect(
+            free.total() <= FREE_LIES, f"wrong tiles by peers that were never banned: {dict(free)}"
+        )
+    return verdict
+
+
 def archives(swarm: Swarm, history: History) -> list[Verdict]:
-    """No committed tile is wrong, and each slice is within the radius of its honest inputs' clipped mean."""
-    tiles, shift = Verdict("tile-audit"), Verdict("shift")
+    """Only allies get a wrong tile committed, and not for long. No slice is shifted by over the radius."""
+    tiles, shift, liars = Verdict("tile-audit"), Verdict("shift"), []
     radii = {event["step"]: event["radius"] for _, event in history.of(*HOLDING)}
     with open_records(swarm.directory) as records:
         for step in records.steps():
@@ -61,7 +85,12 @@ def archives(swarm: Swarm, history: History) -> list[Verdict]:
             for part in step.slices:
                 where = f"step {step.step}, slice {part.column}"
                 for tile in part.tiles:
-                    tiles.expect(tile.sound, f"{where} holds a wrong tile by peer {tile.owner}")
+                    if not (sound := tile.sound):
+                        liars.append(tile.owner)
+                    tiles.expect(
+                        sound or _among_allies(step, tile, history.attackers),
+                        f"{where} holds a wrong tile by peer {tile.owner}",
+                    )
                 used = step.codec.take(part.column, step.aggregate).astype(np.float64)
                 honest = [given.values for given in part.inputs if given.peer not in history.attackers]
                 mean = np.mean(honest, axis=0, dtype=np.float64)
@@ -71,7 +100,7 @@ def archives(swarm: Swarm, history: History) -> list[Verdict]:
                     length <= ROUNDING / 2 and distance <= ROUNDING,
                     f"{where} is {length:.2f} radii long, and {distance:.2f} from the honest result",
                 )
-    return [tiles, shift]
+    return [tiles, shift, _no_free_lie(liars, history)]
 
 
 def report(swarm: Swarm, history: History) -> Verdict:

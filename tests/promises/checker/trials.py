@@ -176,11 +176,11 @@ def local_steps(swarm: Swarm) -> list[Verdict]:
     return [*conclude(swarm, witnessed=False), *stores.archives(swarm, swarm.history())]
 
 
-def _archived(swarm: Swarm, attack: str, founders: int = 8) -> list[Verdict]:
+def _archived(swarm: Swarm, attack: str, founders: int = 8, steps: int = 40) -> list[Verdict]:
     """Eight peers fill the grid, so the attacker is sure to own a tile."""
     swarm.founders = founders
     faults = fault("restart", 3, 0.03, 1), fault("pause", 6, 0.03, 2), fault("resume", 6, 1, 2)
-    swarm.start(40, attack, *faults, archive=True)
+    swarm.start(steps, attack, *faults, archive=True)
     return conclude_archived(swarm)
 
 
@@ -192,6 +192,11 @@ def quiet(swarm: Swarm) -> list[Verdict]:
 
 def wrong_tiles(swarm: Swarm) -> list[Verdict]:
     return _archived(swarm, "bad-tile")
+
+
+def allied_tiles(swarm: Swarm) -> list[Verdict]:
+    """Six allies sit in three columns, so some can attest each other's tiles in every layout."""
+    return _archived(swarm, "allies:FriendlyTile", founders=40, steps=64)
 
 
 def wrong_gradients(swarm: Swarm) -> list[Verdict]:
