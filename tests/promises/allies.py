@@ -4,12 +4,18 @@ from dataclasses import replace
 
 from swarmgrad.lab.attacks.roles import BadTile
 from swarmgrad.protocol.jobs import ClipTile
-from swarmgrad.protocol.messages import Inspect
+from swarmgrad.protocol.messages import Give, Inspect
 from swarmgrad.protocol.statements import Tile, read_as
 
 
 class FriendlyTile(BadTile):
-    """Signs a wrong tile whenever an ally can attest it, and then asks no honest attester."""
+    """Signs a wrong tile whenever an ally can attest it, and then asks no honest attester.
+
+    Both show its inputs only once the block is committed, so that no veto keeps the tile out.
+    """
+
+    def start(self):
+        self.hidden, self.owed = set(), []
 
     def _has_ally(self, view, row, column):
         return not self.allies.isdisjoint(view.grid.tile_auditors(row, column, view.state.beacon))
@@ -18,9 +24,23 @@ class FriendlyTile(BadTile):
         lies = isinstance(job, ClipTile) and self._has_ally(job.view, job.row, job.column)
         return super().result(job, result) if lies else result
 
+    def hears(self, received):
+        if isinstance(received.message, Inspect) and received.message.tile.signer in self.allies:
+            self.hidden.add(received.blob.digest)
+        return True
+
     def sends(self, send):
         if isinstance(send.message, Inspect):
             tile = read_as(send.message.tile, Tile)
             if self._has_ally(self.ctx.view, tile.row, tile.column):
+                self.hidden.add(tile.bundle)
                 return [replace(send, to=[peer for peer in send.to if peer in self.allies])]
+        if isinstance(send.message, Give) and send.blob and send.blob.digest in self.hidden:
+            self.owed.append(send)
+            return []
         return [send]
+
+    def on_height(self):
+        for send in self.owed:
+            self.send(send.to, send.message, send.blob)
+        self.start()

@@ -15,8 +15,8 @@ from swarmgrad.lab.records import StepRecord, TileRecord, open_records
 
 ROUNDING = 1 + 1e-4
 ATTESTERS = 2
-FREE_LIES = 40
-"""A second audit finds about one wrong tile in five, so this many pass by luck once in thousands of runs."""
+FREE_LIES = 50
+"""Second audits find about one wrong tile in eight, so this many in a row pass once in 800 tries."""
 
 
 def exports(swarm: Swarm, history: History) -> list[Verdict]:

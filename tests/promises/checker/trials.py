@@ -196,7 +196,7 @@ def wrong_tiles(swarm: Swarm) -> list[Verdict]:
 
 def allied_tiles(swarm: Swarm) -> list[Verdict]:
     """Six allies sit in three columns, so some can attest each other's tiles in every layout."""
-    return _archived(swarm, "allies:FriendlyTile", founders=40, steps=64)
+    return _archived(swarm, "allies:FriendlyTile", founders=40, steps=72)
 
 
 def wrong_gradients(swarm: Swarm) -> list[Verdict]:
