@@ -5,16 +5,16 @@ from checker import trials
 from checker.swarm import Swarm
 from checker.verdict import broken
 
-ALWAYS = {"same-state", "two-thirds", "progress", "export", "verify"}
+ALWAYS = {"same-state", "two-thirds", "progress", "export", "verify", "keeps-contributing"}
 WITNESSED = {"trains-on-state", "gradient-audit"}
-ARCHIVED = {"tile-audit", "shift", "signs-its-gradient"}
+ARCHIVED = {"tile-audit", "shift", "signs-its-gradient", "radius", "contributors"}
 TRIED = {
     trials.signals: {"saved-steps", "durable", "pause-says-why", "status-says-why"},
     trials.even_partition: {"pause-says-why"},
     trials.narrow_partition: {"pause-says-why"},
     trials.unsteady_partitions: set(),
     trials.disks: {"saved-steps", "durable"},
-    trials.churn: {"saved-steps"},
+    trials.churn: {"saved-steps", "seats"},
     trials.power_cuts: {"saved-steps", "durable", "on-disk"},
     trials.striped_power_cuts: {"saved-steps", "durable", "on-disk"},
     trials.striped_disks: {"saved-steps", "durable"},

@@ -129,6 +129,15 @@ def no_honest_ban(history: History) -> Verdict:
     return verdict
 
 
+def keeps_contributing(history: History) -> Verdict:
+    """Where all machines round alike, no fault or accusation makes an honest gradient count as imprecise."""
+    verdict = Verdict("keeps-contributing")
+    benched = {e["peer"] for _, e in history.of("suspended") if e["reason"].startswith("contributor")}
+    for peer in history.lives:
+        verdict.expect(peer not in benched, f"honest peer {peer} was suspended from contributing")
+    return verdict
+
+
 def _votes(life: Life, phase: str) -> set[int]:
     return {event["height"] for event in life.of("committed") if phase in event.get("marks", {})}
 

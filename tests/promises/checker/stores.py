@@ -3,6 +3,8 @@
 import json
 import re
 from collections import Counter
+from itertools import pairwise
+from math import sqrt
 
 import numpy as np
 from blake3 import blake3
@@ -14,6 +16,7 @@ from checker.verdict import Verdict
 from swarmgrad.lab.records import StepRecord, TileRecord, open_records
 
 ROUNDING = 1 + 1e-4
+RADIUS_FACTOR, RADIUS_FLOOR, RADIUS_CAP = 1.25, 1e-4, 100
 ATTESTERS = 2
 FREE_LIES = 50
 """Second audits find about one wrong tile in eight, so this many in a row pass once in 800 tries."""
@@ -101,6 +104,29 @@ def archives(swarm: Swarm, history: History) -> list[Verdict]:
                     f"{where} is {length:.2f} radii long, and {distance:.2f} from the honest result",
                 )
     return [tiles, shift, _no_free_lie(liars, history)]
+
+
+def limits(swarm: Swarm, history: History) -> list[Verdict]:
+    """The radius keeps to its bounds, and each slice is mostly of honest inputs, with none of the banned."""
+    bounded, mixed = Verdict("radius"), Verdict("contributors")
+    bans = {event["peer"]: event["height"] for _, event in history.of("banned")}
+    radii = []
+    with open_records(swarm.directory) as records:
+        for step in records.steps():
+            radii.append(step.radius * sqrt(len(step.slices)))
+            banned = {peer for peer, height in bans.items() if height < step.view.height}
+            for part in step.slices:
+                peers = [given.peer for given in part.inputs]
+                hostile = history.attackers.intersection(peers)
+                mixed.expect(
+                    len(set(peers)) == len(peers) > 2 * len(hostile) and not hostile & banned,
+                    f"step {step.step}, slice {part.column} has the inputs of {peers}",
+                )
+    for step, (before, radius) in enumerate(pairwise(radii), 2):
+        steady = max(radius / before, before / radius) <= RADIUS_FACTOR * ROUNDING
+        within = RADIUS_FLOOR / ROUNDING <= radius / radii[0] <= RADIUS_CAP * ROUNDING
+        bounded.expect(steady and within, f"the radius went from {before} to {radius} at step {step}")
+    return [bounded, mixed]
 
 
 def report(swarm: Swarm, history: History) -> Verdict:

@@ -6,7 +6,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from checker import gradients, stores
 from checker.history import History
-from checker.logs import check_logs
+from checker.logs import ENTERING, EXITING, check_logs, keeps_contributing
 from checker.power import Power
 from checker.swarm import Swarm, Table, fault
 from checker.verdict import Verdict, broken
@@ -22,6 +22,7 @@ def conclude(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
     history = swarm.history()
     return [
         *check_logs(history),
+        keeps_contributing(history),
         *stores.exports(swarm, history),
         *stores.ledgers(swarm, history),
         *(gradients.witnessed(swarm, history) if witnessed else ()),
@@ -34,6 +35,7 @@ def conclude_archived(swarm: Swarm) -> list[Verdict]:
     return [
         *verdicts,
         *stores.archives(swarm, history),
+        *stores.limits(swarm, history),
         gradients.signed(swarm, history),
         gradients.efforts(swarm),
     ]
@@ -117,7 +119,13 @@ def churn(swarm: Swarm) -> list[Verdict]:
         fault("kill", 50, 0.03, 1),
         fault("restart", 85, 0, 1),
     )
-    return conclude(swarm)
+    verdicts, seats = conclude(swarm), Verdict("seats")
+    changes = {(e["height"], e["peer"], e["event"]) for _, e in swarm.history().of(*ENTERING, *EXITING)}
+    due = {1: ["evicted", "readmitted"], 3: ["left"], 6: ["evicted"], 7: ["joined"], 8: ["joined"]}
+    for peer in range(9):
+        seen = [change for _, changed, change in sorted(changes) if changed == peer]
+        seats.expect(seen == due.get(peer, []), f"the ledger's changes to peer {peer}'s seat are {seen}")
+    return [*verdicts, seats]
 
 
 def _cut_power(swarm: Swarm, steps: int, cuts: tuple[int, ...], *tables: Table) -> list[Verdict]:
