@@ -151,15 +151,57 @@ suspended. The one such case that was read was an owner that had restarted and t
 Auditing and planning changed again after that. On 2c87706 the 39 tests and six more such schedules passed.
 
 On 89c76ef a third model ran the 39 tests and 33 more swarms, 21 of them with 29 to 40 peers, so that 10,238 of
-18,549 archived tiles covered two rows. No promise was broken, but `tile-audit` failed once. With 6 allied `bad-tile`
-attackers among 40, step 1 committed two wrong tiles, each with an ally among its two possible attesters. The shift
-stayed within the radius and all six were banned by step 4. The threat model allows this and the verdict does not.
-The suite has one such attacker, so it never meets the case, and the verdict is unchanged. Honest peers were
-suspended in 9 of 32 schedules, in every case that was read as owners that had not answered a challenge.
+18,549 archived tiles covered two rows. No promise was broken, but `tile-audit` failed once, as the next section
+tells. Honest peers were suspended in 9 of 32 schedules, in every case that was read as owners that had not answered
+a challenge.
 
 One fix followed, to the [ration](waiting.md). On 42c408a a fourth model ran ten more schedules, of 7 to 35 peers, and
 no verdict failed. It found that a voter who redials every other block escapes the ration: in the simulator it was
 served 1,017 MB in place of 350, with no effect on the steps. That is not fixed.
+
+## Wrong tiles that an ally attests
+
+With 6 allied `bad-tile` attackers among 40, step 1 committed two wrong tiles, each with an ally among its two possible
+attesters. The shift held, and all six were banned by step 4. `tile-audit` then demanded that every committed tile be
+right. The suite's single attacker had no ally, so it never met the case.
+
+The verdict was wrong. A tile is audited by one drawn peer, who may be hostile, and the second audit exists for that
+case. What is promised is that no tile goes unaudited, that the shift is bounded, and that each lie risks the role.
+To keep every wrong tile out, most of a column would have to recompute each one.
+
+Excusing every attacker's tile would have passed auditors that do not look. So a wrong tile is excused only if its
+owner is hostile, at most two other members of its column were drawn, and one of those is hostile. A new verdict,
+`no-free-lie`, bounds the wrong tiles of owners that are never banned.
+
+| Build | Six attackers among 40 | `tile-audit` fails | Wrong tiles of owners never banned |
+|---|---|---|---|
+| sound, 12 runs | `FriendlyTile` | never | 0 to 18, of 8 to 38 committed. Four to six were banned |
+| auditors pass tiles unseen | `bad-tile`, 20 steps | 81 of 776 | over 50 |
+| no second audits | `FriendlyTile`, an earlier form | never | 79 in 64 steps |
+
+`FriendlyTile` lies only where an ally can attest, so only a second audit can catch it. At first it showed its inputs at
+once. Vetoes then kept some lies out, and one run in ten committed a single wrong tile, so the trial could have missed
+its case. Now it shows them a block late. The 12 runs committed 242 wrong tiles and banned at 36 different heights, or
+one in seven. At that rate 50 in a row pass once in 2,000 tries. The bound is loose by necessity: it catches second
+audits that are missing, and not ones that are merely rarer.
+
+## Overlapping faults on separate machines
+
+Earlier runs on separate machines got only `verify` and the verdicts of logs. Three runs of three swarms
+each, on a3318f2, 17477c9 and 4bc0e30, overlapped the faults. [The manual](../docs/promises.md#overlapping-faults) has
+the last. Each `events.jsonl` was a link to a disk that kept its writes, so a power cut could not erase what a peer
+had claimed. A lost disk was moved aside, so that its archived tiles could still be checked.
+
+The first run broke no verdict. In the second, the swarm with two newcomers failed two, both by the recording's fault.
+It had linked only the founders' logs, and so lost the newcomers' first ones.
+
+| Verdict | Failed | Cause |
+|---|---|---|
+| `only-ahead` | 251 of 309 | Without a newcomer's log, its batches were unknown. Others had audited them exactly 251 times. With its later log, none failed |
+| `two-thirds` | 1 of 608, once that log was added | The block's certificate has 17 of 24 signers. The two that no log explains are the newcomers |
+
+The third run had the same scenarios and faults as the second, with newcomers recorded, and broke no verdict. Honest
+peers were suspended in 6 of the 9 swarms. In the second and third runs the reason was always an unanswered challenge.
 
 ## Wrong guesses
 

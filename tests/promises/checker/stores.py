@@ -19,7 +19,7 @@ ROUNDING = 1 + 1e-4
 RADIUS_FACTOR, RADIUS_FLOOR, RADIUS_CAP = 1.25, 1e-4, 100
 ATTESTERS = 2
 FREE_LIES = 50
-"""Second audits find about one wrong tile in eight, so this many in a row pass once in 800 tries."""
+"""Second audits find about one wrong tile in seven, so this many in a row pass once in 2,000 tries."""
 
 
 def exports(swarm: Swarm, history: History) -> list[Verdict]:
