@@ -23,7 +23,8 @@ from typing import Any
 from unittest.mock import patch
 
 import numpy as np
-from learning import SMALL_MODEL, run_swarm
+from launching import run_swarm, table
+from learning import SMALL_MODEL
 
 from swarmgrad.lab.attacks import Scene, drift_direction, parts_for
 from swarmgrad.lab.attacks.gradients import Drift
@@ -218,11 +219,10 @@ def summarize(found: list[dict[str, Any]]) -> str:
 
 def inexact(text: Path, activation: str, steps: int) -> None:
     """Four of 27 peers lie from the start, each with another bias."""
-    peers, attacks = 27, "".join(f'[[attack]]\nname = "drift"\nsettings.share = {bias}\n' for bias in BIASES)
+    peers, attacks = 27, "".join(table("attack", {"share": bias}, name="drift") for bias in BIASES)
     with tempfile.TemporaryDirectory() as name:
-        folder, scenario = Path(name, "run"), Path(name, "attacks.toml")
-        scenario.write_text(f'{attacks}{SMALL_MODEL}activation = "{activation}"\n')
-        report = run_swarm(folder, "--data", text, "--peers", peers, "--steps", steps, "--scenario", scenario)
+        folder, scenario = Path(name, "run"), f'{attacks}{SMALL_MODEL}activation = "{activation}"\n'
+        report = run_swarm(folder, "--data", text, "--peers", peers, "--steps", steps, scenario=scenario)
         with closing(Store(folder / "peers" / "0", readonly=True)) as store:
             lies = lies_of(store, [NEVER] * (peers - len(BIASES)) + [1] * len(BIASES))
     for peer, bias, count in zip(report["attackers"], BIASES, lies, strict=True):

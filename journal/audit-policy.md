@@ -173,6 +173,37 @@ duty audited tiles again, each in its own column, so an owner knew when forging 
 ban. The same held for a large model's gradients once busy machines stopped volunteering. And a backdated accusation could
 make a leader withdraw, and then be too old to try. Whatever is public about an auditor must say nothing of what it checks.
 
+## After a sacrifice, where gradients take most of a step
+
+**A regression that was none.** One lone liar after a sacrifice got 6.7 ± 1.4 lies at commit 1175c46, and 11.7 later. But
+its count is geometric, so it varies by as much as its mean, and a lucky sample understates its own error too. With 30
+trials of each, that commit gives 11.8 ± 2.4 and the later one 11.3 ± 1.9. The benchmark now also prints the share of all
+gradients that an honest peer checked, which is far steadier: 10.2% and 9.9%. That makes 9 lies before the first check, and
+the same must hold for a calm swarm's first liar, whose published 6.9 and 7.5 were probably lucky as well.
+
+**Liars together** had really got worse, from 6.0 to 7.8, since trials were made cheap. Nothing raises the audit rate until
+the first conviction, and that took 7 blocks: one for the exhibit and up to three for a turn on the rota, first for
+the examiners and then for the jury. And once everybody audited, vetoes were still off.
+
+| `sacrifice --busy`, 100 peers, 8 trials | Lies | Of those, once audited |
+|---|---|---|
+| before | 7.5 ± 0.6 | 2.3 |
+| judges take turns only if over a quarter are called, and start before the exhibit if the case benches | 5.5 ± 0.6 | 1.9 |
+| and the conviction that starts a watch brings vetoes back | 4.2 ± 0.7 | 1.0 |
+| the final code, on 10 other seeds | 3.9 ± 0.4 | 0.6 |
+
+Bringing vetoes back at every conviction would let false accusers spend a block for each real liar. Once in a watch costs
+them one more veto in 8,192 blocks. Attackers who first give up a liar to use that up then face the watch's audits.
+
+The lone liar went only from 11.3 to 10.7, of which 2.2 and 1.6 came once it was audited. Five would take a check of over a
+fifth of gradients while the swarm is wary. That costs 12% of them, which any false accuser could then impose.
+
+**The bound of 7.3 was checked again,** and holds more widely than is said above. It needs no knowledge: a liar that lies at
+rare, random steps meets each audit with the average chance, whatever the schedule. The one way past it is an audit that costs
+less than a gradient, and two were considered on paper. A derivative along one direction costs two forward passes, and
+rounding to 3 bits drowns a small bias in it. Committing to k parts of a batch lets an audit check one, but the liar then
+lies in one, and each peer must upload k times as much.
+
 ## Why undoing is not the default
 
 An audit's chance does not depend on when a lie is told. So a liar that lies once in every window of W steps expects
@@ -190,4 +221,5 @@ where processors are idle. Liars that wait out each watch of 8,192 blocks get th
 - A gap under three times the ban threshold is not gross, so it brings no veto, alert or watch, and a suspension ends. On
   a transformer a small bias therefore gets several times as many lies as on an exact task. docs/robustness.md has the
   figures.
+- Beyond 100 peers, a liar in one slice lasted about 2.5 times as long as one in all (commit 223ce17).
 - A calm swarm with idle processors and a model over 2M floats mostly checks one slice for each audit, to save memory.

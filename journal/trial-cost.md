@@ -18,7 +18,7 @@ But a line that is slow for false cases is slow for true ones.
 | 25 of the first 32 jurors decide, or else 36 of 60 | 30 honest gradients a trial on average, against 51. The odds of a hostile verdict at 1,000 peers go from 8e-17 to 6e-16 |
 | three examiners sort the cases that wait | 3 gradients tell a true case from a false one 94% of the time, which is enough to choose a line and to bench the accused |
 | other cases call one juror a block for 32 voters | the cost of a storm is then a rate, and not a lump |
-| a juror gives up its own gradient, in one block of three | a third of the peers computing twice doubles the step, but a third abstaining costs a third. The rota keeps enough contributors even if everybody is a juror |
+| a juror gives up its own gradient, in one block of up to three | a third of the peers computing twice doubles the step, but a third abstaining costs a third. The rota keeps enough contributors even if everybody is a juror |
 | a mere accusation makes everybody audit for one block | that block redoes a vetoed step, whose gradients are ready. Each further one doubled a step |
 
 A rule that accepts any prefix of the jury with twice the yeas less the nays above a bound looked neater than two fixed
@@ -46,6 +46,14 @@ shorter than 40 steps can meet a tenth. We kept the veto, because it is what kee
 The price is that bans come later. Fifteen false accusers among 100 peers were banned by step 11, and now take about
 150 steps. They could have stayed for ever by not accusing, so the swarm loses nothing by it. Fifteen real liars with
 1 s gradients take over 40 steps where they took 13, but are benched from their hearing on.
+
+## The step that is redone
+
+At 40 peers false accusers still cost 9.9% over ten seeds, and shorter turns on the rota left that as it was. A count of each
+peer's jobs showed why. The redone step was meant to be free, but about 11 of 40 peers began a second gradient in it: those who
+had audited before the veto and so had none ready, jurors on duty, and auditors whose target was late. That work ran over
+into the next three steps. Now each computes one, and goodput is 92.9% at 40 peers and 93.6% at 100, from 90.1% and 91.7%.
+A redraw ends the rule, or a step that lacked contributors could never get them.
 
 ## Wrong turns
 
