@@ -184,7 +184,7 @@ def count_lies(trial: Trial) -> dict[str, Any]:
     with patch.object(Engine, "gradient", counted):
         if not simulation.run_until(lambda: liars <= witness.peer.ctx.view.state.banned, 3600):
             raise RuntimeError(f"a liar was never banned in {trial}")
-    state, unseen = witness.peer.ctx.view.state, range(min(begins), min(suspected.values()) + 1)
+    state, unseen = witness.peer.ctx.view.state, range(min(begins) - 1, min(suspected.values()) + 1)
     used = {(step, peer) for step, peers in contributors(witness.store) if step in unseen for peer in peers}
     return {
         "used": len(used),
@@ -210,7 +210,7 @@ def summarize(found: list[dict[str, Any]]) -> str:
         f"{found[0]['peers']} peers, {found[0]['start']}: {statistics.mean(means):.2f} "
         f"+- {statistics.stdev(means) / math.sqrt(len(means)):.2f} lies per liar in {len(means)} trials, "
         f"{total['lies_once_suspected'] / liars:.2f} of them once audited, "
-        f"{total['checked'] / total['used']:.1%} of gradients checked until the first lie was, "
+        f"{total['checked'] / total['used']:.1%} of gradients checked at first, "
         f"{total['blocks_without_a_step'] / len(means):.1f} blocks without a step per trial, audits "
         f"{total['calm_audits'] / (total['calm_audits'] + total['calm_gradients']):.1%} of calm compute, "
         f"{total['honest_banned']} honest peers banned"
