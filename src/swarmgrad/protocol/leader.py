@@ -69,16 +69,16 @@ class Leader:
         """The digest and size of each docket taken from a peer."""
         self._ballots: dict[tuple[bytes, Finding], Tally] = {}
         self._tallies: dict[tuple[int, Phase], Tally] = {}
-        self._planned = self._proposed = self._resigned = -1
+        self._planned = self._proposed = self._resigned = self._withdrawn = -1
         self._keys: list[bytes] = []
         self._audits_due: float | None = None
-        self._carry, self._considered, self._withdrawn = carry, 0, False
+        self._carry, self._considered = carry, 0
         self._rest = (-1, 0.0)
         """The last round that I led idly, and when its wait for dockets ends."""
 
     def on_note(self, signed: Signed, note: AuditNote) -> None:
         stage = self._stage
-        drawn = stage.view.is_drawn(signed.signer, note.ticket, stage.round + 1)
+        drawn = stage.view.is_drawn(signed.signer, note.ticket, stage.setbacks + 1)
         if drawn and signed.signer not in self._notes:
             stage.verify(signed, note)
             self._notes[signed.signer] = signed, note
@@ -129,7 +129,7 @@ class Leader:
             return
         if vote.phase is Phase.WISH:
             subject, audit = NO_SUBJECT, None
-        elif self._withdrawn and vote.round == 0:
+        elif vote.round == self._withdrawn:
             return
         elif candidate and vote.phase in (Phase.COMMIT, prevote_phase(candidate)):
             proof = agreement.lock if vote.phase is Phase.COMMIT else candidate.proposal.justification
@@ -163,7 +163,7 @@ class Leader:
             # An earlier round's certificate has come after my proposal, so others will not vote for that.
             if lock and (candidate := self._agreement.candidate) and candidate.subject != lock.subject:
                 self.resign()
-            elif not lock and stage.round == 0:
+            elif not lock and not stage.setbacks:
                 self._reconsider()
         elif lock:
             if lock.round < stage.round and (block := self._agreement.blocks.get(lock.subject)):
@@ -202,7 +202,7 @@ class Leader:
         # It must outlast this height and reach a jury, or an accuser could end my round at no risk.
         if grounds := [case for case in vetoes if _dated(case) >= view.state.height]:
             self._carry(grounds[0].accusation)
-            self._withdrawn = True
+            self._withdrawn = self._stage.round
             self.resign()
 
     def _plan(self) -> None:
@@ -241,7 +241,7 @@ class Leader:
             if len(chosen) >= (view.min_audits if note.target in stage.grid.voters else 8):
                 break
             try:
-                view.check_audits([signed], stage.round)
+                view.check_audits([signed], stage.setbacks)
                 chosen.append(signed)
             except Invalid:
                 continue
