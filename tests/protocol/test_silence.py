@@ -2,8 +2,11 @@
 
 from collections import Counter
 
+import pytest
+
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Received, Tick
 from swarmgrad.protocol.messages import Give, Lack
@@ -67,3 +70,21 @@ def test_the_exhibits_of_a_wrong_slice_are_searched_for_once():
     skirmish.run()
     assert skirmish.banned
     assert answers[Lack] < answers[Give] / 3
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_no_round_is_given_up_while_tiles_are_on_their_way(seed):
+    """One row in three has enough contributors, and its tile comes long before the others."""
+    uplinks = [mbit * 1e6 / 8 for mbit in (5, 5, 5, 10, 50, 100, 100)]
+    machines = [Profile(0.2, delay_seconds=0.03, upload_bytes_per_second=rate) for rate in uplinks]
+    skirmish = Skirmish(None, 7, 12, seed, task_options={"floats": 100_000}, machines=machines, scale=10)
+    resting = set()
+
+    def observe(host, _):
+        view = host.peer.ctx.view
+        if view.leader(0) in view.state.resting:
+            resting.add(view.height)
+
+    skirmish.simulation.observers.append(observe)
+    training = skirmish.run().checker.blocks[: skirmish.steps]
+    assert all(block.round <= (block.height in resting) for block in training)

@@ -188,10 +188,11 @@ class Column:
         return surplus > 0 or (surplus == 0 and self._has_contributors)
 
     def _report_if_useful(self) -> None:
-        """A plan of too few contributors would fail, so while I hold no more I wait for the other tiles."""
+        """A leader gives up on too few contributors or rows, so with no more I wait for the other tiles."""
         stage = self._stage
         covered = stage.grid.rows_covered(self.ready, stage.column)
-        if self._has_contributors or covered >= MOST * stage.grid.rows or self.gather.exhausted:
+        enough = self._has_contributors and 3 * covered > stage.grid.rows
+        if enough or covered >= MOST * stage.grid.rows or self.gather.exhausted:
             self.report()
 
     def report(self) -> None:
