@@ -27,7 +27,7 @@ class Cell:
         self.owned = {row: maker for tile, maker in self._makers.items() for row in covered[tile]}
         """Where each row's inputs go: my own row's, and those of members that I stand in for."""
         self.auditor = Auditor(stage, self.column, services)
-        self._hurried = self._timed = False
+        self._hurried = self._timed = self._sampled = False
 
     @property
     def worked(self) -> float:
@@ -49,9 +49,13 @@ class Cell:
         self.auditor.judging = pressed and juror.busy and not auditing
 
     def _contributed(self) -> None:
+        self._arm_fallback(self._stage.ctx.step_seconds)
+
+    def _arm_fallback(self, guess: float) -> None:
         """Every wait has a denominator. This is the fallback for when even that is never reached.
 
-        It goes by how long tiles take when they do come. A step's time would include the fallback itself.
+        It goes by how long tiles take when they do come. A step's time would include the fallback itself,
+        so it serves only as a `guess` until tiles have been timed.
         """
         stage = self._stage
 
@@ -60,7 +64,7 @@ class Cell:
                 owner.gather.close()
             stage.scope.after(patience / 2, self.column.report)
 
-        usual = stage.ctx.pace.typical("tiles", stage.ctx.step_seconds)
+        usual = stage.ctx.pace.typical("tiles", guess)
         patience = (MIN_FALLBACK_SECONDS + 2 * max(usual, stage.elapsed)) * backoff(stage, 0)
         stage.scope.after(patience, close_tiles)
 
@@ -104,6 +108,10 @@ class Cell:
             if self.column.gather.closed and not self._timed:
                 self._timed = True
                 stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))
+            if not self._sampled and 4 * len(self.column.ready) > len(stage.grid.tiles[stage.column]):
+                # Half of the tiles may never come, and these show better than any guess how long one takes.
+                self._sampled = True
+                self._arm_fallback(0)
             if not self._hurried and self.column.moving_on:
                 self._hurried = True
                 for owner in self._makers.values():

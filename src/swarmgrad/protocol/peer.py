@@ -240,6 +240,8 @@ class Peer:
                 return None
             if ctx.view.state.step:
                 self._census.adopt_pace()
+            # Waits are a share of the time since the last commit, which for all I have seen is now.
+            ctx.committed_at = ctx.now
             ctx.note("resumed", step=model.step, height=ctx.view.state.height)
             self._sync.say("tell", sorted(ctx.links))
         self._begun = ctx.view.height

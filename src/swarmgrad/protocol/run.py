@@ -9,7 +9,7 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
-FORMAT = 2
+FORMAT = 3
 FULL_EFFORT = 8
 """A contribution covers `effort` eighths of a batch."""
 MAX_LOCAL_STEPS = 8
