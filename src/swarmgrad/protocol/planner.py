@@ -108,8 +108,11 @@ class Planner:
 
     @property
     def is_bare(self) -> bool:
-        """Some column will not get the tiles for a plan."""
-        return self._has_heard_all(self._stuck) and not self._viable(self._stuck)
+        """Some column will not get the tiles for a plan, even if each that any member holds reaches all."""
+        grid, column = self._stage.grid, self._stuck
+        if not self._has_heard_all(column):
+            return False
+        return 3 * grid.rows_covered({row for row, _ in +self._holders[column]}, column) <= grid.rows
 
     def is_thin(self, keys: list[bytes]) -> bool:
         """A slice has too few contributors, and few tiles can still come. Tiles are made only once."""
