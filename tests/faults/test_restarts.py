@@ -67,11 +67,15 @@ def test_memory_levels_off_under_churn(delay):
                     queue += gc.get_referents(item)
         return len(seen)
 
+    def objects_at(step):
+        assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= step, 600)
+        return reachable_objects()
+
     sizes = []
     for goal in range(40, 241, 40):
         swarm.restart([swarm.hosts[1 + goal % 3]], wipe=goal % 80 == 0)
-        assert swarm.run_until(lambda goal=goal: swarm.step_of(swarm.hosts[0]) >= goal, 600)
-        sizes.append(reachable_objects())
+        # A peer holds about 150 objects more after it has led, so the floor is what shows a leak.
+        sizes.append(min(objects_at(step) for step in range(goal - 5, goal + 1)))
     assert max(sizes[3:]) < max(sizes[:3]) + 120
 
 
@@ -180,14 +184,18 @@ def test_newcomers_do_not_go_on_from_a_block_that_its_only_voter_has_not_saved()
 
 
 def test_a_peer_that_rebuilds_its_model_vouches_for_no_round_that_is_not_on_its_disk():
-    swarm = WatchedSwarm(10)
-    swarm.advance(3, swarm.hosts)
-    victim = swarm.hosts[0]
-    swarm.checker.corrupted.add(0)
-    victim.engine.model.arrays[1][0] += 1
-    height = swarm.checker.view.height + 1
-    assert swarm.run_until(lambda: victim.store.height() == height - 1, 5)
-    leaders = [swarm.hosts[swarm.checker.view.leader(round)] for round in range(3)]
+    # The victim must lead none of three rounds, which is known only after its model has been spoilt.
+    for number in range(10):
+        swarm = WatchedSwarm(10)
+        swarm.advance(3, swarm.hosts)
+        victim = swarm.hosts[number]
+        swarm.checker.corrupted.add(number)
+        victim.engine.model.arrays[1][0] += 1
+        height = swarm.checker.view.height + 1
+        assert swarm.run_until(lambda store=victim.store, last=height - 1: store.height() == last, 5)
+        leaders = [swarm.hosts[swarm.checker.view.leader(round)] for round in range(3)]
+        if victim not in leaders:
+            break
     assert victim not in leaders
     victim.profile.disk_seconds = 5
     swarm.crash(leaders[0])

@@ -42,18 +42,15 @@ def test_machines_that_round_to_different_sides_of_kinks_accuse_nobody(monkeypat
         return exact(engine, parameters * (1 + np.float32(3e-6) * signs), *batch)
 
     monkeypatch.setattr(Engine, "gradient", rounded_otherwise)
-    skirmish = Skirmish(
-        None,
-        7,
-        steps=100,
-        rules=Rules(audit_rate=1),
-        task="text",
-        task_options=RELU | {"width": 32, "batch": 16},
-    )
-    asked = []
-    skirmish.simulation.observers.append(
-        lambda _, effect: isinstance(effect, Perform) and asked.append(type(effect.job))
-    )
-    skirmish.run()
+    asked, options = [], RELU | {"width": 32, "batch": 16}
+    # A kink that matters is rare, and a run that meets none has shown nothing.
+    for seed in range(5):
+        skirmish = Skirmish(None, 7, 100, seed, rules=Rules(audit_rate=1), task="text", task_options=options)
+        skirmish.simulation.observers.append(
+            lambda _, effect: isinstance(effect, Perform) and asked.append(type(effect.job))
+        )
+        skirmish.run()
+        assert not [note for _, _, note in skirmish.simulation.notes if note.event == "suspect"]
+        if jobs.Wobble in asked:
+            break
     assert jobs.Wobble in asked
-    assert not [note for _, _, note in skirmish.simulation.notes if note.event == "suspect"]
