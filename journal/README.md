@@ -12,6 +12,7 @@ scripts are too.
 | [Grid and agreement](grid-and-agreement.md) | Can one certificate prove both agreement and audit? |
 | [Tile duty](tile-duty.md) | Should an owner that keeps missing steps rest? |
 | [Waiting](waiting.md) | How long to wait, and for whom? |
+| [Silent peers](silent-peers.md) | Where did the time go when 15% said nothing? |
 | [Looking ahead](looking-ahead.md) | Can the next step start during the votes? |
 | [Overlap](overlap.md) | Should computing overlap the exchange? |
 | [Local steps](local-steps.md) | Do several steps for each exchange pay, and can they be audited? |
@@ -29,6 +30,9 @@ scripts are too.
 | [Hostile peers](hostile-peers.md) | What did the attackers find? |
 | [Protocol review](protocol-review.md) | What did a second reading find? |
 | [Second protocol review](second-protocol-review.md) | What did the later mechanisms break? |
+| [Third protocol review](third-protocol-review.md) | Can a false claim stall agreement or recovery? |
+| [Review of trials](review-of-trials.md) | What can allies gain by accusing each other? |
+| [Library review](library-review.md) | Do we use SQLite, PyTorch and the cryptography as their manuals say? |
 | [Independent check](independent-check.md) | Do real processes keep the promises under faults? |
 | **Arithmetic and learning** | |
 | [Precision](precision.md) | How few bits, and which rounding? |
