@@ -71,12 +71,16 @@ def test_memory_levels_off_under_churn(delay):
         assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= step, 600)
         return reachable_objects()
 
-    sizes = []
+    floors, peaks = [], []
     for goal in range(40, 241, 40):
         swarm.restart([swarm.hosts[1 + goal % 3]], wipe=goal % 80 == 0)
-        # A peer holds about 150 objects more after it has led, so the floor is what shows a leak.
-        sizes.append(min(objects_at(step) for step in range(goal - 5, goal + 1)))
-    assert max(sizes[3:]) < max(sizes[:3]) + 120
+        # The count varies by 200 with the peer's roles in a step, so each step is counted.
+        sizes = [objects_at(step) for step in range(goal - 39, goal + 1)]
+        floors.append(min(sizes))
+        peaks.append(max(sizes))
+    assert max(peaks[3:]) < max(peaks[:3]) + 120
+    # The first floor is that of a peer that has only just started.
+    assert max(floors[2:]) < floors[1] + 60
 
 
 @pytest.mark.parametrize("old", [False, True])
