@@ -40,6 +40,34 @@ def test_nobody_waits_for_the_tiles_of_a_dead_row():
     assert swarm.advance(10) / 10 < 1.3 * usual
 
 
+def first_block(silent, clock=0):
+    """That many owners in one column hang as the swarm starts, at time `clock`. Returns the others' marks."""
+    swarm = WatchedSwarm(21, delay=0.03)
+    for host in swarm.hosts:
+        swarm.crash(host)
+    swarm.wait(clock)
+    for host in swarm.hosts:
+        swarm.start(host)
+    assert swarm.run_until(lambda: len(swarm.noted("resumed")) == 21, 10)
+    view = swarm.checker.view
+    column = next(members for members in view.grid.column_members if view.leader(0) not in members)
+    hosts = [swarm.hosts[peer] for peer in column]
+    for host in hosts[:silent]:
+        swarm.pause(host)
+    swarm.advance(1, hosts[silent:])
+    return [swarm.noted("committed", host)[0]["marks"] for host in hosts[silent:]]
+
+
+def test_the_first_step_takes_no_longer_on_a_clock_that_did_not_start_at_zero():
+    early, late = (max(marks["commit"] for marks in first_block(1, clock)) for clock in (0, 1000))
+    assert late < 1.2 * early
+
+
+def test_the_first_step_does_not_wait_out_a_guess_for_half_of_a_column():
+    """The guess is 3 s for a step, and the fallback three times that."""
+    assert all(marks.get("tiles", marks["commit"]) < 4 for marks in first_block(3))
+
+
 def test_a_step_without_tiles_is_given_up_as_soon_as_all_have_said_so():
     swarm = WatchedSwarm(10, delay=0.03)
 
