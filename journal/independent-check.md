@@ -187,10 +187,13 @@ audits that are missing, and not ones that are merely rarer.
 
 ## Overlapping faults on separate machines
 
-Earlier runs on separate machines got only `verify` and the verdicts of logs. Three runs of three swarms
-each, on a3318f2, 17477c9 and 4bc0e30, overlapped the faults. [The manual](../docs/promises.md#overlapping-faults) has
-the last. Each `events.jsonl` was a link to a disk that kept its writes, so a power cut could not erase what a peer
-had claimed. A lost disk was moved aside, so that its archived tiles could still be checked.
+Earlier runs on separate machines got only `verify` and the verdicts of logs. The largest, on 89c76ef, had 1,000 peers
+on 39 machines, a restart of all, a power cut on a tenth, and an even and a one-way partition. It broke no verdict. Its
+first step came 33 s after the restart, and 20 s after the even partition had healed.
+
+Three runs of three swarms each, on a3318f2, 17477c9 and 4bc0e30, overlapped the faults. Each `events.jsonl` was a link
+to a disk that kept its writes, so a power cut could not erase what a peer had claimed. A lost disk was moved aside, so
+that its archived tiles could still be checked.
 
 The first run broke no verdict. In the second, the swarm with two newcomers failed two, both by the recording's fault.
 It had linked only the founders' logs, and so lost the newcomers' first ones.
@@ -202,6 +205,20 @@ It had linked only the founders' logs, and so lost the newcomers' first ones.
 
 The third run had the same scenarios and faults as the second, with newcomers recorded, and broke no verdict. Honest
 peers were suspended in 6 of the 9 swarms. In the second and third runs the reason was always an unanswered challenge.
+
+Timeouts, serving, sync, routing and the rules of trials then changed, so a model that had written none of it repeated
+the check on 2c94f49. The third run's schedule was kept, except that power was cut on the two sites 1 s apart and came
+back some seconds apart. A second schedule aimed at what had changed: paced gradients, and attackers that are silent,
+late, greedy or claim to be far ahead. Neither broke a verdict, and [the manual](../docs/promises.md#overlapping-faults)
+has both. Honest owners were suspended 18 times: 15 on machines that lost a disk or went back to an old one, and 3 on
+machines that were only killed or frozen.
+
+A run on 878e643 was cut short, because that commit was replaced. Its logs were copied while two swarms ran, so they
+end about a second apart. For those two, `progress` failed, and so did `two-thirds` on their last one and three blocks.
+The checker takes logs on a sound disk to be complete, so a record must be taken after the peers have stopped.
+
+Two fault tests were changed when a new run format drew other leaders. Each still fails on a broken build: the memory
+test on a leak of two objects a block, at both speeds, and the test of a rebuild with 7f6b4a0's fix undone.
 
 ## Wrong guesses
 
