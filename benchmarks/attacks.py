@@ -27,6 +27,7 @@ from operator import itemgetter
 from pathlib import Path
 from statistics import mean
 from typing import Any
+from unittest.mock import patch
 
 import attack_checks as checks
 from launching import events_of, home_of, local, report_of, synthetic, table
@@ -36,6 +37,7 @@ from swarmgrad.lab.attacks import BUILT_IN, check_attack
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.records import open_records, simulated_records
+from swarmgrad.protocol.exhibits import Exhibits
 from swarmgrad.protocol.grid import HOSTILE_PERCENT
 
 CALM = "calm"
@@ -101,7 +103,9 @@ def in_simulator(cell: Cell, folder: Path) -> Outcome:
         parties = {peer for case in state.cases.values() for peer in (case.accuser, *case.accused)}
         return liars <= state.banned | parties
 
-    skirmish.run_until(nearly_done, further=2)
+    # Every owner archives its tiles, for the shifts. Only the witness also seeks out what others do not keep.
+    with patch.object(Exhibits, "archiving", property(lambda exhibits: exhibits._ctx.me == 0)):
+        skirmish.run_until(nearly_done, further=2)
     lies = {peer: told for peer, told in skirmish.lies.items() if peer in liars or peer in skirmish.banned}
     checks.export(skirmish.simulation, folder / "witness")
     shifts = checks.measure_shifts(simulated_records(skirmish.simulation), cell.attackers)

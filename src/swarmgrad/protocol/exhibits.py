@@ -24,7 +24,8 @@ def _parties(case: Case) -> list[PeerId]:
 class Exhibits:
     def __init__(self, ctx: Context, fetcher: Fetcher) -> None:
         self._ctx, self._fetcher = ctx, fetcher
-        self._recording: list[Scope] = []
+        self._recording: dict[Scope, Sequence[PeerId]] = {}
+        """Each with the jurors to dial for it."""
 
     @property
     def recording(self) -> bool:
@@ -42,7 +43,7 @@ class Exhibits:
                     peers.update(juror for juror in jurors if hidden or not state.members[juror].address)
                 elif me in jurors:
                     peers.update([holder, *(jurors[:SHARING_JURORS] if hidden else ())])
-        return peers
+        return peers.union(*(jurors for scope, jurors in self._recording.items() if scope.open))
 
     def keep(self) -> None:
         """An accused owner has its inputs only in memory, and the case may wait in line."""
@@ -60,12 +61,22 @@ class Exhibits:
             item.case.accusation: item.case for item in news if item.event == "banned" and item.case
         }.values():
             wanted = evidence.exhibits(ctx.view, cases.accusation_of(case))
-            if ctx.options.archive or sum(size for _, size in wanted) <= SMALL_EVIDENCE_BYTES:
-                self._record(case)
+            # Beyond a mesh a slice has dozens of tiles, and a message for each would swamp a wave of bans.
+            few = ctx.view.meshed or len(wanted) == 1
+            if few and sum(size for _, size in wanted) <= SMALL_EVIDENCE_BYTES:
+                self._record(case, dial=())
+            elif self.archiving:
+                # None of my neighbours need have been a juror.
+                self._record(case, dial=juries.called(case)[:SHARING_JURORS])
 
-    def _record(self, case: Case) -> None:
+    @property
+    def archiving(self) -> bool:
+        return self._ctx.options.archive
+
+    def _record(self, case: Case, dial: Sequence[PeerId]) -> None:
         ctx, scope = self._ctx, self._ctx.forever.child()
-        self._recording = [*(other for other in self._recording if other.open), scope]
+        self._recording = {other: jurors for other, jurors in self._recording.items() if other.open}
+        self._recording[scope] = dial
         scope.after(8 * ctx.step_seconds + 10, scope.close)
         self.collect(case, scope, lambda _: scope.close(), juries.called(case))
 
