@@ -83,5 +83,9 @@ every honest member, the slowest included.
 The attack matrix's `bad-slice` cell at 1,000 peers did not end, and counting messages showed why. Every peer keeps a ban's
 exhibits if they are small, and a slice's are 30 tiles. A thousand peers each searched for each tile by itself, among
 neighbours that lacked it as well. At 120 peers there were 32,089 refusals for 21,246 blobs. Whoever has one tile of a
-case has them all, so a peer now searches for one and asks its giver for the rest. That leaves two messages a tile, which
-for 150 liars is still 9 million.
+case has them all, so a peer now searches for one and asks its giver for the rest. That left two messages a tile, which
+for 150 liars is still 9 million, and the cell still ran for over 45 minutes. We had guessed that the search was the whole
+cost. Beyond a mesh, only jurors and archives now keep a slice's tiles, as with any exhibit over 1 MiB.
+
+That showed a second fault. An archive asked only its neighbours, and at 1,000 peers there is by calculation a 13% chance
+that none of its 62 was among 32 jurors. The search by everybody had hidden this for small exhibits. An archive now dials six jurors.

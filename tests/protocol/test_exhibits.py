@@ -30,6 +30,6 @@ def test_a_wrong_slice_is_kept_by_jurors_and_by_an_archive_with_no_juror_for_a_n
 
     assert 63 in swarm.checker.view.state.banned
     tiles = [digest for digest, _ in evidence.exhibits(view, cases.accusation_of(case))]
-    assert dialled.intersection(case.panels[0])
+    assert dialled.issuperset(juries.called(case))
     assert all(map(archive.store.has, tiles))
     assert not any(map(other.store.has, tiles))
