@@ -62,11 +62,24 @@ def test_a_file_saved_on_windows_reads_the_same(tmp_path):
         ("[optimizer]\nlr = 0.1", "lr"),
         ("[rules]\naudit_rate = 2", "audit_rate"),
         ("[[peer]\n", "line 1"),
+        ("[precision]\ninput_bits = 99", "precision.*1 to 8 bits"),
+        ("[precision]\nslice_bits = 99999999999999999999", "precision"),
+        ("[optimizer]\nlearning_rate = inf", "learning_rate is inf"),
+        ("[optimizer]\nwarmup_steps = 99999999999999999999", "warmup_steps"),
+        ("[rules]\ncheckpoint_steps = 99999999999999999999", "checkpoint_steps"),
+        ("[[peer]]\nenv = { 'A=B' = 'x' }", "env"),
     ],
 )
 def test_a_mistake_is_named(tmp_path, text, named):
     with pytest.raises(UserError, match=named):
         read(tmp_path, text)
+
+
+def test_joiners_count_towards_min_peers(tmp_path):
+    scenario = read(tmp_path, "rules = {min_peers = 5}\nevent = [{action = 'join', number = 4}]")
+    scenario.check(4, set())
+    with pytest.raises(UserError, match="min_peers"):
+        scenario.check(3, set())
 
 
 @pytest.mark.parametrize(
@@ -80,6 +93,7 @@ def test_a_mistake_is_named(tmp_path, text, named):
             "copy-disk",
         ),
         ("[[peer]]\nnat = true", "NAT"),
+        ("[rules]\nmin_peers = 5", "wait for 5 peers and the swarm has 4"),
     ],
 )
 def test_a_scenario_must_fit_its_swarm(tmp_path, text, reason):

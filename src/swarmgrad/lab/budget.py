@@ -8,6 +8,7 @@ from pathlib import Path
 import psutil
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.capacity import amount
 from swarmgrad.node.home import Settings
 from swarmgrad.protocol.run import Run
 
@@ -20,15 +21,11 @@ DESCRIPTORS = 256
 DISK_SHARE = 0.25
 
 
-def _gigabytes(size: float) -> str:
-    return f"{size / 1e9:,.1f} GB"
-
-
 def check_memory(peers: int, floats: int) -> None:
     needed, free = peers * (PROCESS_BYTES + MODEL_BYTES_PER_FLOAT * floats), psutil.virtual_memory().available
     if needed > free:
         raise UserError(
-            f"{peers} peers need at least {_gigabytes(needed)} of memory and {_gigabytes(free)} is free: "
+            f"{peers} peers need at least {amount(needed)} of memory and {amount(free)} is free: "
             "use fewer peers or a smaller model"
         )
 
@@ -53,7 +50,7 @@ def check_disk(folder: Path, run: Run, peers: int, *, archive: bool) -> None:
     per_float = kept * run.precision.slice_bits / 8 + kept // every * CHECKPOINT_BYTES_PER_FLOAT
     if (needed := peers * run.calibration.floats * per_float) > free:
         raise UserError(
-            f"{peers} peers need {_gigabytes(needed)} of disk and {_gigabytes(free)} is free: "
+            f"{peers} peers need {amount(needed)} of disk and {amount(free)} is free: "
             "use fewer peers or steps, or another --dir"
         )
 

@@ -18,6 +18,7 @@ from swarmgrad.node.home import Contact, Home, Pass, Settings
 from swarmgrad.node.invitations import choose_contacts, new_secret
 from swarmgrad.node.offline import Reader
 from swarmgrad.node.shell import Parts, Shell
+from swarmgrad.terminal import say
 
 
 def enlist(organizer: Home, home: Home) -> None:
@@ -43,11 +44,11 @@ async def attack(home: Home, parts: Parts) -> None:
     def observe(event: Event) -> None:
         name, mine = event["event"], event.get("peer") == shell.peer.ctx.me
         if name == "resumed":
-            print(f"Attacking as peer {shell.peer.ctx.me} from step {event['step']}.", flush=True)
+            say(f"Attacking as peer {shell.peer.ctx.me} from step {event['step']}.")
         elif name == "unreachable":
-            print(f"No peer can be reached ({event['reason']}). Still trying.", flush=True)
+            say(f"No peer can be reached ({event['reason']}). Still trying.")
         elif name == "finished" or (name == "banned" and mine):
-            print(f"{name.capitalize()} at step {event['step']}.", flush=True)
+            say(f"{name.capitalize()} at step {event['step']}.")
             shell.stop()
 
     parts.observers.append(observe)
@@ -67,7 +68,7 @@ def main() -> int:
         enlist(Home(arguments.organizer), home)
         addresses.runner(addresses.run_network(home.settings(), home.run())).run(attack(home, parts))
     except (UserError, Invalid, OSError) as error:
-        print(f"swarmgrad: {error}", file=sys.stderr)
+        say(f"swarmgrad: {error}", sys.stderr)
         return 2
     except KeyboardInterrupt:
         return 130

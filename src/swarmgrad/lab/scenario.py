@@ -5,15 +5,18 @@ from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from swarmgrad.errors import UserError
+from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.run import Positive, Rules
 
 Number = Annotated[int, Meta(ge=0)]
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 Mbit = Annotated[float, Meta(gt=0, le=1e9)]
+Variable = Annotated[str, Meta(pattern=r"^[^=\x00]+$")]
+Value = Annotated[str, Meta(pattern=r"^[^\x00]*$")]
 
 
 class Table(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, omit_defaults=True):
@@ -52,7 +55,7 @@ class PeerTable(Naming, frozen=True):
     delay_ms: Seconds | None = None
     nat: bool | None = None
     threads: Positive | None = None
-    env: dict[str, str] | None = None
+    env: dict[Variable, Value] | None = None
 
 
 class Attack(Table, frozen=True):
@@ -98,6 +101,13 @@ class Scenario(Table, frozen=True):
             msgspec.convert(self.optimizer, OptimizerSpec)
         except msgspec.ValidationError as error:
             raise ValueError(f"[optimizer]: {error}") from error
+        for key, value in (self.optimizer | structs.asdict(self.rules)).items():
+            if isinstance(value, int | float) and value >= 1 << 63:
+                raise ValueError(f"{key} is {value}: give a smaller number")
+        try:
+            Codec(1, 1, self.precision)
+        except (ValueError, OverflowError) as error:
+            raise ValueError(f"[precision]: {error}") from error
 
     def traits(self, number: int) -> Traits:
         """Later tables add to earlier ones."""
@@ -116,7 +126,7 @@ class Scenario(Table, frozen=True):
         return [number for fault in self.event if fault.action == "join" for number in fault.named]
 
     def check(self, founders: int, joined: set[int]) -> None:
-        """Refuse a scenario that names a peer which the swarm will not have."""
+        """Refuse a scenario that this swarm cannot carry out."""
         if taken := [number for number in self.joiners if number < founders]:
             raise UserError(f"peer {taken[0]} is a founder: number the peers that join from {founders} up")
         known = {*range(founders), *joined, *self.joiners}
@@ -125,6 +135,11 @@ class Scenario(Table, frozen=True):
             raise UserError(
                 f"the scenario names peer {min(unknown)}, but the founders are 0 to {founders - 1}: "
                 "raise --peers, or let it join"
+            )
+        if self.rules.min_peers > len(known):
+            raise UserError(
+                f"training would wait for {self.rules.min_peers} peers and the swarm has {len(known)}: "
+                "raise --peers, or lower min_peers"
             )
         copied: set[int] = set()
         for fault in self.timeline:
