@@ -73,6 +73,7 @@ def test_the_only_copy_of_the_data_is_on_disk_before_the_run_exists(init, tmp_pa
         (RUN + "min_peers = 3", "belongs under [rules]"),
         (RUN + "[optimizer]\nlearning_rate = inf", "optimizer.learning_rate"),
         (RUN + "[rules]\nadmission = 'anyone'", "rules.admission is 'anyone': choose 'invitation' or"),
+        (RUN + "[rules]\nadmission = 'open'\nmin_peers = 2", "set min_peers = 1"),
         (RUN.split("[task]")[0] + "[task]\nname = 'hf'", "needs a model"),
         (
             RUN.split("[task]")[0] + "[task]\nname = 'hf'\nmodel = './absent'",
