@@ -7,6 +7,7 @@ scripts are too.
 | Entry | Question |
 |---|---|
 | [Starting point](starting-point.md) | What was measured before the design, and what did its first draft get wrong? |
+| [Foundations](foundations.md) | Why a projection, Tendermint's rules, and a protocol without I/O? |
 | **The shape of a step** | |
 | [Topology](topology.md) | A grid, or a flat butterfly? |
 | [Grid and agreement](grid-and-agreement.md) | Can one certificate prove both agreement and audit? |

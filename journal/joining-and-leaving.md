@@ -53,6 +53,7 @@ check turns away the hopeless cases only.
 ## An open run cannot wait for peers
 
 `min_peers` counts voters, and a newcomer to an open run becomes one only by passing audits in steps. So with
-`min_peers = 4` and three volunteers at the door, a run stayed at step 0 for 200 blocks: one sat on probation and the
-others were told to try later. The example file, switched to `"open"`, had the same trap at 2. Counting probationers
-would help only up to 2, because a small swarm has one such seat. `init` refuses the combination instead.
+`min_peers = 4` and three volunteers at the door, a run stayed at step 0 for 200 blocks: one sat on probation and
+the others were told to try later. The example file, switched to `"open"`, had the same trap at 2. Counting
+probationers would help only up to 2, because a small swarm has one such seat. `init` refuses the combination
+instead.
