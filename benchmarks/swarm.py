@@ -14,10 +14,11 @@ from pathlib import Path
 
 import msgspec
 
+from swarmgrad.arguments import between
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.lab.faults import lose_disk
 from swarmgrad.lab.launcher import Launcher
-from swarmgrad.lab.plan import PLAN_FILE, add_options, whole_number
+from swarmgrad.lab.plan import PLAN_FILE, add_options
 from swarmgrad.lab.report import Chronicle, build_report, summary, write_report
 from swarmgrad.lab.sites import SPREAD_PORTS, Spread
 from swarmgrad.lab.swarm import open_swarm
@@ -135,7 +136,7 @@ def _parser() -> argparse.ArgumentParser:
         add_options(command)
         add = command.add_argument
         add("--hosts", required=True, help="every machine's name, with commas between")
-        add("--host-index", type=whole_number(0, 1 << 16), required=True, help="this machine's place in it")
+        add("--host-index", type=between(0, 1 << 16), required=True, help="this machine's place in it")
         add("--output", type=Path, required=True, help="the folder for this machine's logs")
         add("--first-port", type=int, default=SPREAD_PORTS[0], help="peer i listens on this plus i")
         add("--start-at", type=float, default=0.0, help="hold the peers until this Unix time")

@@ -36,9 +36,6 @@ def run(arguments: Namespace) -> None:
         )
     network = addresses.locate(address)
     charter = RunFile(file).charter(home.shards)
-    if charter.rules.admission == "open" and charter.rules.min_peers > 1:
-        # Only voters count, and a newcomer to an open run becomes one by passing audits during training.
-        raise UserError(f"{file}: an open run cannot wait for peers on probation: set min_peers = 1")
     say(f"Prepared {len(charter.task.shards)} data shards. Calibrating the task.")
     founded, initial = found(charter, home.shards, [member_of(home.create_identity(), address)])
     budget = capacity.store_budget(founded, Settings().disk_bytes)

@@ -3,7 +3,8 @@
 from argparse import ArgumentParser, Namespace
 from contextlib import closing
 
-from swarmgrad.cli.options import add_home, between
+from swarmgrad.arguments import between
+from swarmgrad.cli.options import add_home
 from swarmgrad.errors import UserError
 from swarmgrad.node.addresses import run_network
 from swarmgrad.node.home import Home

@@ -4,7 +4,8 @@ import os
 from argparse import ArgumentParser, BooleanOptionalAction, Namespace
 from pathlib import Path
 
-from swarmgrad.cli.options import add_addresses, add_home, between
+from swarmgrad.arguments import between
+from swarmgrad.cli.options import add_addresses, add_home
 
 THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
 

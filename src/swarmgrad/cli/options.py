@@ -1,13 +1,9 @@
 """Options that several commands share."""
 
-from argparse import SUPPRESS, Action, ArgumentParser, ArgumentTypeError, Namespace
-from collections.abc import Callable
+from argparse import SUPPRESS, Action, ArgumentParser, Namespace
 from pathlib import Path
-from typing import TypeVar
 
 from swarmgrad.node.home import Home
-
-Number = TypeVar("Number", int, float)
 
 
 def add_home(parser: ArgumentParser) -> None:
@@ -44,13 +40,3 @@ def add_addresses(parser: ArgumentParser) -> None:
     parser.add_argument(
         "--listen", metavar="HOST:PORT", help="where to accept them, if not on every interface at that port"
     )
-
-
-def between(least: Number, most: Number) -> Callable[[str], Number]:
-    def number(text: str) -> Number:
-        value = type(least)(text)
-        if not least <= value <= most:
-            raise ArgumentTypeError(f"give a number from {least:,} to {most:,}")
-        return value
-
-    return number

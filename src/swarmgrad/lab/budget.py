@@ -5,10 +5,8 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
-import psutil
-
 from swarmgrad.errors import UserError
-from swarmgrad.node.capacity import amount
+from swarmgrad.node.capacity import amount, free_memory
 from swarmgrad.node.home import Settings
 from swarmgrad.protocol.run import Run
 
@@ -22,7 +20,7 @@ DISK_SHARE = 0.25
 
 
 def check_memory(peers: int, floats: int) -> None:
-    needed, free = peers * (PROCESS_BYTES + MODEL_BYTES_PER_FLOAT * floats), psutil.virtual_memory().available
+    needed, free = peers * (PROCESS_BYTES + MODEL_BYTES_PER_FLOAT * floats), free_memory()
     if needed > free:
         raise UserError(
             f"{peers} peers need at least {amount(needed)} of memory and {amount(free)} is free: "

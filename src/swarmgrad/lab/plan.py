@@ -2,12 +2,12 @@
 
 import argparse
 import hashlib
-from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct, structs
 
+from swarmgrad.arguments import between
 from swarmgrad.errors import UserError
 from swarmgrad.lab.scenario import Attack, Scenario, read_scenario
 from swarmgrad.tasks.shards import data_files
@@ -35,33 +35,24 @@ class Plan(Struct, frozen=True, kw_only=True):
         return dict(enumerate(attacks, self.peers - len(attacks)))
 
 
-def whole_number(lowest: int, highest: int) -> Callable[[str], int]:
-    def parse(text: str) -> int:
-        if not text.isdecimal() or not lowest <= int(text) <= highest:
-            raise argparse.ArgumentTypeError(f"give a whole number from {lowest} to {highest}, not {text!r}")
-        return int(text)
-
-    return parse
-
-
 def _attack(text: str) -> Attack:
     name, _, count = text.rpartition(":")
     if not name or not count.isdecimal():
         raise argparse.ArgumentTypeError(f"write NAME:COUNT, such as sign-flip:2, not {text!r}")
-    return Attack(name=name, count=whole_number(1, MAX_PEERS)(count))
+    return Attack(name=name, count=between(1, MAX_PEERS)(count))
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
     """An option that is left out stays None, so that a resumed run keeps its own value."""
     add, usual = parser.add_argument, Plan()
-    add("--peers", type=whole_number(1, MAX_PEERS), help=f"attackers included (default: {usual.peers})")
+    add("--peers", type=between(1, MAX_PEERS), help=f"attackers included (default: {usual.peers})")
     add("--task", help=f"text, synthetic, hf or module:factory (default: {usual.task})")
     add("--data", type=Path, action="append", metavar="PATH", help="a file or folder to train on")
-    add("--floats", type=whole_number(1, 1 << 34), help="the length of the synthetic task's vector")
-    add("--steps", type=whole_number(1, 1 << 40), help=f"stop after this step (default: {usual.steps})")
+    add("--floats", type=between(1, 1 << 34), help="the length of the synthetic task's vector")
+    add("--steps", type=between(1, 1 << 40), help=f"stop after this step (default: {usual.steps})")
     add("--attack", type=_attack, action="append", metavar="NAME:COUNT", help="make COUNT peers attack")
     add("--scenario", type=Path, metavar="FILE", help="a TOML file of speeds, links, attacks and faults")
-    add("--seed", type=whole_number(0, (1 << 63) - 1), help=f"(default: {usual.seed})")
+    add("--seed", type=between(0, (1 << 63) - 1), help=f"(default: {usual.seed})")
     add("--dir", type=Path, help="the same folder again resumes the run (default: a new one in ./runs)")
     add("--archive", action="store_true", help="keep all history, for checks after the run")
 

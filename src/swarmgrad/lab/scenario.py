@@ -5,10 +5,10 @@ from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import msgspec
-from msgspec import Meta, Struct, structs
+from msgspec import Meta, Struct
 
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.codec import Codec
+from swarmgrad.node.founding import check_choices
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.run import Positive, Rules
 
@@ -101,13 +101,7 @@ class Scenario(Table, frozen=True):
             msgspec.convert(self.optimizer, OptimizerSpec)
         except msgspec.ValidationError as error:
             raise ValueError(f"[optimizer]: {error}") from error
-        for key, value in (self.optimizer | structs.asdict(self.rules)).items():
-            if isinstance(value, int | float) and value >= 1 << 63:
-                raise ValueError(f"{key} is {value}: give a smaller number")
-        try:
-            Codec(1, 1, self.precision)
-        except (ValueError, OverflowError) as error:
-            raise ValueError(f"[precision]: {error}") from error
+        check_choices(self.optimizer, self.precision, self.rules)
 
     def traits(self, number: int) -> Traits:
         """Later tables add to earlier ones."""

@@ -1,10 +1,10 @@
 """Making a run: measure the task, and write the file that every peer will hold."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
@@ -13,6 +13,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.packs import sync_directory
 from swarmgrad.node.shelf import Shelf
 from swarmgrad.node.store import Store
+from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.run import FORMAT, Member, Rules, Run, TaskSpec
 from swarmgrad.tasks.base import Machine
@@ -33,6 +34,18 @@ class Charter:
     optimizer: OptimizerSpec
     precision: Precision = field(default_factory=Precision)
     rules: Rules = field(default_factory=Rules)
+
+
+def check_choices(optimizer: Mapping[str, object], precision: Precision, rules: Rules) -> None:
+    """Raise ValueError at a value that has the right type, but that no run could hold or use."""
+    for title, table in ("optimizer", optimizer), ("rules", asdict(rules)):
+        for key, value in table.items():
+            if isinstance(value, int | float) and not abs(value) < 1 << 63:
+                raise ValueError(f"{title}.{key} is {value}: give a smaller number")
+    try:
+        Codec(1, 1, precision)
+    except (ValueError, OverflowError) as error:
+        raise ValueError(f"fix [precision]: {error}") from error
 
 
 def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[Run, list[Blob]]:

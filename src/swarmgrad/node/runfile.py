@@ -4,7 +4,6 @@ import tomllib
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from difflib import get_close_matches
-from math import isfinite
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar, get_args, get_origin
 
@@ -12,8 +11,7 @@ import msgspec
 from msgspec import Meta, Struct, structs
 
 from swarmgrad.errors import UserError
-from swarmgrad.node.founding import Charter
-from swarmgrad.numeric.codec import Codec
+from swarmgrad.node.founding import Charter, check_choices
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.run import Rules
 from swarmgrad.tasks.hf import HfOptions
@@ -39,7 +37,7 @@ batch = 16  # windows for each peer and step
 # warmup_steps = 50
 
 [rules]
-admission = "invitation"  # or "open": anyone may join, on probation
+admission = "invitation"  # or "open", with min_peers = 1: anyone may join, on probation
 min_peers = 2  # training waits until this many peers have joined, you included
 """
 
@@ -71,11 +69,14 @@ class RunFile:
         document = self._table(self._read(), _Document, "")
         rules = self._table(document.rules, Rules, "rules")
         precision = self._table(document.precision, Precision, "precision")
-        try:
-            Codec(1, 1, precision)
-        except (ValueError, OverflowError) as error:
-            raise UserError(f"{self.path}: fix [precision]: {error}") from error
         self._table(document.optimizer, OptimizerSpec, "optimizer")
+        try:
+            check_choices(document.optimizer, precision, rules)
+        except ValueError as error:
+            raise UserError(f"{self.path}: {error}") from error
+        if rules.admission == "open" and rules.min_peers > 1:
+            # Only voters count, and a newcomer to an open run becomes one by passing audits during training.
+            raise UserError(f"{self.path}: an open run cannot wait for peers on probation: set min_peers = 1")
         name, options, data = self._task(document.task)
         spec = prepare_task(name, options, data, shards, document.seed)
         chosen = structs.asdict(default_optimizer(spec, document.steps)) | document.optimizer
@@ -115,9 +116,6 @@ class RunFile:
     def _table(self, table: dict[str, Any], kind: type[Table], title: str) -> Table:
         self._check_keys(table, kind.__struct_fields__, title)
         prefix = f"{title}." if title else ""
-        for key, value in table.items():
-            if isinstance(value, int | float) and not (abs(value) < 1 << 63 and isfinite(value)):
-                raise UserError(f"{self.path}: {prefix}{key} is {value}: give a smaller number")
         for field in structs.fields(kind):
             value = table.get(field.name, field.default)
             if get_origin(field.type) is Literal and value not in get_args(field.type):
