@@ -75,6 +75,11 @@ MUTANTS = {
         trials.false_accusations,
         {"no-honest-ban", "ban-evidence", "verify"},
     ),
+    "gaps_left_open": Mutant(
+        [Edit("protocol/replica.py", "self._backfill.begin(step)", "pass")],
+        trials.absent_archive,
+        {"archive"},
+    ),
     "stale_gradient_reused": Mutant(
         [
             FAILING_PROPOSALS,

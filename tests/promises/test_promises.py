@@ -7,7 +7,7 @@ from checker.verdict import broken
 
 ALWAYS = {"same-state", "two-thirds", "progress", "export", "verify", "keeps-contributing"}
 WITNESSED = {"trains-on-state", "gradient-audit"}
-ARCHIVED = {"tile-audit", "shift", "signs-its-gradient", "radius", "contributors"}
+ARCHIVED = {"tile-audit", "shift", "signs-its-gradient", "radius", "contributors", "archive"}
 TRIED = {
     trials.signals: {"saved-steps", "durable", "pause-says-why", "status-says-why"},
     trials.even_partition: {"pause-says-why"},
@@ -19,6 +19,7 @@ TRIED = {
     trials.striped_power_cuts: {"saved-steps", "durable", "on-disk"},
     trials.striped_disks: {"saved-steps", "durable"},
     trials.slow_machine: {*ARCHIVED, "effort"},
+    trials.absent_archive: {*ARCHIVED, "saved-steps"},
     trials.local_steps: {"tile-audit", "shift", "ban-evidence"},
     trials.storm: {*ARCHIVED, "no-honest-ban", "ban-evidence"},
     trials.wrong_tiles: {*ARCHIVED, "ban-evidence"},

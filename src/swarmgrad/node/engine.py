@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cached_property, singledispatchmethod
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -18,7 +19,7 @@ from swarmgrad.node.versions import Version, Versions
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import evidence, jobs
-from swarmgrad.protocol.blocks import MAX_BLOCK_BYTES, Commit, encode
+from swarmgrad.protocol.blocks import MAX_BLOCK_BYTES, Commit, Work, encode
 from swarmgrad.protocol.messages import MAX_COMMITS
 from swarmgrad.protocol.run import Run
 from swarmgrad.protocol.statements import tile_seed
@@ -241,6 +242,15 @@ class Engine:
     @perform.register
     def _read_blobs(self, job: jobs.ReadBlobs) -> list[Blob | None]:
         return [self.store.read(name) or self._files(name) for name in job.digests]
+
+    @perform.register
+    def _find_gaps(self, job: jobs.FindGaps) -> list[tuple[int, Work]]:
+        gaps = []
+        with suppress(Invalid):
+            for block in islice(self.history.blocks(job.heights.start), len(job.heights)):
+                if block.work and not all(map(self.store.has, block.work.digests)):
+                    gaps.append((block.step, block.work))
+        return gaps
 
     @perform.register
     def _read_commits(self, job: jobs.ReadCommits) -> list[Commit]:

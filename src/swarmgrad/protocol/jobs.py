@@ -236,6 +236,14 @@ class ReadBlobs(Job[list[Blob | None]]):
 
 
 @dataclass(frozen=True)
+class FindGaps(Job[list[tuple[int, Work]]]):
+    """The steps of these blocks whose aggregates are not on my disk, oldest first."""
+
+    queue = Queue.SERVE
+    heights: range
+
+
+@dataclass(frozen=True)
 class ReadCommits(Job[list[Commit]]):
     """As many as fit in one message."""
 

@@ -5,6 +5,7 @@ from functools import partial
 from itertools import islice
 
 from swarmgrad.protocol import bitmap, stripes
+from swarmgrad.protocol.backfill import Backfill
 from swarmgrad.protocol.blocks import Block, Work
 from swarmgrad.protocol.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.context import Context, Scope
@@ -35,6 +36,7 @@ class Replica:
     ) -> None:
         """`tail` holds the saved blocks since the first step of the last published checkpoint."""
         self._ctx, self._fetcher, self._vault, self._on_current = ctx, fetcher, vault, on_current
+        self._backfill = Backfill(ctx, fetcher)
         self.model: ModelState | None = None
         self._works: dict[int, Work] = {}
         self._published: dict[int, ModelState] = {}
@@ -154,6 +156,8 @@ class Replica:
             if isinstance(result, ModelState):
                 self.model, self._download = result, None
                 ctx.note("loaded", step=step)
+                if step and ctx.options.archive:
+                    self._backfill.begin(step)
                 return self.advance()
             self._distrust(stripes.first_step(ctx.view.run, step), step)
             if result:

@@ -43,8 +43,8 @@ def exports(swarm: Swarm, history: History) -> list[Verdict]:
 
 
 def ledgers(swarm: Swarm, history: History) -> list[Verdict]:
-    """`verify` accepts every honest disk, and repeats the evidence of each ban on at least one."""
-    accepted, evidence = Verdict("verify"), Verdict("ban-evidence")
+    """`verify` accepts each honest disk, repeats every ban on at least one, and every step on an archive."""
+    accepted, evidence, whole = Verdict("verify"), Verdict("ban-evidence"), Verdict("archive")
     confirmed = set()
     for peer, result in swarm.commands(
         {peer: ("verify", swarm.home(peer)) for peer in history.lives}
@@ -53,9 +53,14 @@ def ledgers(swarm: Swarm, history: History) -> list[Verdict]:
         if not result.returncode:
             found = re.findall(r"^Peer (\d+) was banned .*?\): (?:recomputed|checked)", result.stdout, re.M)
             confirmed |= set(map(int, found))
+        if peer in swarm.archives - history.damaged:
+            whole.expect(
+                f"Recomputed the state hashes of steps 1 to {history.last_step}." in result.stdout,
+                f"peer {peer}'s archive lacks steps: {re.findall('Not recomputed.*', result.stdout)}",
+            )
     for peer in sorted({event["peer"] for _, event in history.of("banned")}):
         evidence.expect(peer in confirmed, f"no honest peer's disk proves the ban of peer {peer}")
-    return [accepted, evidence]
+    return [accepted, evidence, whole]
 
 
 def _among_allies(step: StepRecord, tile: TileRecord, attackers: set[int]) -> bool:

@@ -47,6 +47,8 @@ class Swarm:
         self.states = folder / "states"
         """In an archived run, the witness task keeps here all parameters that it is handed, by their hash."""
         self.build = build
+        self.archives: set[int] = set()
+        """The founders that keep all history."""
         self.down: set[int] = set()
         self.crashes: list[str] = []
         self._launcher: psutil.Popen | None = None
@@ -82,6 +84,7 @@ class Swarm:
         options |= {"attack": f"{attack}:{len(self.attackers)}", "scenario": scenario, "dir": self.directory}
         arguments = [f"--{name}={value}" for name, value in options.items()] + ["--archive"] * archive
         if archive:
+            self.archives = set(range(self.founders))
             self.states.mkdir()
             environment = (environment or {}) | {"WITNESS_STATES": str(self.states)}
         with (self.folder / "output.log").open("ab") as output:

@@ -177,6 +177,13 @@ def slow_machine(swarm: Swarm) -> list[Verdict]:
     return conclude_archived(swarm)
 
 
+def absent_archive(swarm: Swarm) -> list[Verdict]:
+    """One archive is away for so long that it catches up by a checkpoint."""
+    faults = fault("kill", 5, 0.03, 1), fault("restart", 50, 0, 1)
+    swarm.start(110, "false-history", ("[[peer]]", {"gradient_seconds": 0.05}), *faults, archive=True)
+    return conclude_archived(swarm)
+
+
 def local_steps(swarm: Swarm) -> list[Verdict]:
     """The task sees each peer's own parameters between exchanges, so its notes prove nothing here."""
     faults = fault("restart", 3, 0.03, 1), fault("pause", 6, 0.03, 2), fault("resume", 6, 1, 2)
