@@ -73,3 +73,36 @@ None of these was reproduced.
 - A certificate's bitmap may be padded to 16 KiB, so a hostile leader or source can make a stored block 30 to 50 KB larger.
 - Junk that an honest peer relays makes it look ahead, which costs the receiver one request and a timeout.
 - Polls timed to a relay's refill can still crowd out answers, and so delay a restart. They cannot touch votes.
+
+## A later reading of what changed since
+
+Another model that had written none of the code read the protocol's changes from a3318f2 to 9a36fdc: exhibits, serving,
+and the [shorter waits](silent-peers.md). It found no fork, honest ban, stall or free lie, and no ban without an honest
+holder of its evidence. It found one fault.
+
+**An archive dialled the first six jurors, whether or not they took calls, and never another.** We simulated 500 peers with
+5 s gradients, of which 70% were behind NAT and 15% answered no request. Two told a wrong slice, and 100 were archives.
+
+| Four seeds, eight bans | Archives left without a ban's tiles | Other honest peers with them |
+|---|---|---|
+| before | 25 for one ban, 58 for another, none for six | 21 or more |
+| after | none | 21 or more |
+
+An archive now begins with six that take calls, and dials the rest after a quarter of its time. Where the first six
+serve it, nothing changes: 140 peers with 21 bans end at the same block, time and count of messages.
+
+Our first attempt had all 75 attackers lie, and lost nothing. The likely reason is that the simulator closes no link
+that is no longer wanted, so each ban's links served the next. The first test of the dialling was blind in a like way:
+with the dialling removed, its archive still got the tiles. Commit 9a36fdc made it fail by looking at who was dialled.
+`tests/protocol/test_exhibits.py` now holds the layout still and looks at the disk, and each of ten faults put into
+`exhibits.py` fails it.
+
+Left as they are:
+
+- **An archive that restarts before a ban's exhibits arrive never asks again** (reproduced). Jurors still have them, and
+  `verify` lists the ban as not recomputed. A cure would search the ledger for such bans at each start.
+- **Quick peers can set off the first step's fallback** (reproduced). With 15% computing in 50 ms and the rest in 10 or 60 s,
+  20 of 24 runs of 7 to 40 peers began with a redraw, against 4 at a3318f2. None stalled. Over 24 steps, goodput was 34 to 70%
+  of what the slow machines can compute, against 35 to 57% then (means of four seeds).
+- **An exhibit that is on the disk already is not saved again** (by reading). A liar that names a stored aggregate's slice
+  as its exhibit, if the size fits, is banned, and pruning then takes the evidence from all but archives.

@@ -67,7 +67,8 @@ class Exhibits:
                 self._record(case, dial=())
             elif self.archiving:
                 # None of my neighbours need have been a juror.
-                self._record(case, dial=juries.called(case)[:SHARING_JURORS])
+                members = ctx.view.state.members
+                self._record(case, dial=[juror for juror in juries.called(case) if members[juror].address])
 
     @property
     def archiving(self) -> bool:
@@ -76,8 +77,11 @@ class Exhibits:
     def _record(self, case: Case, dial: Sequence[PeerId]) -> None:
         ctx, scope = self._ctx, self._ctx.forever.child()
         self._recording = {other: jurors for other, jurors in self._recording.items() if other.open}
-        self._recording[scope] = dial
-        scope.after(8 * ctx.step_seconds + 10, scope.close)
+        self._recording[scope], patience = dial[:SHARING_JURORS], 8 * ctx.step_seconds + 10
+        if len(dial) > SHARING_JURORS:
+            # The first may be hostile or down, and a false accuser chooses which jurors it serves.
+            scope.after(patience / 4, lambda: self._recording.update({scope: dial}))
+        scope.after(patience, scope.close)
         self.collect(case, scope, lambda _: scope.close(), juries.called(case))
 
     def collect(
