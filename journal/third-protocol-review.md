@@ -104,5 +104,6 @@ Left as they are:
 - **Quick peers can set off the first step's fallback** (reproduced). With 15% computing in 50 ms and the rest in 10 or 60 s,
   20 of 24 runs of 7 to 40 peers began with a redraw, against 4 at a3318f2. None stalled. Over 24 steps, goodput was 34 to 70%
   of what the slow machines can compute, against 35 to 57% then (means of four seeds).
-- **An exhibit that is on the disk already is not saved again** (by reading). A liar that names a stored aggregate's slice
-  as its exhibit, if the size fits, is banned, and pruning then takes the evidence from all but archives.
+
+A third was fixed afterwards. An exhibit that was on the disk already was not saved again. So a liar could name a stored
+aggregate's slice, if the size fitted, and pruning then took the evidence of its ban from all but archives.

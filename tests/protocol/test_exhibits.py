@@ -46,6 +46,10 @@ class Trial:
     def until_the_ban(self):
         assert self.swarm.run_until(lambda: LIAR in self.swarm.checker.view.state.banned, 30)
 
+    def blobs(self):
+        accuser = self.swarm.hosts[self.case.accuser]
+        return [accuser.peer.ctx.held(digest) or accuser.store.read(digest) for digest in self._digests]
+
     def kept_by(self, host):
         return sum(map(host.store.has, self._digests)) / len(self._digests)
 
@@ -88,3 +92,15 @@ def test_everybody_keeps_a_small_exhibit_in_a_mesh_or_if_it_is_one_blob(attack, 
     trial.until_the_ban()
     trial.swarm.advance(6)
     assert all(trial.kept_by(host) == 1 for host in trial.swarm.hosts[:LIAR])
+
+
+def test_an_exhibit_that_is_stored_for_another_reason_outlives_that_copy():
+    trial = Trial("bad-tile", PEERS)
+    honest, blobs = trial.swarm.hosts[:LIAR], trial.blobs()
+    for host in honest:
+        host.store.write_pack("other", 0, blobs)
+    trial.until_the_ban()
+    trial.swarm.advance(6)
+    for host in honest:
+        host.store.delete_packs("other", 1)
+    assert all(trial.kept_by(host) == 1 for host in honest)

@@ -111,7 +111,7 @@ class Attendance:
     def _check_standing(self) -> None:
         if self._ctx.me in self._ctx.view.state.banned:
             raise UserError(
-                "this peer has been banned: `swarmgrad verify` on any peer's folder shows the evidence, "
+                "this peer has been banned: `swarmgrad verify` on any peer's folder shows the verdict, "
                 "and a new invitation with a new --home starts afresh"
             )
         if self._refusal:

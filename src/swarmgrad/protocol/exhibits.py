@@ -99,7 +99,8 @@ class Exhibits:
             pairs = zip(found, wanted, strict=True)
             blobs = [blob for blob, (_, size) in pairs if blob and blob.size == size]
             if len(blobs) == len(wanted):
-                then(blobs)
+                # A liar may name any blob, such as a slice that will be pruned.
+                fetched(blobs)
             else:
                 self._fetcher.get_all(wanted, scope, fetched, sources or _parties(case))
 
