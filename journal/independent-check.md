@@ -220,6 +220,28 @@ The checker takes logs on a sound disk to be complete, so a record must be taken
 Two fault tests were changed when a new run format drew other leaders. Each still fails on a broken build: the memory
 test on a leak of two objects a block, at both speeds, and the test of a rebuild with 7f6b4a0's fix undone.
 
+## Archives had gaps
+
+A model that had written none of the code listed the promises again, and found one that no verdict covered: a founder with
+`--archive` has every step. On 9a36fdc, with 12 machines and overlapping faults, 28 of 106 archives with unharmed disks
+lacked 1 to 13 steps in a row. Each had fallen behind, and had caught up by a checkpoint like any peer. `verify`
+passed them, since it names such steps and does not count them as a fault. No other verdict broke.
+
+| Fix | Outcome |
+|---|---|
+| An archive never jumps while aggregates still come | not built. A start always loads the last checkpoint, so a kill while catching up would leave the gap, and a slow archive would stay out for longer |
+| It jumps as before, and then fetches what its ledger names and its disk lacks | built. It changes nothing for other peers, and a restart finds the gaps again |
+
+The same faults on e89cee5, with a fifth swarm added, left no gap in 122 archives. In the swarm of 132, nine of those had
+jumped, and the 27 archives that lost a disk or got an old one were whole again too.
+
+The manual also promised an archive every ban's exhibits. Both runs kept that, in 2,440 observations. But in the simulator
+an archive that is killed just after it saves a ban's block never asks for them. That is not fixed, and the manual now says so.
+
+The same runs were the first on separate machines since a large swarm left a wrong slice's tiles to jurors and archives.
+Among 144 peers with four archives, each of 24 such bans could be repeated on 23 to 34 honest disks. Honest owners were
+suspended 7 and 13 times there, against 3 and 0 among 132 archives, which have their tiles' inputs on disk.
+
 ## Wrong guesses
 
 - Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a

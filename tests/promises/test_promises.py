@@ -1,5 +1,7 @@
 """Real peers keep every promise in docs/promises.md while faults strike and one of them attacks."""
 
+import json
+
 import pytest
 from checker import trials
 from checker.swarm import Swarm
@@ -39,3 +41,14 @@ def test_promises_are_kept(trial, tmp_path):
     assert not broken(verdicts)
     due = ALWAYS | TRIED[trial] | (set() if trial is trials.local_steps else WITNESSED)
     assert {verdict.promise for verdict in verdicts if verdict.observations} >= due
+
+
+def test_gradients_without_noise_still_train(tmp_path):
+    """The radius follows the inputs' spread, which is then only their rounding."""
+    swarm, scenario = Swarm(tmp_path), tmp_path / "scenario.toml"
+    scenario.write_text("[task]\nnoise = 0\n")
+    options = "--task=synthetic", "--floats=20000", "--steps=100", "--attack=sign-flip:1"
+    result = swarm.command("local", *options, f"--scenario={scenario}", f"--dir={swarm.directory}")
+    assert result.returncode == 0, result.stderr
+    report = json.loads((swarm.directory / "report.json").read_text())
+    assert report["last_loss"] < report["first_loss"] / 100
