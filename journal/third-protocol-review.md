@@ -97,13 +97,18 @@ with the dialling removed, its archive still got the tiles. Commit 9a36fdc made 
 `tests/protocol/test_exhibits.py` now holds the layout still and looks at the disk, and each of ten faults put into
 `exhibits.py` fails it.
 
-Left as they are:
+Left as it is:
 
-- **An archive that restarts before a ban's exhibits arrive never asks again** (reproduced). Jurors still have them, and
-  `verify` lists the ban as not recomputed. A cure would search the ledger for such bans at each start.
 - **Quick peers can set off the first step's fallback** (reproduced). With 15% computing in 50 ms and the rest in 10 or 60 s,
   20 of 24 runs of 7 to 40 peers began with a redraw, against 4 at a3318f2. None stalled. Over 24 steps, goodput was 34 to 70%
   of what the slow machines can compute, against 35 to 57% then (means of four seeds).
 
-A third was fixed afterwards. An exhibit that was on the disk already was not saved again. So a liar could name a stored
+Two more were fixed afterwards. An exhibit that was on the disk already was not saved again. So a liar could name a stored
 aggregate's slice, if the size fitted, and pruning then took the evidence of its ban from all but archives.
+
+And an archive that was stopped or cut off before a ban's exhibits came never asked again. It now replays its ledger up to
+the last ban at each start, and retries with a pause that doubles. A scan of the blocks would be cheaper, but would repeat
+the rules for which verdict bans whom. The pause has no cap, since a hundred lost exhibits would otherwise mean constant dialling.
+
+Reviewing the search for missing steps changed nothing. It stops at the newest step that no neighbour has, which is right
+because peers prune the oldest first. But it goes on asking for that step's slices about every 2 s.

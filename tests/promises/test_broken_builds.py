@@ -80,6 +80,11 @@ MUTANTS = {
         trials.absent_archive,
         {"archive"},
     ),
+    "exhibits_never_sought_again": Mutant(
+        [Edit("protocol/peer.py", "self._arrears.search()", "pass")],
+        trials.lost_exhibits,
+        {"archive"},
+    ),
     "stale_gradient_reused": Mutant(
         [
             FAILING_PROPOSALS,

@@ -22,6 +22,7 @@ TRIED = {
     trials.striped_disks: {"saved-steps", "durable"},
     trials.slow_machine: {*ARCHIVED, "effort"},
     trials.absent_archive: {*ARCHIVED, "saved-steps"},
+    trials.lost_exhibits: {*ARCHIVED, "ban-evidence"},
     trials.local_steps: {"tile-audit", "shift", "ban-evidence"},
     trials.storm: {*ARCHIVED, "no-honest-ban", "ban-evidence"},
     trials.wrong_tiles: {*ARCHIVED, "ban-evidence"},

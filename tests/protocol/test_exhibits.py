@@ -4,8 +4,13 @@ from dataclasses import replace
 
 import pytest
 
+from swarmgrad.lab.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol import cases, evidence, exhibits, juries, membership
+from swarmgrad.node.history import commits
+from swarmgrad.protocol import arrears, cases, evidence, exhibits, juries, ledger, membership
+from swarmgrad.protocol.effects import Connect, Perform
+from swarmgrad.protocol.jobs import FindBans, SaveBlobs
+from swarmgrad.protocol.messages import Want
 
 LIAR, PEERS = 63, 64
 
@@ -27,6 +32,7 @@ class Trial:
         self.swarm = swarm = WatchedSwarm(PEERS, hostile=[LIAR], attack=attack, rules=rules, **options)
         assert swarm.run_until(self._tried, 30)
         self.case, view = self._tried()[0], swarm.checker.view
+        self._archives = set()
         self.jurors = [juror for juror in juries.called(self.case) if juror != LIAR]
         self._digests = [digest for digest, _ in evidence.exhibits(view, cases.accusation_of(self.case))]
 
@@ -41,6 +47,7 @@ class Trial:
     def archive(self):
         host = self.outsiders()[0]
         host.peer.ctx.options = replace(host.peer.ctx.options, archive=True)
+        self._archives.add(host.number)
         return host
 
     def until_the_ban(self):
@@ -49,6 +56,14 @@ class Trial:
     def blobs(self):
         accuser = self.swarm.hosts[self.case.accuser]
         return [accuser.peer.ctx.held(digest) or accuser.store.read(digest) for digest in self._digests]
+
+    def restart_without_exhibits(self, host):
+        """As if it had been killed between saving the ban and receiving them."""
+        self.swarm.crash(host)
+        host.store.delete_packs("evidence", self.swarm.checker.view.height)
+        assert host.store.height() >= self.swarm.noted("banned")[0]["height"] and not self.kept_by(host)
+        self.swarm.archive = host.number in self._archives
+        self.swarm.start(host)
 
     def kept_by(self, host):
         return sum(map(host.store.has, self._digests)) / len(self._digests)
@@ -104,3 +119,92 @@ def test_an_exhibit_that_is_stored_for_another_reason_outlives_that_copy():
     for host in honest:
         host.store.delete_packs("other", 1)
     assert all(trial.kept_by(host) == 1 for host in honest)
+
+
+def test_an_archive_dials_a_whole_small_jury_at_once(monkeypatch):
+    monkeypatch.setattr(exhibits, "SHARING_JURORS", 6)
+    trial = Trial()
+    archive, dialled = trial.archive(), set()
+    trial.swarm.observers.append(
+        lambda host, effect: host is archive and isinstance(effect, Connect) and dialled.update(effect.peers)
+    )
+    trial.swarm.advance(6)
+    assert dialled.issuperset(trial.jurors)
+    assert trial.kept_by(archive) == 1
+
+
+def test_an_archive_that_restarts_dials_the_jurors_again_and_other_peers_do_not(monkeypatch):
+    monkeypatch.setattr(arrears, "PAGE_BLOCKS", 1)
+    trial = Trial()
+    other, archive = trial.outsiders()[1], trial.archive()
+    trial.until_the_ban()
+    trial.swarm.advance(3, [archive, other])
+    for host in other, archive:
+        trial.restart_without_exhibits(host)
+    trial.swarm.advance(6, [archive, other])
+    assert (trial.kept_by(archive), trial.kept_by(other)) == (1, 0)
+    assert archive.wanted.keys().isdisjoint(trial.jurors)
+
+
+def test_an_archive_that_was_cut_off_from_the_jurors_tries_again():
+    trial = Trial()
+    archive, swarm = trial.archive(), trial.swarm
+    swarm.partition([archive.number], {*trial.case.panels[0], trial.case.accuser, LIAR})
+    trial.until_the_ban()
+    # The run ends, so no block prompts the archive to dial or to hang up.
+    last = swarm.step + 3
+    for host in swarm.hosts:
+        host.peer.ctx.options = replace(host.peer.ctx.options, stop_at=last)
+    assert swarm.run_until(lambda: swarm.noted("finished", archive), 60)
+    assert not trial.kept_by(archive)
+    swarm.heal()
+    swarm.partition([archive.number], trial.jurors[:1])
+    swarm.wait(60)
+    assert trial.kept_by(archive) == 1
+    assert archive.wanted.keys().isdisjoint(trial.jurors)
+
+
+def finished_mesh_with_two_bans():
+    """Returns the swarm, its honest archives and the digest of each ban's exhibit."""
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="sign-flip", archive=True)
+    assert swarm.run_until(lambda: len(swarm.checker.view.state.banned) == 2, 60)
+    swarm.stop_at, honest = swarm.step + 4, swarm.hosts[:12]
+    for host in swarm.hosts:
+        host.peer.ctx.options = replace(host.peer.ctx.options, stop_at=swarm.stop_at)
+    assert swarm.run_until(lambda: all(swarm.noted("finished", host) for host in honest), 60)
+    view, banning = ledger.genesis(swarm.run, swarm.run_id, FakeVerifier()), []
+    for commit in commits(honest[0].store):
+        view = ledger.accept(view, commit)[1]
+        banning += cases.behind_bans(view.news)
+    return swarm, honest, [evidence.exhibits(view, cases.accusation_of(case))[0][0] for case in banning]
+
+
+def test_an_archive_that_lacks_nothing_asks_for_nothing_and_saves_nothing_again():
+    swarm, honest, _ = finished_mesh_with_two_bans()
+    wants, jobs = swarm.sent(Want), set()
+    swarm.observers.append(lambda _, effect: isinstance(effect, Perform) and jobs.add(type(effect.job)))
+    swarm.restart(honest[:1])
+    swarm.wait(30)
+    assert not any(host is honest[0] for host, _, _ in wants)
+    assert FindBans in jobs and SaveBlobs not in jobs
+
+
+def test_an_exhibit_that_nobody_has_holds_up_nothing_and_is_asked_for_ever_more_rarely():
+    swarm, (archive, *others), (lost, kept) = finished_mesh_with_two_bans()
+    blob = archive.store.read(kept)
+    for host in swarm.hosts:
+        host.store.delete_packs("evidence", swarm.checker.view.height)
+        host.peer.ctx.release([lost, kept])
+    others[0].store.write_pack("evidence", 0, [blob])
+    wants = swarm.sent(Want)
+    swarm.restart([archive])
+    assert swarm.run_until(lambda: len(swarm.noted("finished", archive)) == 2, 2)
+    swarm.wait(60)
+    assert archive.store.has(kept) and not archive.store.has(lost)
+
+    asking = []
+    for _ in range(120):
+        wants.clear()
+        swarm.wait(10)
+        asking.append(any(host is archive for host, _, _ in wants))
+    assert 0 < sum(asking[60:]) <= 5 < sum(asking[:60])

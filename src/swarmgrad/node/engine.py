@@ -18,11 +18,13 @@ from swarmgrad.node.upkeep import Keeper
 from swarmgrad.node.versions import Version, Versions
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol import evidence, jobs
+from swarmgrad.protocol import cases, evidence, jobs, ledger
 from swarmgrad.protocol.blocks import MAX_BLOCK_BYTES, Commit, Work, encode
 from swarmgrad.protocol.messages import MAX_COMMITS
 from swarmgrad.protocol.run import Run
+from swarmgrad.protocol.state import Case
 from swarmgrad.protocol.statements import tile_seed
+from swarmgrad.protocol.view import View
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.calibrate import self_test
 from swarmgrad.tasks.sketch import relative_distance
@@ -251,6 +253,18 @@ class Engine:
                 if block.work and not all(map(self.store.has, block.work.digests)):
                     gaps.append((block.step, block.work))
         return gaps
+
+    @perform.register
+    def _find_bans(self, job: jobs.FindBans) -> tuple[View, list[Case]] | None:
+        view, count, lacking = job.view, job.last - job.view.state.height, []
+        with suppress(Invalid):
+            for commit in islice(commits(self.store, view.height, count), count):
+                view = ledger.extend(view, commit.block, vouched=True)
+                for case in cases.behind_bans(view.news):
+                    wanted = evidence.exhibits(view, cases.accusation_of(case))
+                    if not all(self.store.has(name) for name, _ in wanted):
+                        lacking.append(case)
+        return (view, lacking) if view is not job.view else None
 
     @perform.register
     def _read_commits(self, job: jobs.ReadCommits) -> list[Commit]:

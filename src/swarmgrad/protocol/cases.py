@@ -228,5 +228,11 @@ def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[News]:
     return news
 
 
+def behind_bans(news: Iterable[News]) -> list[Case]:
+    """Each case once, although a wrong tile also bans its attester."""
+    banning = {item.case.accusation: item.case for item in news if item.event == "banned" and item.case}
+    return list(banning.values())
+
+
 def accusation_of(case: Case) -> Accusation:
     return read_as(case.accusation, Accusation)

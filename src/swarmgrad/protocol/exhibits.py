@@ -1,6 +1,7 @@
 """Getting the bytes behind a case from their holder to its jurors, and onto the disks that keep a ban."""
 
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol import cases, evidence, juries
@@ -26,11 +27,12 @@ class Exhibits:
         self._ctx, self._fetcher = ctx, fetcher
         self._recording: dict[Scope, Sequence[PeerId]] = {}
         """Each with the jurors to dial for it."""
+        self._retrying: Scope | None = None
 
     @property
     def recording(self) -> bool:
-        """The exhibits of some ban are still on their way to my disk."""
-        return any(scope.open for scope in self._recording)
+        """The exhibits of a new ban are still on their way to my disk."""
+        return any(scope.open and scope is not self._retrying for scope in self._recording)
 
     def links(self) -> set[PeerId]:
         """Either a holder or a juror may be unable to take calls, and jurors pass exhibits on."""
@@ -54,35 +56,57 @@ class Exhibits:
                     if blob := ctx.held(digest):
                         ctx.hold(blob, ctx.view.height + cases.CHALLENGE_BLOCKS)
 
-    def record(self, news: Iterable[News]) -> None:
+    def record(self, news: Iterable[News], missed: Callable[[Case], None]) -> None:
         """Collect the exhibits behind the last block's bans, for `swarmgrad verify`."""
         ctx = self._ctx
-        for case in {
-            item.case.accusation: item.case for item in news if item.event == "banned" and item.case
-        }.values():
+        for case in cases.behind_bans(news):
             wanted = evidence.exhibits(ctx.view, cases.accusation_of(case))
             # Beyond a mesh a slice has dozens of tiles, and a message for each would swamp a wave of bans.
             few = ctx.view.meshed or len(wanted) == 1
             if few and sum(size for _, size in wanted) <= SMALL_EVIDENCE_BYTES:
-                self._record(case, dial=())
+                self._record(case, (), partial(missed, case))
             elif self.archiving:
                 # None of my neighbours need have been a juror.
-                members = ctx.view.state.members
-                self._record(case, dial=[juror for juror in juries.called(case) if members[juror].address])
+                self._record(case, self._dialable(case), partial(missed, case))
+
+    def retry(self, case: Case, ended: Callable[[bool], None], relink: Callable[[], None]) -> None:
+        """One more attempt, for which a finished run does not wait. `ended` learns whether it succeeded."""
+        dial = self._dialable(case)
+        self._retrying = self._record(case, dial, partial(ended, False), partial(ended, True), relink)
+
+    def _dialable(self, case: Case) -> list[PeerId]:
+        return [juror for juror in juries.called(case) if self._ctx.view.state.members[juror].address]
 
     @property
     def archiving(self) -> bool:
         return self._ctx.options.archive
 
-    def _record(self, case: Case, dial: Sequence[PeerId]) -> None:
+    def _record(
+        self,
+        case: Case,
+        dial: Sequence[PeerId],
+        missed: Callable[[], None],
+        saved: Callable[[], None] = lambda: None,
+        widened: Callable[[], None] = lambda: None,
+    ) -> Scope:
         ctx, scope = self._ctx, self._ctx.forever.child()
+
+        def widen() -> None:
+            self._recording[scope] = dial
+            widened()
+
+        def end(then: Callable[[], None]) -> None:
+            scope.close()
+            then()
+
         self._recording = {other: jurors for other, jurors in self._recording.items() if other.open}
         self._recording[scope], patience = dial[:SHARING_JURORS], 8 * ctx.step_seconds + 10
         if len(dial) > SHARING_JURORS:
             # The first may be hostile or down, and a false accuser chooses which jurors it serves.
-            scope.after(patience / 4, lambda: self._recording.update({scope: dial}))
-        scope.after(patience, scope.close)
-        self.collect(case, scope, lambda _: scope.close(), juries.called(case))
+            scope.after(patience / 4, widen)
+        scope.after(patience, partial(end, missed))
+        self.collect(case, scope, lambda _: end(saved), juries.called(case))
+        return scope
 
     def collect(
         self, case: Case, scope: Scope, then: Callable[[list[Blob]], None], sources: Sequence[PeerId] = ()

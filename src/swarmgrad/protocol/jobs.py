@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.blocks import Commit, Outcome, Record, Signed, Work
 from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.state import Case
 from swarmgrad.protocol.statements import Accusation, Certified, Input, Recipe
 from swarmgrad.protocol.view import View
 
@@ -241,6 +242,15 @@ class FindGaps(Job[list[tuple[int, Work]]]):
 
     queue = Queue.SERVE
     heights: range
+
+
+@dataclass(frozen=True)
+class FindBans(Job[tuple[View, list[Case]] | None]):
+    """Replay up to block `last` or a damaged one, for the bans whose exhibits I lack. None if stuck."""
+
+    queue = Queue.CHORES
+    view: View
+    last: int
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,7 @@ from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import messages as wire
+from swarmgrad.protocol.arrears import Arrears
 from swarmgrad.protocol.auditor import Auditor
 from swarmgrad.protocol.blocks import MAX_ENTRIES, Block, Commit, decode_block
 from swarmgrad.protocol.census import Census
@@ -74,6 +75,7 @@ class Peer:
             ctx, self._census, partial(self._sync.say, "hello"), self._reconsider, blank=memory.blank
         )
         self._neighbourhood = Neighbourhood(ctx, self._court)
+        self._arrears = Arrears(ctx, self._court.exhibits, self._neighbourhood.update)
         tail = [decode_block(commit.block) for commit in memory.tail]
         self.replica = Replica(ctx, self.fetcher, self._vault, tail, self._begin)
         self._services = Services(
@@ -157,6 +159,7 @@ class Peer:
                 self._neighbourhood.update()
                 self._court.review()
                 self.replica.advance()
+                self._arrears.search()
                 self._heartbeat()
 
     def _obtained(self, blob: Blob) -> None:
@@ -217,7 +220,7 @@ class Peer:
         self._last_auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         self._height = None
         self._recovery.end()
-        self._court.exhibits.record(ctx.view.news)
+        self._court.exhibits.record(ctx.view.news, self._arrears.missed)
         self.replica.learn(block)
         if block.work:
             self._contributor.learn(block.work)

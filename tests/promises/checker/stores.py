@@ -43,7 +43,7 @@ def exports(swarm: Swarm, history: History) -> list[Verdict]:
 
 
 def ledgers(swarm: Swarm, history: History) -> list[Verdict]:
-    """`verify` accepts each honest disk, repeats every ban on at least one, and every step on an archive."""
+    """`verify` accepts each honest disk, repeats every ban on at least one, and all of it on an archive."""
     accepted, evidence, whole = Verdict("verify"), Verdict("ban-evidence"), Verdict("archive")
     confirmed = set()
     for peer, result in swarm.commands(
@@ -58,6 +58,8 @@ def ledgers(swarm: Swarm, history: History) -> list[Verdict]:
                 f"Recomputed the state hashes of steps 1 to {history.last_step}." in result.stdout,
                 f"peer {peer}'s archive lacks steps: {re.findall('Not recomputed.*', result.stdout)}",
             )
+            unproved = re.findall(r"^Peer (\d+) was banned .*does not hold the exhibits", result.stdout, re.M)
+            whole.expect(not unproved, f"peer {peer}'s archive lacks the exhibits against peers {unproved}")
     for peer in sorted({event["peer"] for _, event in history.of("banned")}):
         evidence.expect(peer in confirmed, f"no honest peer's disk proves the ban of peer {peer}")
     return [accepted, evidence, whole]

@@ -184,6 +184,20 @@ def absent_archive(swarm: Swarm) -> list[Verdict]:
     return conclude_archived(swarm)
 
 
+def lost_exhibits(swarm: Swarm) -> list[Verdict]:
+    """One archive restarts with a ban in its ledger and no exhibits, as if killed before they came."""
+    swarm.founders, speed = 8, ("[[peer]]", {"gradient_seconds": 0.05})
+    swarm.start(110, "bad-tile", speed, fault("restart", 70, 0, 1), archive=True)
+    swarm.wait_until("a ban", lambda history: history.lives.get(1) and history.lives[1][-1].of("banned"))
+    swarm.wait_for_step(swarm.history().last_step + 4)
+    swarm.strike(SIGKILL, 1)
+    packs = list(swarm.home(1).rglob("evidence.*"))
+    assert packs and swarm.history().last_step < 70
+    for pack in packs:
+        pack.unlink()
+    return conclude_archived(swarm)
+
+
 def local_steps(swarm: Swarm) -> list[Verdict]:
     """The task sees each peer's own parameters between exchanges, so its notes prove nothing here."""
     faults = fault("restart", 3, 0.03, 1), fault("pause", 6, 0.03, 2), fault("resume", 6, 1, 2)
