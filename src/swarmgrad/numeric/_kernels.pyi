@@ -38,8 +38,11 @@ def project(shape: _Shape, bits: int, slices: tuple[Buffer, ...], longest: float
     """For each slice, as a double, the factor that shortens it to at most `longest`."""
 
 def aggregate(aggregate: Aggregate, out: Floats, /) -> None: ...
-def update(updates: tuple[Update, ...], on_piece: Callable[[int, int], object], /) -> None:
-    """Make all the updates to one piece of the vector after another, and report each one's start and stop."""
+def update(updates: tuple[Update, ...], on_piece: Callable[[memoryview], object], /) -> None:
+    """Make all the updates to one piece of the vector after another.
+
+    `on_piece` is shown each piece's new parameters, in memory that it must not keep.
+    """
 
 def builds() -> list[str]:
     """The builds that this processor can run. The last is the fastest, and the default."""

@@ -76,7 +76,7 @@ class Model:
 
     def settle(self) -> None:
         """Bring the moments up to date, which lets go of the old parameters."""
-        _kernels.update(self._owed, lambda start, stop: None)
+        _kernels.update(self._owed, lambda piece: None)
         self._owed = ()
 
     def _update(self, aggregate: Aggregate, out: Floats, *, moves_moments: bool) -> tuple[Update, bytes]:
@@ -84,16 +84,12 @@ class Model:
         settings = spec.name == "adamw", rate, spec.weight_decay, spec.momentum, spec.beta2, spec.epsilon
         state = self.trainable, self.parameters, self._moments
         update, hasher = Update(aggregate, settings, self.step + 1, *state, out, moves_moments), blake3()
-        _kernels.update((*self._owed, update), lambda start, stop: hasher.update(_bytes(out[start:stop])))
+        _kernels.update((*self._owed, update), hasher.update)
         self._owed = ()
         return update, hasher.digest()
 
     def state_hash(self) -> bytes:
-        return digest(_bytes(self.parameters))
-
-
-def _bytes(vector: Floats) -> memoryview:
-    return vector.view(np.uint8).data
+        return digest(self.parameters.view(np.uint8).data)
 
 
 def learning_rate(spec: OptimizerSpec, step: int) -> float:

@@ -100,7 +100,7 @@ typedef struct {
     void (*decode)(const Layout *, Slice, float *values);
     bool (*project)(const Layout *, const Slice *columns, double longest, double *factors);
     void (*aggregate)(const Aggregate *, float *vector);
-    void (*update)(const Update *, int64_t start, int64_t stop);
+    void (*update)(const Update *, int64_t start, int64_t stop, float *piece);
 } Kernels;
 
 extern const Kernels scalar_kernels, vector128_kernels, avx2_kernels, avx512_kernels;

@@ -185,10 +185,16 @@ static PyObject *update(PyObject *self, PyObject *args) {
         if (going) floats = layout->floats;
         if (going && layout->width < BLOCK) piece = floats; /* Short runs would straddle the pieces. */
     }
+    /* Kept between calls, so that it does not split the free space that a step's large buffers reuse. */
+    static _Thread_local float kept[PIECE_FLOATS];
+    float *fresh = going && piece > PIECE_FLOATS ? scratch(&loans, piece, sizeof(float)) : kept;
+    going = going && fresh;
     for (int64_t start = 0; going && start < floats; start += piece) {
         int64_t stop = start + piece < floats ? start + piece : floats;
-        RUN(for (int64_t i = 0; i < count; i++) kernels->update(&updates[i], start, stop));
-        PyObject *reply = PyObject_CallFunction(on_piece, "LL", (long long)start, (long long)stop);
+        RUN(for (int64_t i = 0; i < count; i++) kernels->update(&updates[i], start, stop, fresh));
+        PyObject *bytes = PyMemoryView_FromMemory((char *)fresh, (stop - start) * sizeof(float), PyBUF_READ);
+        PyObject *reply = bytes ? PyObject_CallFunctionObjArgs(on_piece, bytes, NULL) : NULL;
+        Py_XDECREF(bytes);
         going = reply;
         Py_XDECREF(reply);
     }

@@ -29,6 +29,17 @@ INLINE void copy_run(float *target, const float *values, int64_t length) {
     }
 }
 
+/* An ordinary store first reads its cache line from memory, a waste if the array is only written. */
+INLINE void stream_run(float *target, const float *values, int64_t length) {
+#ifdef STREAM
+    if (length == BLOCK && (uintptr_t)target % 16 == 0) {
+        UNROLLED_FOR(int at = 0; at < BLOCK; at += 4) STREAM(target + at, values + at);
+        return;
+    }
+#endif
+    copy_run(target, values, length);
+}
+
 /* Fills blocks * width values, with zeros past the vector's end. */
 static void decode(const Layout *layout, Slice slice, float *target) {
     float values[BLOCK] ALIGNED;
@@ -123,8 +134,8 @@ INLINE void sgd(Rates rates, float *restrict values, int64_t count, const float 
     }
 }
 
-INLINE void update_runs(const Update *update, int64_t start, int64_t stop, bool moves_weights,
-                        bool moves_moments) {
+INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float *piece,
+                        bool moves_weights, bool moves_moments) {
     float values[BLOCK] ALIGNED;
     const Layout *layout = &update->aggregate.layout;
     Rates rates = rates_of(update);
@@ -135,7 +146,6 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, bool 
         int64_t trained = run_length(layout, start, update->trainable);
         if (trained) fetch_ahead(update->moments + start, 2048, sizeof values);
         if (moves_weights) fetch_ahead(weights, 2048, sizeof values);
-        if (moves_weights) fetch_ahead(update->after + start, 2048, sizeof values);
         if (trained && update->adamw) {
             adamw(rates, values, trained, weights, update->moments + start, draw(key, (uint64_t)run),
                   moves_weights, moves_moments);
@@ -145,17 +155,27 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, bool 
         if (!moves_weights) continue;
         int64_t length = run_length(layout, start, layout->floats);
         for (int64_t i = trained; i < length; i++) values[i] = flushed(weights[i] - values[i]);
-        copy_run(update->after + start, values, length);
+        if (update->after == update->before) {
+            copy_run(update->after + start, values, length);
+        } else {
+            stream_run(update->after + start, values, length);
+        }
+        copy_run(piece, values, length);
+        piece += length;
     }
+#ifdef STREAM
+    END_STREAM();
+#endif
 }
 
-/* `start` must be the start of a run. Each case is compiled by itself, without the work that it skips. */
-static void update(const Update *update, int64_t start, int64_t stop) {
+/* `start` must be the start of a run. New parameters also go to `piece`, which stays in cache.
+ * Each case is compiled by itself, without the work that it skips. */
+static void update(const Update *update, int64_t start, int64_t stop, float *piece) {
     if (update->after && update->moves_moments) {
-        update_runs(update, start, stop, true, true);
+        update_runs(update, start, stop, piece, true, true);
     } else if (update->after) {
-        update_runs(update, start, stop, true, false);
+        update_runs(update, start, stop, piece, true, false);
     } else if (update->moves_moments) {
-        update_runs(update, start, stop, false, true);
+        update_runs(update, start, stop, piece, false, true);
     }
 }
