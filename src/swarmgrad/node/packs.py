@@ -16,7 +16,6 @@ import re
 import secrets
 import struct
 import threading
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -82,7 +81,6 @@ class Packs:
         self._packs: dict[Path, _Pack] = {}
         self._holders: dict[bytes, list[_Pack]] = {}
         self._spares: list[_Spare] = []
-        self._cached: deque[Path] = deque()
         for path in sorted(directory.glob("*")):
             if path.suffix not in (_FINISHED, _UNFINISHED):
                 continue
@@ -98,9 +96,6 @@ class Packs:
     def write(self, kind: str, number: int, blobs: Iterable[Blob]) -> None:
         if not _KIND.fullmatch(kind):
             raise ValueError(f"{kind!r} cannot be part of a file name")
-        if len(self._cached) >= int(os.environ.get("KEEP", 999999)):
-            with suppress(OSError, IndexError), self._cached.popleft().open("rb") as old:
-                os.posix_fadvise(old.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         unfinished = self._take_spare(kind) or self._unfinished_path()
         try:
             descriptor = os.open(unfinished, os.O_WRONLY | os.O_CREAT, 0o666)
@@ -128,7 +123,6 @@ class Packs:
         sync_directory(self._directory)
         for spare in renamed:
             spare.usable = True
-        self._cached.append(path)
         self._add(_Pack(path, kind, number, size, _extents(index)))
 
     def read(self, digest: bytes) -> Blob | None:
