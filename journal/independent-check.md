@@ -209,9 +209,20 @@ peers were suspended in 6 of the 9 swarms. In the second and third runs the reas
 Timeouts, serving, sync, routing and the rules of trials then changed, so a model that had written none of it repeated
 the check on 2c94f49. The third run's schedule was kept, except that power was cut on the two sites 1 s apart and came
 back some seconds apart. A second schedule aimed at what had changed: paced gradients, and attackers that are silent,
-late, greedy or claim to be far ahead. Neither broke a verdict, and [the manual](../docs/promises.md#overlapping-faults)
-has both. Honest owners were suspended 18 times: 15 on machines that lost a disk or went back to an old one, and 3 on
-machines that were only killed or frozen.
+late, greedy or claim to be far ahead. Its faults included an even partition, a slow link, and a power cut on one site while
+the other was frozen. Neither broke a verdict, and `verify` passed on all 314 honest folders. Honest owners were suspended 18 times:
+15 on machines that lost a disk or went back to an old one, and 3 on machines that were only killed or frozen.
+
+Each row below is one run on 12 machines. Its swarms had 132 peers; from 9a36fdc on, 144; 24 with joins; 24 with 2.2M floats; and
+from e89cee5 on, 24 with unpaced gradients. The last three rows share [one schedule](../docs/promises.md#overlapping-faults).
+
+| Commit | Steps | Restarts | Attackers banned | Longest step, s | Honest owners suspended | Broken |
+|---|---|---|---|---|---|---|
+| 2c94f49, first schedule | 300, 600, 300 | 283 | 15 of 25 | 40 | 7 | none |
+| 2c94f49, second | 260, 420, 280 | 210 | 12 of 25 | 22 | 11 | none. The last swarm ended 150 s into the 190 s of faults |
+| 9a36fdc | 240, 240, 460, 260 | 489 | 33 of 46 | 19 | 11 | [archives had gaps](#archives-had-gaps). The last swarm ended only 4 s after the faults |
+| e89cee5 | 240, 240, 460, 320, 640 | 525 | 34 of 49 | 20 | 17 | none |
+| 73f9127 | the same | 525 | 34 of 49 | 21 | 28 | none |
 
 A run on 878e643 was cut short, because that commit was replaced. Its logs were copied while two swarms ran, so they
 end about a second apart. For those two, `progress` failed, and so did `two-thirds` on their last one and three blocks.
@@ -236,11 +247,37 @@ The same faults on e89cee5, with a fifth swarm added, left no gap in 122 archive
 jumped, and the 27 archives that lost a disk or got an old one were whole again too.
 
 The manual also promised an archive every ban's exhibits. Both runs kept that, in 2,440 observations. But in the simulator
-an archive that is killed just after it saves a ban's block never asks for them. That is not fixed, and the manual now says so.
+an archive that is killed just after it saves a ban's block never asked for them. Commit 6bc31ef fixed that, and
+made `archive` demand the exhibits.
 
 The same runs were the first on separate machines since a large swarm left a wrong slice's tiles to jurors and archives.
 Among 144 peers with four archives, each of 24 such bans could be repeated on 23 to 34 honest disks. Honest owners were
 suspended 7 and 13 times there, against 3 and 0 among 132 archives, which have their tiles' inputs on disk.
+
+## The final commit
+
+Another model that had written none of the code repeated that schedule once on 73f9127. No verdict broke. The logs do not say whether
+an archive needed a second attempt for any exhibit, so the evidence for retries is the `lost_exhibits` trial and the simulator.
+
+The large swarms were slower than on e89cee5: at the last fault they had reached steps 101 and 107, against 152 and 146. Peers used
+about 60% more processor time for a step. The machines are the likely cause. The task's own time, which no commit had changed, was up by
+about a quarter, and the rise for a step ran from a tenth on one machine to double on another. On one busy machine, 12 archiving peers
+took 25 to 27 ms a step on 9a36fdc and 23 to 30 ms on 73f9127, in three alternating runs each.
+
+Previews are now written past the cache, and hashed from a copy. Four builds of the kernels, 13 lengths, both optimizers and 16
+alignments, on three threads at once, gave the same hashes and moments as steps in place, and as 9a36fdc. Each hash matched the memory.
+
+Two tests in `tests/protocol/test_exhibits.py` had been narrowed, before their commit, to count only the archive's own requests.
+That was right: all the other requests come from the two banned attackers, whom the simulator keeps running. Twelve faults were put into the
+search and the retries, and the two tests caught nine.
+
+| Fault that the whole file missed | Why |
+|---|---|
+| The search stops at the first page that holds a ban | no test had two bans on separate pages |
+| An exhibit is saved again and again after it has come | no test counted saves after a success |
+| The pause stops doubling at 320 s | the test watches for 21 minutes. A cap of 160 s is caught |
+
+The narrowing hides none of them, and the code has none of them.
 
 ## Wrong guesses
 
