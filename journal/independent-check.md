@@ -277,7 +277,7 @@ search and the retries, and the two tests caught nine.
 | An exhibit is saved again and again after it has come | no test counted saves after a success |
 | The pause stops doubling at 320 s | the test watches for 21 minutes. A cap of 160 s is caught |
 
-The narrowing hides none of them, and the code has none of them.
+The narrowing hides none of them, and the code has none of them. The tests were then widened to catch the first two.
 
 ## Wrong guesses
 

@@ -185,7 +185,7 @@ def test_an_archive_that_lacks_nothing_asks_for_nothing_and_saves_nothing_again(
     swarm.observers.append(lambda _, effect: isinstance(effect, Perform) and jobs.add(type(effect.job)))
     swarm.restart(honest[:1])
     swarm.wait(30)
-    assert not any(host is honest[0] for host, _, _ in wants)
+    assert not any(host in honest for host, _, _ in wants)
     assert FindBans in jobs and SaveBlobs not in jobs
 
 
@@ -208,3 +208,15 @@ def test_an_exhibit_that_nobody_has_holds_up_nothing_and_is_asked_for_ever_more_
         swarm.wait(10)
         asking.append(any(host is archive for host, _, _ in wants))
     assert 0 < sum(asking[60:]) <= 5 < sum(asking[:60])
+
+
+def test_an_archive_finds_bans_on_separate_pages_and_saves_each_exhibit_once(monkeypatch):
+    monkeypatch.setattr(arrears, "PAGE_BLOCKS", 1)
+    swarm, (archive, *_), digests = finished_mesh_with_two_bans()
+    assert len({ban["height"] for ban in swarm.noted("banned")}) == 2
+    archive.store.delete_packs("evidence", swarm.checker.view.height)
+    jobs = []
+    swarm.observers.append(lambda _, effect: isinstance(effect, Perform) and jobs.append(type(effect.job)))
+    swarm.restart([archive])
+    swarm.wait(120)
+    assert all(map(archive.store.has, digests)) and jobs.count(SaveBlobs) == 2
