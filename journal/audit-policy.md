@@ -204,6 +204,26 @@ less than a gradient, and two were considered on paper. A derivative along one d
 rounding to 3 bits drowns a small bias in it. Committing to k parts of a batch lets an audit check one, but the liar then
 lies in one, and each peer must upload k times as much.
 
+## What vetoes cost the p99
+
+Bringing vetoes back had a price that only the run of 1,000 real peers showed. With 150 attackers of every kind, its p99 step had been
+3.8 s, most likely because a false accuser switched vetoes off at once and the liars' first steps were simply committed. Now a
+conviction switches them on again. In one run the second step was vetoed six times and took 20 s, and in another the vetoes spread over
+four steps of 5 to 12 s. The p99 of 100 steps is about the second longest, so it became 9.7 and 9.4 s. Later steps were no slower.
+
+Each redone step catches only some of the liars that are left, and costs a whole exchange. So we tried lower limits on the vetoes of one step
+(`MAX_VETOES`), with 15 of 100 simulated peers who start together, in 20 trials each:
+
+| Vetoes of one step, at most | Lies for each liar: idle, `--busy` | Blocks without a step: idle, `--busy` |
+|---|---|---|
+| 0 | 4.6, 4.1 | 0, 0 |
+| 1 | 2.1, 2.2 | 2.8, 4.2 |
+| 2 | 1.7, 1.7 | 3.6, 5.5 |
+| 6 (kept) | 1.1, 1.3 | 4.7, 6.5 |
+
+The errors are about 0.2. A limit of one would hold a step to two blocks, about 5 to 6 s at 1,000 peers, and still miss the aim of twice the
+calm median. It would save two blocks for each wave of liars, and let in nearly twice the poison, which stays. We kept the worse p99.
+
 ## Why undoing is not the default
 
 An audit's chance does not depend on when a lie is told. So a liar that lies once in every window of W steps expects

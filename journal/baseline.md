@@ -63,3 +63,22 @@ home links about 2 points fewer gradients are used, for 5% more goodput (ten run
 On separate machines, goodput under attack went from 216 on 204 cores to 287 on 244, so most of that is cores. A run
 of 52 steps, shortly before the last changes, gave 221 on 172. What changed more is the p99 step, from 2.9 times the
 calm median to 1.8.
+
+## From 89c76ef to 73f9127
+
+The reviews' fixes and the [shorter waits for silent peers](silent-peers.md) came between them. With 1,000 x 10M on 61 machines,
+though not the same ones:
+
+| Goodput, median and p99 step | 89c76ef | 73f9127 |
+|---|---|---|
+| calm | 437, 2.10, 3.9 | 476, 1.92, 3.7 |
+| 150 who cannot be punished | 274, 2.81, 5.0 | 335, 2.27, 5.3 |
+| 150 of every kind | 287, 2.67, 3.8 | 302, 2.31, 9.7 and 292, 2.45, 9.4 |
+
+The calm gain may be the machines'. The last p99 got worse because of [vetoes](audit-policy.md#what-vetoes-cost-the-p99).
+
+One launch gave 60 for `mixed:19` at 128 peers, where an earlier one had given 64, and we took that for a regression. In turns on one
+machine, six runs each of a3318f2 and 9a36fdc both averaged 62, with ranges of 52 to 75 and 56 to 65.
+
+The ratio to btard's method depends on the machine more than on our changes. It was 3.5 on one launch with AVX2 (at 2c94f49), 4.0 on two
+others, and 6 to 8 with AVX-512, where our step costs 0.10 to 0.14 CPU-s in place of 0.22, and its own 0.74 to 1.44 in place of 1.09.

@@ -60,6 +60,15 @@ To work while the votes run, a peer computes a proposed step into a second buffe
 A preview takes 22 ms where a step in place takes 17. On 32 quiet cores the gap is 13 ms (53 against 39), since
 all peers now make their heaviest passes over memory at the same moment. It buys more than that in waiting.
 
+**Writing it past the cache** (c4a84de, and b16aa55). Streaming stores spare the read of a buffer that is only written, and the
+kernel takes 47 ms in place of 53. We first left this out, since a step gained only 2% and two of four runs peaked over 290 MB.
+With its scratch buffer kept between calls, and measured again in turns, it went in:
+
+| 128 x 10M, six runs on a busy host, half with [the page cache dropped](pack-files.md#dropping-old-packs-from-the-page-cache) | CPU, median and range | Goodput | Peak memory, MB |
+|---|---|---|---|
+| ordinary stores | 0.215 (0.210-0.240) | 99 (92-104) | 291-295 |
+| streaming | 0.205 (0.199-0.215) | 104 (87-113) | 287-299 |
+
 ## The mean first
 
 A slice of 21 tiles needs 231 dot products to find, most often, that no tile is cut. One sweep can write the mean
@@ -110,10 +119,6 @@ the interpreter 15%, BLAKE3 13%, the task 10%, clipping 8%, AES-GCM 7%, signatur
 
 ## Not taken
 
-- **Writing a preview past the cache** (c4a84de). Streaming stores spare the read of a buffer that is only
-  written. On 32 quiet cores the kernel took 47 ms in place of 53, and a step 0.219 CPU-s in place of 0.223.
-  Goodput stayed within its spread, and two of four runs peaked over 290 MB. The commit keeps its small scratch
-  buffer between calls, which may cure that, but was not measured again.
 - **Fewer, fatter rows.** With 10 rows of 12 or 13 in place of 21 rows of 6, CPU fell from 0.161 to 0.140 on the
   shared machine and upload from 21.9 to 17.8 MB, before the mean was tried first. It is one line in `Grid`. But
   half the peers then own every tile and hold 26 MB more, and home links wait for their upload.

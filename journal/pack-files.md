@@ -43,6 +43,19 @@ touching that memory for the first time. And the store seemed three times dearer
 because the benchmark copied from a page boundary to 8 bytes past one: 4.7 ms for 6 MiB, against 1.5 ms from
 other source offsets.
 
+## Dropping old packs from the page cache
+
+In one profile of 128 peers, a third of all samples were the kernel zeroing new pages for packs. Until pruning begins, every
+aggregate takes fresh page cache, and is hardly ever read again. So commit 2646377 gave up the cache of all but the last two packs.
+
+| 128 x 10M, CPU-s for a peer's step | As it was | Dropping |
+|---|---|---|
+| a virtual machine that returns free memory to its host, among other work, 40 steps | 0.094, 0.121 | 0.086, 0.105 |
+| one that keeps its memory, 20 steps | 0.210, 0.214, 0.236 | 0.215, 0.214, 0.240 |
+
+The cost was probably the host finding memory that the guest touched for the first time, which a long run pays once. Dropping also
+sends a juror's replay and a laggard's request to the disk. We took it out again.
+
 ## A damaged vote
 
 A checksum catches a damaged value, but a damaged name makes a saved vote look absent, and the peer would
