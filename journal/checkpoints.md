@@ -59,6 +59,9 @@ the simulated tests failed. The window is now fixed, at about eight aggregates' 
 | 6137a9d | Began on six checkpoints, each from nothing, and was never admitted |
 | Stripes | Lacked 16 pieces of checkpoint 48, 12 of 112 and 6 of 208. Loaded at step 240, admitted at 291 |
 
+So little of the link is spare that the result moves with the machine's pace. On another machine, 73f9127 had not loaded by step 330. In runs of 450
+steps side by side, a3318f2 loaded at step 335, and 73f9127 at 397 and 450. None lost a piece, and each was admitted only when the steps had ended.
+
 ## Not done
 
 Such a link can follow a swarm and cannot work in it. Once seated, that peer is also sent the step's traffic,
