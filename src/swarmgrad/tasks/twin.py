@@ -32,7 +32,8 @@ class Twin:
     def gradient(self, parameters: Vector, batch: bytes) -> Summary:
         request = msgspec.msgpack.encode((self.spec, os.fsencode(self.shard_dir), batch))
         done = subprocess.run(
-            [sys.executable, "-P", "-m", __name__],
+            # Unbuffered, or what the task printed would follow its error and pass for the reason.
+            [sys.executable, "-P", "-u", "-m", __name__],
             input=b"".join([b"%d\n" % len(request), request, parameters.data]),
             capture_output=True,
             env=os.environ | OLD_PROCESSOR | {"PYTHONPATH": os.pathsep.join(sys.path)},
