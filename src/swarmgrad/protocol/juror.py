@@ -109,11 +109,12 @@ class Juror:
         return self._must_defend(trial.case) and not trial.shown
 
     def _is_due(self, trial: _Trial) -> bool:
-        """Only a case that benches the accused is begun before its exhibit is here."""
+        """Only a case that benches the accused is begun without its exhibit, and only until it hangs."""
         case, ctx = trial.case, self._ctx
         # A recomputation can mean a replay, so one that fails is repeated only with the next jury.
         untried = trial.gradient is None and trial.attempted < len(case.panels)
-        ready = trial.blobs is not None or case.benches or case.upheld
+        promising = (case.benches or case.upheld) and not juries.is_hung(ctx.view.state, case)
+        ready = trial.blobs is not None or promising
         return case.charge is Charge.GRADIENT and untried and ready and ctx.me in juries.judges(case)
 
     def _next(self) -> _Trial | None:
