@@ -279,6 +279,10 @@ search and the retries, and the two tests caught nine.
 
 The narrowing hides none of them, and the code has none of them. The tests were then widened to catch the first two.
 
+On 73f9127 no verdict broke, 34 bans were repeated, and 28 honest owners were suspended. One more fix to juries followed, so another model
+repeated the run on 0f08ae9, and the manual has that one. It also held back exhibits for 10 to 31 blocks in the simulator, and the old and
+new rules gave the same bans at the same heights.
+
 ## Wrong guesses
 
 - Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a
