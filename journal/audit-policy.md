@@ -194,7 +194,7 @@ the examiners and then for the jury. And once everybody audited, vetoes were sti
 
 Starting before the exhibit had a cost that we saw only when the whole table of attacks was measured again. A sham's exhibit never comes and
 its parameters do not exist, so every juror of all four juries gave up a gradient for nothing. With 20 peers and 1 s gradients, `sham` left
-60% of goodput over 40 steps, where it had left 93%. Now only those who are called first start early (0f08ae9), and it leaves 92%.
+60% of goodput over 40 steps, where it had left 93%. Now only those who are called first start early (0f08ae9), and it leaves 94%.
 
 Bringing vetoes back at every conviction would let false accusers spend a block for each real liar. Once in a watch costs
 them one more veto in 8,192 blocks. Attackers who first give up a liar to use that up then face the watch's audits.

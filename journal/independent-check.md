@@ -254,7 +254,7 @@ The same runs were the first on separate machines since a large swarm left a wro
 Among 144 peers with four archives, each of 24 such bans could be repeated on 23 to 34 honest disks. Honest owners were
 suspended 7 and 13 times there, against 3 and 0 among 132 archives, which have their tiles' inputs on disk.
 
-## The final commit
+## The last commits
 
 Another model that had written none of the code repeated that schedule once on 73f9127. No verdict broke. The logs do not say whether
 an archive needed a second attempt for any exhibit, so the evidence for retries is the `lost_exhibits` trial and the simulator.
