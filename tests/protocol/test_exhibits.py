@@ -152,9 +152,7 @@ def test_an_archive_that_was_cut_off_from_the_jurors_tries_again():
     swarm.partition([archive.number], {*trial.case.panels[0], trial.case.accuser, LIAR})
     trial.until_the_ban()
     # The run ends, so no block prompts the archive to dial or to hang up.
-    last = swarm.step + 3
-    for host in swarm.hosts:
-        host.peer.ctx.options = replace(host.peer.ctx.options, stop_at=last)
+    swarm.stop_running_peers_at(swarm.step + 3)
     assert swarm.run_until(lambda: swarm.noted("finished", archive), 60)
     assert not trial.kept_by(archive)
     swarm.heal()
@@ -169,8 +167,7 @@ def finished_mesh_with_two_bans():
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="sign-flip", archive=True)
     assert swarm.run_until(lambda: len(swarm.checker.view.state.banned) == 2, 60)
     swarm.stop_at, honest = swarm.step + 4, swarm.hosts[:12]
-    for host in swarm.hosts:
-        host.peer.ctx.options = replace(host.peer.ctx.options, stop_at=swarm.stop_at)
+    swarm.stop_running_peers_at(swarm.stop_at)
     assert swarm.run_until(lambda: all(swarm.noted("finished", host) for host in honest), 60)
     view, banning = ledger.genesis(swarm.run, swarm.run_id, FakeVerifier()), []
     for commit in commits(honest[0].store):

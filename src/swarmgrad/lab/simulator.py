@@ -7,6 +7,7 @@ import random
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from functools import lru_cache
 from pathlib import Path
 from typing import Any
@@ -120,6 +121,12 @@ class Simulation:
                 yield
         finally:
             gc.set_threshold(*usual)
+
+    def stop_running_peers_at(self, step: int) -> None:
+        """One that starts later goes by `stop_at`."""
+        for host in self.hosts:
+            if host.peer:
+                host.peer.ctx.options = replace(host.peer.ctx.options, stop_at=step)
 
     def step_of(self, host: Host) -> int:
         return host.engine.model.step if host.engine and host.engine.model else -1

@@ -1,7 +1,7 @@
 """One attack on a simulated swarm, and what came of it."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import Any
 
 from swarmgrad.lab.attacks import parts_for
@@ -97,9 +97,7 @@ class Skirmish:
         simulation = self.simulation
         simulation.run_until(lambda: done() or self._all_finished(), self._patience)
         self.steps = min(self.steps, max(self.applied_at, default=0) + further)
-        for host in simulation.hosts:
-            if host.peer:
-                host.peer.ctx.options = replace(host.peer.ctx.options, stop_at=self.steps)
+        simulation.stop_running_peers_at(self.steps)
         return self.run()
 
     @property
