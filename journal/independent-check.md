@@ -283,6 +283,11 @@ On 73f9127 no verdict broke, 34 bans were repeated, and 28 honest owners were su
 repeated the run on 0f08ae9, and the manual has that one. It also held back exhibits for 10 to 31 blocks in the simulator, and the old and
 new rules gave the same bans at the same heights.
 
+**One failure is open.** On the same protocol, with 14 test workers on 32 cores, `striped_disks` failed once. Its logs show that the peer with the
+corrupted disk was restarted while it downloaded checkpoint 96, asked for six pieces again, and had not loaded them 8 s later, on loopback. The
+others had finished, and the launcher gave up after 5 s without an event. Its ledger was current, the report had no violation, and all six honest
+folders verified. The cause is unknown: a pull that waits long on the `false-history` attacker is one guess.
+
 ## Wrong guesses
 
 - Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a
