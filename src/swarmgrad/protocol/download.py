@@ -9,8 +9,8 @@ from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.fetch import Fetcher
 from swarmgrad.protocol.jobs import CHUNK_BYTES, SaveBlobs
 
-MANIFEST_BYTES = 1 << 16
-"""Room for the manifest of a model whose pieces are smaller than this."""
+MANIFEST_BYTES, MANIFEST_BYTES_PER_STRIPE = 1 << 16, 128
+"""Ample for any manifest. The wait for a blob follows the largest size that it may have."""
 
 
 class Download:
@@ -26,7 +26,10 @@ class Download:
         self.step, self.manifest = checkpoint
         self._queue: deque[bytes] = deque()
         self._pending, self._window = 0, stripes.pieces_at_once(ctx.view.run)
-        self._sizes = range(min(CHUNK_BYTES, max(4 * ctx.view.run.calibration.floats, MANIFEST_BYTES)) + 1)
+        floats = ctx.view.run.calibration.floats
+        self._manifests = self.manifest, ctx.view.run.checkpoint
+        self._manifest_bytes = MANIFEST_BYTES + MANIFEST_BYTES_PER_STRIPE * len(stripes.cut(floats))
+        self._piece_bytes = min(CHUNK_BYTES, max(4 * floats, MANIFEST_BYTES))
         self._progress_at = ctx.now
 
     @property
@@ -41,7 +44,9 @@ class Download:
             if not self._pending:
                 self._progress_at = self._ctx.now
             self._pending += 1
-            self._fetcher.get(self._queue.popleft(), self._sizes, self._scope, self._store, bulk=True)
+            digest = self._queue.popleft()
+            most = self._manifest_bytes if digest in self._manifests else self._piece_bytes
+            self._fetcher.get(digest, range(most + 1), self._scope, self._store, bulk=True)
 
     def stuck_for(self, seconds: float) -> bool:
         return self._pending > 0 and self._ctx.now - self._progress_at > seconds

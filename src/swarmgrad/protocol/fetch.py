@@ -34,6 +34,8 @@ class _Pull:
     asked_after: int = 0
     """The bulk bytes that had come by then."""
     attempt: int = 0
+    due: float = 0
+    """When its timer fires."""
     timeouts: int = 0
     sweeps: int = 0
 
@@ -108,6 +110,8 @@ class Fetcher:
                 seconds_per_byte = (self._ctx.now - pull.asked_at) / (size + ROUND_TRIP_BYTES)
                 self._ctx.pace.record("bulk" if pull.bulk else "fetch", seconds_per_byte)
                 self._ctx.forgive("fetch", sender, struck=pull.timeouts > 0)
+                if pull.bulk:
+                    self._hasten()
             if pull.scope.open and blob.size in pull.size:
                 if pull.givers is not None:
                     pull.givers.add(sender)
@@ -124,15 +128,21 @@ class Fetcher:
         self._pulls = {digest: pulls for digest, pulls in live.items() if pulls}
         self.asked &= self._ctx.links
 
+    def _hasten(self) -> None:
+        """A timeout that rests on a guess, or on one slow source, gives way to what I have now measured."""
+        for pull in self._bulk_under_way():
+            if self._ctx.now + (timeout := self._timeout(pull)) < pull.due:
+                self._retry(pull, timeout)
+
     def _retry(self, pull: _Pull, delay: float) -> None:
         pull.attempt += 1
-        attempt = pull.attempt
+        attempt, pull.due = pull.attempt, self._ctx.now + delay
 
         def fire() -> None:
             if pull.attempt == attempt:
                 if pull.source is not None and delay:
                     if pull.bulk and self._ctx.now < pull.asked_at + self.bulk_patience():
-                        return pull.scope.after(delay, fire)
+                        return self._retry(pull, delay)
                     self._ctx.strike("fetch", pull.source)
                     pull.timeouts += 1
                 self._ask(pull)
@@ -176,13 +186,18 @@ class Fetcher:
         pull.asked_at, pull.asked_after = ctx.now, self._bulk_bytes
         self.asked.add(source)
         ctx.send([source], Want(pull.digest))
-        patience = self._patience("bulk" if pull.bulk else "fetch", pull.size[-1])
-        return self._retry(pull, patience * 1.5 ** min(pull.timeouts, 6))
+        return self._retry(pull, self._timeout(pull))
+
+    def _timeout(self, pull: _Pull) -> float:
+        return self._patience("bulk" if pull.bulk else "fetch", pull.size[-1]) * 1.5 ** min(pull.timeouts, 6)
+
+    def _bulk_under_way(self) -> list[_Pull]:
+        pulls = (pull for pulls in self._pulls.values() for pull in pulls)
+        return [pull for pull in pulls if pull.bulk and pull.scope.open and pull.source is not None]
 
     def bulk_patience(self) -> float:
         """Asking a second peer too soon would make a slow link carry everything twice."""
-        pulls = (pull for pulls in self._pulls.values() for pull in pulls if pull.bulk and pull.scope.open)
-        return self._patience("bulk", sum(pull.size[-1] for pull in pulls if pull.source is not None))
+        return self._patience("bulk", sum(pull.size[-1] for pull in self._bulk_under_way()))
 
     def _patience(self, kind: str, size: int) -> float:
         ctx, guess = self._ctx, SLOW_SECONDS_PER_BYTE
