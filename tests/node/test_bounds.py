@@ -2,12 +2,13 @@
 
 import socket
 import time
+from types import SimpleNamespace
 
 import pytest
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.links import EmulatedLink
-from swarmgrad.node import crowd, link, transport
+from swarmgrad.node import crowd, link, pacing, transport
 from swarmgrad.node.transport import Lane
 
 from .loopback import MB, Peer, linked, on_uvloop, until
@@ -125,21 +126,28 @@ async def test_links_that_we_did_not_ask_for_share_one_budget_for_open_blobs():
 
 
 @on_uvloop
-async def test_visitors_share_a_slice_of_the_processor_and_take_turns():
+async def test_visitors_share_a_slice_of_the_processor_and_take_turns(monkeypatch):
     host, neighbour, polite, *rude = (Peer(name) for name in range(13))
     for caller in neighbour, polite, *rude:
         await linked(caller, host)
     host.want(neighbour)
-    cost_s, heard = 0.002, []
+    cost_s, heard, preempted_s = 0.002, [], 0.0
+
+    def clock():
+        """Stands still while the handler is preempted. A starved process would never use up the share."""
+        return time.monotonic() - preempted_s
 
     def received(key, header, blob):
-        end = time.thread_time() + cost_s
-        while time.thread_time() < end:
+        nonlocal preempted_s
+        wall, cpu = time.monotonic(), time.thread_time()
+        while time.thread_time() < cpu + cost_s:
             pass
+        preempted_s += max(0, time.monotonic() - wall - (time.thread_time() - cpu))
         heard.append(header)
 
+    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=clock))
     host.received = received
-    started = time.monotonic()
+    started = clock()
     for caller in rude * 30:
         caller.send(host, b"rude")
         caller.transport._links[host.key].write_some(1, Lane.CONTROL)
@@ -148,5 +156,5 @@ async def test_visitors_share_a_slice_of_the_processor_and_take_turns():
     polite.send(host, b"polite")
     neighbour.send(host, b"neighbour")
     await until(lambda: len(heard) == 302)
-    assert time.monotonic() - started > 299 * cost_s / crowd.VISITOR_SHARE - 1
+    assert clock() - started > 299 * cost_s / crowd.VISITOR_SHARE - 1
     assert max(heard.index(b"neighbour"), heard.index(b"polite")) < before + 4 * len(rude)
