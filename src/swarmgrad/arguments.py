@@ -2,6 +2,7 @@
 
 from argparse import ArgumentTypeError
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TypeVar
 
 Number = TypeVar("Number", int, float)
@@ -9,9 +10,10 @@ Number = TypeVar("Number", int, float)
 
 def between(least: Number, most: Number) -> Callable[[str], Number]:
     def number(text: str) -> Number:
-        value = type(least)(text)
-        if not least <= value <= most:
-            raise ArgumentTypeError(f"give a number from {least:,} to {most:,}, not {text!r}")
-        return value
+        with suppress(ValueError):
+            if least <= (value := type(least)(text)) <= most:
+                return value
+        kind = "whole number" if isinstance(least, int) else "number"
+        raise ArgumentTypeError(f"give a {kind} from {least:,} to {most:,}, not {text!r}")
 
     return number
