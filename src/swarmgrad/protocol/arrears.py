@@ -41,8 +41,8 @@ class Arrears:
         if self._exhibits.archiving and goal.banned:
             found((ledger.genesis(ctx.view.run, ctx.view.domain.run_id, ctx.view.verifier), []))
 
-    def missed(self, case: Case, pause: float = FIRST_PAUSE_SECONDS) -> None:
-        if self._exhibits.archiving:
+    def attempted(self, case: Case, saved: bool, pause: float = FIRST_PAUSE_SECONDS) -> None:
+        if self._exhibits.archiving and not saved:
             self._ctx.forever.after(pause, partial(self._add, case, 2 * pause))
 
     def _add(self, case: Case, pause: float) -> None:
@@ -57,6 +57,5 @@ class Arrears:
 
     def _ended(self, saved: bool) -> None:
         case, pause = self._due.popleft()
-        if not saved:
-            self.missed(case, pause)
+        self.attempted(case, saved, pause)
         self._go_on()

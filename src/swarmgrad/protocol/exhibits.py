@@ -56,7 +56,7 @@ class Exhibits:
                     if blob := ctx.held(digest):
                         ctx.hold(blob, ctx.view.height + cases.CHALLENGE_BLOCKS)
 
-    def record(self, news: Iterable[News], missed: Callable[[Case], None]) -> None:
+    def record(self, news: Iterable[News], ended: Callable[[Case, bool], None]) -> None:
         """Collect the exhibits behind the last block's bans, for `swarmgrad verify`."""
         ctx = self._ctx
         for case in cases.behind_bans(news):
@@ -64,15 +64,14 @@ class Exhibits:
             # Beyond a mesh a slice has dozens of tiles, and a message for each would swamp a wave of bans.
             few = ctx.view.meshed or len(wanted) == 1
             if few and sum(size for _, size in wanted) <= SMALL_EVIDENCE_BYTES:
-                self._record(case, (), partial(missed, case))
+                self._record(case, (), partial(ended, case))
             elif self.archiving:
                 # None of my neighbours need have been a juror.
-                self._record(case, self._dialable(case), partial(missed, case))
+                self._record(case, self._dialable(case), partial(ended, case))
 
     def retry(self, case: Case, ended: Callable[[bool], None], relink: Callable[[], None]) -> None:
-        """One more attempt, for which a finished run does not wait. `ended` learns whether it succeeded."""
-        dial = self._dialable(case)
-        self._retrying = self._record(case, dial, partial(ended, False), partial(ended, True), relink)
+        """One more attempt, for which a finished run does not wait."""
+        self._retrying = self._record(case, self._dialable(case), ended, relink)
 
     def _dialable(self, case: Case) -> list[PeerId]:
         return [juror for juror in juries.called(case) if self._ctx.view.state.members[juror].address]
@@ -85,27 +84,27 @@ class Exhibits:
         self,
         case: Case,
         dial: Sequence[PeerId],
-        missed: Callable[[], None],
-        saved: Callable[[], None] = lambda: None,
-        widened: Callable[[], None] = lambda: None,
+        ended: Callable[[bool], None],
+        relink: Callable[[], None] = lambda: None,
     ) -> Scope:
+        """`ended` learns whether the exhibits are on my disk."""
         ctx, scope = self._ctx, self._ctx.forever.child()
 
         def widen() -> None:
             self._recording[scope] = dial
-            widened()
+            relink()
 
-        def end(then: Callable[[], None]) -> None:
+        def end(saved: bool) -> None:
             scope.close()
-            then()
+            ended(saved)
 
         self._recording = {other: jurors for other, jurors in self._recording.items() if other.open}
         self._recording[scope], patience = dial[:SHARING_JURORS], 8 * ctx.step_seconds + 10
         if len(dial) > SHARING_JURORS:
             # The first may be hostile or down, and a false accuser chooses which jurors it serves.
             scope.after(patience / 4, widen)
-        scope.after(patience, partial(end, missed))
-        self.collect(case, scope, lambda _: end(saved), juries.called(case))
+        scope.after(patience, partial(end, False))
+        self.collect(case, scope, lambda _: end(True), juries.called(case))
         return scope
 
     def collect(

@@ -220,7 +220,7 @@ class Peer:
         self._last_auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         self._height = None
         self._recovery.end()
-        self._court.exhibits.record(ctx.view.news, self._arrears.missed)
+        self._court.exhibits.record(ctx.view.news, self._arrears.attempted)
         self.replica.learn(block)
         if block.work:
             self._contributor.learn(block.work)
