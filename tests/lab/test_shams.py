@@ -1,8 +1,10 @@
-"""What a case costs the swarm if its exhibit does not exist."""
+"""What a case costs the swarm if its exhibit does not exist, or comes late."""
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import juries
 from swarmgrad.protocol.effects import Perform
+from swarmgrad.protocol.exhibits import Exhibits
 from swarmgrad.protocol.jobs import Recompute
 
 
@@ -20,3 +22,19 @@ def test_a_hung_jury_recomputes_nothing_until_it_has_the_exhibit():
     skirmish.simulation.observers.append(observe)
     skirmish.run()
     assert hung_at_each_attempt and not any(hung_at_each_attempt)
+
+
+def test_an_exhibit_that_comes_after_the_jury_has_hung_still_convicts(monkeypatch):
+    collect, held_back = Exhibits.collect, []
+    monkeypatch.setattr(Exhibits, "collect", lambda *arguments: held_back.append(arguments))
+    swarm = WatchedSwarm(20, hostile=[19], attack="sign-flip")
+
+    def hung():
+        return [case for case in swarm.checker.view.state.cases.values() if len(case.panels) > 1]
+
+    assert swarm.run_until(hung, 60)
+    for exhibits, case, *rest in held_back:
+        if case.accuser == hung()[0].accuser:
+            collect(exhibits, case, *rest)
+    assert swarm.run_until(lambda: swarm.checker.view.state.banned, 60)
+    assert swarm.checker.view.state.banned == {19}
