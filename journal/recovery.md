@@ -107,6 +107,41 @@ until eviction. An owner that has also cast no vote for four blocks now rests th
 stand-in wait twice for the dead peer's input, which another test caught. So a silent peer's missed tiles now
 count against its inputs.
 
+## A restart at a change of voters
+
+The [third review](third-protocol-review.md#still-open) suspected that old voters could resume behind new ones. They
+could. Seven newcomers join four founders, three of whom have full disks at the block that seats them. The other
+eight go on. The three are cut off and restarted, make a quorum of the old layout, and resume at step 7 with step 11
+saved. A redraw does the same. `tests/faults/test_handovers.py` has both. No schedule had found it, nor did 355 that
+we bent towards crowds and a fault at the handover.
+
+| Option | Verdict |
+|---|---|
+| Cap the newcomers in a layout | Not built. It is a new ledger rule, and a swarm could grow by only about a tenth at a time |
+| Newcomers do not vote until old voters have saved the block | Not built. Once they hold that block, its step is saved whether they vote or not. And old voters that die just after it would stop a layout that has a quorum |
+| A restarted peer also asks the coming voters | Chosen. It waits only for a layout that lacks a quorum, and would stop at the next block anyway |
+
+The rule needed three things:
+
+- **A route.** Relays served only the seated. Without that change, four swarms with half of their founders and all
+  newcomers behind NAT did not resume after a power cut. A member without a seat now has a notional place, from its number.
+- **Knowing whom a redraw seats.** Its own entries could admit 128 members that the asker has never heard of. Voters
+  now refuse such a block. That is a rule of voting, so old ledgers still pass. Alone, it would keep newcomers out of a
+  swarm that can only redraw, so they get a plain empty block between two redraws. Evictions cannot be kept out, so the
+  asker covers the roster with none of them and with all. We enumerated up to 40 voters, twice as many newcomers, and
+  up to a quarter overdue. The witnesses always include an honest member of any quorum of a roster in between. That
+  is enough, because a redraw holds no step. We did not enumerate more than a quarter overdue.
+- **Not asking without cause.** Joiners that vanish may be evicted before a large swarm seats them, so waiting for every
+  pending member could stall it. A committed redraw leaves a lock with some witness, and only a lock that verifies counts.
+
+One test failed before it reached its restart, on the old code too. With 11 newcomers among 18 voters, and five
+silent, the next three steps took 210 s. Newcomers took the voters' median pace once seated, and that was their
+own default of 3 s. They now take it when they are admitted, and it is 33 s. Our first attempt waited for a current
+model, which left four of them with the default, and gave 185 s.
+
+Of 400 schedules, the 276 in which nobody joined, left or was evicted log the same events at the same times as
+before, and send as many messages. None of 1,500 failed.
+
 ## Not done
 
 - Peers that lose power leave their links open for 14 s (10 in the simulator), and gathers need two strikes each to drop

@@ -64,11 +64,12 @@ By reading only:
 
 ## Still open
 
-None of these was reproduced.
+None of these was reproduced at the time.
 
 - Four or more voters could still resume before a saved step, if most of them lose the block that begins a layout, and
   the new layout has a quorum without them. Their locks make them commit that same block again. Asking the next layout
-  too could stall a relayed swarm, whose newcomers have no route yet.
+  too could stall a relayed swarm, whose newcomers have no route yet. It has since been
+  [reproduced and fixed](recovery.md#a-restart-at-a-change-of-voters).
 - The 15% must have held at every height. Two-thirds of any past layout could sign a second ledger for an empty disk.
 - A certificate's bitmap may be padded to 16 KiB, so a hostile leader or source can make a stored block 30 to 50 KB larger.
 - Junk that an honest peer relays makes it look ahead, which costs the receiver one request and a timeout.

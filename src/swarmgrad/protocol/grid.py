@@ -157,14 +157,18 @@ class Grid:
             self._rows_owned[peer] = tuple(row for row, owner in enumerate(owners) if owner == peer)
         return self._rows_owned[peer]
 
+    def _reached_at(self, peer: PeerId) -> tuple[int, int]:
+        """A member without a seat is reached as if it sat at a place that follows from its number."""
+        return self.place.get(peer) or divmod(peer % (self.rows * self.columns), self.columns)
+
     def hubs(self, peer: PeerId) -> set[PeerId]:
         """The owners along a peer's row and column. It reaches everybody else through them."""
-        row, column = self.place[peer]
+        row, column = self._reached_at(peer)
         return {*self._owners[column], *(owners[row] for owners in self._owners)}
 
     def relays(self, sender: PeerId, receiver: PeerId) -> set[PeerId]:
         """The two owners that are linked to both peers."""
-        (row, column), (far_row, far_column) = self.place[sender], self.place[receiver]
+        (row, column), (far_row, far_column) = self._reached_at(sender), self._reached_at(receiver)
         return {self.owner(row, far_column), self.owner(far_row, column)}
 
     def audience(self, relay: PeerId, origin: PeerId) -> set[PeerId]:

@@ -4,7 +4,7 @@ from contextlib import suppress
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import cases, ledger, repairs
+from swarmgrad.protocol import cases, ledger, membership, repairs
 from swarmgrad.protocol.agreement import Agreement, Candidate
 from swarmgrad.protocol.blocks import Certificate, Phase, Signed
 from swarmgrad.protocol.cell import Cell
@@ -198,9 +198,13 @@ class Height:
             return False
         repeated = candidate.proposal.justification is not None
         if block.work is None:
+            changes = any(membership.changes_members(stage.view.state, entry) for entry in block.entries)
+            if block.redraw:
+                # It seats its voters at once, and a peer that has lost it must know whom to ask.
+                return repeated or not changes
             return (
                 repeated
-                or block.redraw
+                or (changes and stage.view.redrawn and block.round >= ledger.REDRAW_ROUND)
                 or not stage.training
                 or cases.justifies_veto(stage.view, candidate.after.news)
             )

@@ -277,7 +277,8 @@ class Leader:
         stage = self._stage
         leading = stage.leader == stage.ctx.me and self._proposed < stage.round and not self._agreement.lock
         if leading and stage.round >= ledger.REDRAW_ROUND and stage.training:
-            self._propose(None, ledger.select_entries(stage.view, self._entries)[0], redraw=True)
+            entries, redraw = ledger.select_for_redraw(stage.view, self._entries)
+            self._propose(None, entries, redraw=redraw)
 
     def _propose(self, work: Work | None, entries: tuple[Entry, ...], *, redraw: bool = False) -> None:
         stage, state = self._stage, self._stage.view.state

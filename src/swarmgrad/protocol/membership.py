@@ -1,11 +1,11 @@
 """Ledger rules for joining, leaving and seating. Only a ban changes the voters without a new layout."""
 
 from swarmgrad.protocol import bitmap
-from swarmgrad.protocol.blocks import Application, Block, Signed, Work, require
+from swarmgrad.protocol.blocks import Application, Block, Entry, Signed, Work, require
 from swarmgrad.protocol.grid import capture_odds, column_count, draw_layout
 from swarmgrad.protocol.run import Member, PeerId
 from swarmgrad.protocol.state import News, Roster, State
-from swarmgrad.protocol.statements import Presence
+from swarmgrad.protocol.statements import Presence, read
 from swarmgrad.protocol.view import View
 
 PRESENCE_BLOCKS = 16
@@ -131,9 +131,7 @@ def reseat(view: View, state: State, block: Block) -> list[News]:
 
     A leader cannot evict a peer by omitting it: any one honest leader in the window includes its presence.
     """
-    limit = state.height - view.run.rules.absence_blocks
-    absent = [peer for peer in _active(state) if state.seen[peer] < limit] if min(state.seen) < limit else []
-    state.away.update(absent)
+    absent = _evict(view, state)
 
     if block.redraw:
         # This cannot wait for later beacons, so a roster that would have to wait gives way to the seated.
@@ -150,6 +148,33 @@ def reseat(view: View, state: State, block: Block) -> list[News]:
     if state.next_layout and state.next_layout_at == state.height:
         state.layout, state.layout_since, state.next_layout = state.next_layout, state.height, None
     return [News("evicted", peer) for peer in absent]
+
+
+def _evict(view: View, state: State) -> list[PeerId]:
+    limit = state.height - view.run.rules.absence_blocks
+    absent = [peer for peer in _active(state) if state.seen[peer] < limit] if min(state.seen) < limit else []
+    state.away.update(absent)
+    return absent
+
+
+def changes_members(state: State, entry: Entry) -> bool:
+    """Whether a peer joins, leaves or returns by it. Honest voters keep such entries out of a redraw."""
+    if isinstance(entry, Signed) and isinstance(presence := read(entry), Presence):
+        return presence.leaving != (entry.signer in state.away)
+    return isinstance(entry, Application)
+
+
+def coming_voters(view: View, *, redraw: bool) -> list[frozenset[PeerId]]:
+    """Each set of voters that the next block may seat. That of a redraw depends on whom it evicts."""
+    state, layouts = view.state.draft(), []
+    state.height += 1
+    if state.next_layout and state.next_layout_at == state.height:
+        layouts.append(list(state.next_layout.seats))
+    if redraw:
+        layouts.append(_seating(state)[0])
+        _evict(view, state)
+        layouts.append(_seating(state)[0])
+    return [frozenset(seats) - state.banned for seats in layouts]
 
 
 def _layout_is_due(view: View, state: State) -> bool:

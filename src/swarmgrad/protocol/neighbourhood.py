@@ -47,6 +47,8 @@ class Neighbourhood:
         wanted = self.seated | self._court.exhibits.links()
         if view.state.next_layout:
             wanted |= self._neighbours(view.grid_for(view.state.next_layout))
+        if view.awaits_seat(ctx.me):
+            wanted |= {peer for peer in view.grid.hubs(ctx.me) if view.state.members[peer].address}
         if not self._in_place():
             # My ledger may be old, so its neighbours may be gone. A few random members make up for that.
             self._hosts -= ctx.down

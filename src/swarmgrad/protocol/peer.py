@@ -220,6 +220,9 @@ class Peer:
         self._last_auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         self._height = None
         self._recovery.end()
+        if ctx.view.awaits_seat(ctx.me):
+            # Once newcomers are most of the voters, the median would be their own default.
+            self._census.adopt_pace()
         self._court.exhibits.record(ctx.view.news, self._arrears.attempted)
         self.replica.learn(block)
         if block.work:
@@ -239,7 +242,7 @@ class Peer:
         if not ctx.seated:
             return self._knock()
         if not recovery.done:
-            if not recovery.try_finish(self._neighbourhood.seated):
+            if not recovery.try_finish(self._neighbourhood.seated, self._status()):
                 return None
             if ctx.view.state.step:
                 self._census.adopt_pace()

@@ -2,12 +2,17 @@
 
 from collections.abc import Callable, Collection
 
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol import membership
+from swarmgrad.protocol.blocks import Phase
 from swarmgrad.protocol.census import Census
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.grid import HOSTILE_PERCENT, majority, quorum
+from swarmgrad.protocol.ledger import REDRAW_ROUND
 from swarmgrad.protocol.messages import Status
 from swarmgrad.protocol.run import PeerId
 from swarmgrad.protocol.statements import Certified
+from swarmgrad.protocol.view import Forged
 
 ROUNDS_WITHOUT_ME = 3
 """After a known loss, this many more leaders get the chance to do without my vote."""
@@ -45,6 +50,7 @@ class Recovery:
         self._lost_disk = blank
         self._boot_height = ctx.view.height
         self._first: dict[PeerId, Status] = {}
+        self._forged: set[Certified] = set()
         self._doubt = 0
         self._fence: int | None = None
         self._missing: set[PeerId] = set()
@@ -87,7 +93,7 @@ class Recovery:
             if retracted or (known.blank and not status.blank):
                 self._first[peer] = status
 
-    def try_finish(self, neighbours: set[PeerId]) -> bool:
+    def try_finish(self, neighbours: set[PeerId], own: Status) -> bool:
         """Finish once enough voters are known not to have been ahead of where I am now."""
         view = self._ctx.view
         level = {peer: said for peer, said in self._first.items() if said.height <= view.height}
@@ -99,8 +105,11 @@ class Recovery:
             and not view.meshed
         ):
             # Nothing has been saved that I know of, and a thousand founders need not all poll each other.
-            voters &= neighbours
-        if self._enough(voters, level, [peer for peer, said in level.items() if not said.blank]):
+            voters &= neighbours | {self._ctx.me}
+        sound = [peer for peer, said in level.items() if not said.blank]
+        # If the others have committed this block, the voters that it seats may have gone on without them.
+        coming = membership.coming_voters(view, redraw=self._may_be_redrawn([own, *level.values()], sound))
+        if self._enough(voters, level, sound, [new for new in coming if new != view.grid.voters]):
             reached = max((said.height for peer, said in level.items() if peer in voters), default=0)
             # These voters cannot speak for heights before their layout.
             reached = max(reached, view.state.layout_since)
@@ -108,22 +117,52 @@ class Recovery:
             self.done = True
         return self.done
 
+    def _may_be_redrawn(self, statuses: list[Status], sound: Collection[PeerId]) -> bool:
+        """A quorum locks a block before it commits, so enough witnesses would know of a redraw."""
+        view = self._ctx.view
+        if self._witnesses(view.grid.voters, sound) < fewest_witnesses(len(view.grid.voters)):
+            return True
+        for proof in (proof for status in statuses for proof in status.proofs):
+            if proof.phase is Phase.EMPTY and proof.round >= REDRAW_ROUND and proof not in self._forged:
+                try:
+                    view.check_certified(proof)
+                    return True
+                except Forged:
+                    self._forged.add(proof)
+                except Invalid:
+                    continue
+        return False
+
+    def _witnesses(self, voters: frozenset[PeerId], sound: Collection[PeerId]) -> int:
+        me = self._ctx.me
+        return len(voters.intersection(sound) - {me}) + (me in voters and not self._lost_disk)
+
     def _enough(
-        self, voters: Collection[PeerId], heard: Collection[PeerId], sound: Collection[PeerId]
+        self,
+        voters: frozenset[PeerId],
+        heard: Collection[PeerId],
+        sound: Collection[PeerId],
+        coming: Collection[frozenset[PeerId]] = (),
     ) -> bool:
         """Whether to go by the answers of `heard`, of which `sound` have their disks. If not, I ask on."""
         ctx = self._ctx
-        others, seated = set(voters) - {ctx.me}, ctx.me in ctx.view.grid.voters
-        count, missing = len(others) + seated, others.difference(heard)
-        witnesses = len(others.intersection(sound)) + (seated and not self._lost_disk)
         if self._asking_since is None:
             self._asking_since = ctx.now
         patient = ctx.now < self._asking_since + PATIENCE_SECONDS
-        needed = quorum(count) if patient else fewest_witnesses(count)
-        if (witnesses and not missing) or (witnesses >= needed and count - len(missing) >= quorum(count)):
+
+        def covered(group: frozenset[PeerId]) -> bool:
+            count, missing = len(group), len(group.difference(heard, [ctx.me]))
+            witnesses = self._witnesses(group, sound)
+            needed = quorum(count) if patient else fewest_witnesses(count)
+            # Voters that may never be seated are held to the least that is safe.
+            answered = group is not voters or count - missing >= quorum(count)
+            return (witnesses > 0 and not missing) or (witnesses >= needed and answered)
+
+        lacking = [group for group in (voters, *coming) if not covered(group)]
+        if not lacking:
             self._missing, self._asking_since = set(), None
             return True
-        self._missing = others.difference(sound)
+        self._missing = set().union(*lacking).difference(sound, [ctx.me])
         if not self._polling:
             self._polling = True
             ctx.forever.after(0, lambda: self._poll(FIRST_POLL_SECONDS))

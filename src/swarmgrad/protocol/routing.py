@@ -34,12 +34,16 @@ class Router:
         ctx, grid = self._ctx, self._ctx.view.grid
         if routed.to == ctx.me or routed.to in ctx.links:
             ctx.send([routed.to], routed.signed)
-        elif not ctx.view.meshed and ctx.seated and routed.to in grid.place:
+        elif not ctx.view.meshed and ctx.seated and self._serves(routed.to):
             ctx.send(sorted(grid.relays(ctx.me, routed.to) - {ctx.me}), routed)
+
+    def _serves(self, peer: PeerId) -> bool:
+        """A coming voter has no place yet, but must be able to answer polls."""
+        return peer in self._ctx.view.grid.place or self._ctx.view.awaits_seat(peer)
 
     def relay(self, sender: PeerId, routed: Routed) -> None:
         ctx, own = self._ctx, routed.signed.signer == sender
-        if sender not in ctx.view.grid.place:
+        if not self._serves(sender):
             return
         # Others decide how much a neighbour passes on, and how many polls it answers. Neither may use up
         # the quota for its votes.

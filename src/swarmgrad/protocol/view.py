@@ -92,6 +92,16 @@ class View:
     def meshed(self) -> bool:
         return len(self.grid.place) <= self.run.rules.mesh_peers
 
+    def awaits_seat(self, peer: PeerId) -> bool:
+        state = self.state
+        member = 0 <= peer < len(state.members) and peer not in state.away and peer not in state.banned
+        return member and peer not in self.grid.place
+
+    @property
+    def redrawn(self) -> bool:
+        """No step has followed a redraw, and the last block began a layout."""
+        return self.state.redraws > 0 and self.state.layout_since == self.state.height
+
     def codec(self, columns: int | None = None) -> Codec:
         return Codec(self.run.calibration.floats, columns or self.grid.columns, self.run.precision)
 

@@ -1,0 +1,198 @@
+"""Restarts at the block that hands the swarm to other voters."""
+
+import pytest
+
+from swarmgrad.lab.simulator import Host, Profile
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol import ledger
+from swarmgrad.protocol.blocks import Application, Certificate, Phase, decode_block
+from swarmgrad.protocol.jobs import SaveCommits
+from swarmgrad.protocol.leader import Leader
+from swarmgrad.protocol.messages import Status
+from swarmgrad.protocol.petitions import Petitions
+from swarmgrad.protocol.statements import Certified, Proposal
+
+
+def arrive(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> list[Application]:
+    """Newcomers catch up, and hold their applications back."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Petitions, "knock", lambda *_, **__: None)
+        hosts = [swarm.join(Profile(dialable=dialable)) for _ in range(count)]
+        swarm.advance(2, hosts)
+    return [host.peer.ctx.options.application for host in hosts]
+
+
+def admit(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> None:
+    """All in one block, which is the last when this returns."""
+    applications, select = arrive(swarm, count, dialable=dialable), ledger.select_entries
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(ledger, "select_entries", lambda view, _: select(view, applications))
+        assert swarm.run_until(lambda: len(swarm.checker.view.state.members) == len(swarm.hosts), 10)
+
+
+def force_redraws(patch: pytest.MonkeyPatch, heights: range) -> None:
+    """The leaders of these heights find nothing to plan. They look for long enough that dockets come."""
+    plan = Leader._plan
+
+    def fail(self):
+        stage, round = self._stage, self._stage.round
+        if stage.height not in heights:
+            return plan(self)
+        return stage.scope.after(0.03, lambda: stage.round == round and self._abandon())
+
+    patch.setattr(Leader, "_plan", fail)
+
+
+def lose_handover(
+    swarm: WatchedSwarm, patch: pytest.MonkeyPatch, losers: list[Host], *, redraw: bool
+) -> None:
+    """Their disks fill up just as they would save the block that changes the voters."""
+    view = swarm.checker.view
+    force_redraws(patch, range(view.height, view.height + redraw))
+
+    def fill_disk(host, effect):
+        job = getattr(effect, "job", None)
+        if host in losers and isinstance(job, SaveCommits) and job.view.grid.voters != view.grid.voters:
+            host.store.full = host.life == 1
+
+    swarm.observers.append(fill_disk)
+    assert swarm.run_until(lambda: any(host.store.full for host in losers), 60)
+    assert swarm.checker.blocks[-1].redraw == redraw
+    swarm.wait(0.05)
+
+
+def restart_with_room(swarm: WatchedSwarm, hosts: list[Host]) -> None:
+    swarm.restart(hosts)
+    for host in hosts:
+        host.store.full = False
+
+
+def resumptions(swarm: WatchedSwarm, hosts: list[Host]) -> set[int]:
+    return {len(swarm.noted("resumed", host)) for host in hosts}
+
+
+@pytest.mark.parametrize("redraw", [False, True])
+@pytest.mark.parametrize(("founders", "newcomers"), [(4, 7), (7, 11)])
+def test_old_voters_that_lost_the_handover_do_not_resume_behind_the_new(
+    monkeypatch, founders, newcomers, redraw
+):
+    swarm = WatchedSwarm(founders)
+    swarm.advance(2)
+    losers = swarm.hosts[: swarm.checker.view.quorum]
+    admit(swarm, newcomers)
+    lose_handover(swarm, monkeypatch, losers, redraw=redraw)
+    swarm.advance(3, swarm.hosts[len(losers) :])
+    swarm.partition(range(len(losers)), range(len(losers), len(swarm.hosts)))
+    restart_with_room(swarm, losers)
+    swarm.wait(5)
+    assert resumptions(swarm, losers) == {1}
+    assert "have not yet told me" in swarm.noted("paused", losers[0])[-1]["reason"]
+    swarm.heal()
+    swarm.advance(5, swarm.hosts)
+    assert resumptions(swarm, losers) == {2}
+
+
+@pytest.mark.parametrize(
+    ("founders", "mesh_peers", "redraw"),
+    [(4, 100, False), (4, 100, True), (12, 4, False), (12, 4, True), (40, 4, False)],
+)
+def test_newcomers_behind_nat_are_heard_when_all_lose_the_handover_with_their_power(
+    monkeypatch, founders, mesh_peers, redraw
+):
+    swarm = WatchedSwarm(founders, hidden=range(founders // 2, founders), rules={"mesh_peers": mesh_peers})
+    swarm.advance(2)
+    admit(swarm, founders + 3, dialable=False)
+    lose_handover(swarm, monkeypatch, swarm.hosts, redraw=redraw)
+    for host in swarm.hosts:
+        swarm.crash(host, power=True)
+    height = swarm.checker.view.state.height - 1
+    assert max(host.store.height() for host in swarm.hosts) == height
+    restart_with_room(swarm, swarm.hosts)
+    assert swarm.run_until(lambda: resumptions(swarm, swarm.hosts[:founders]) == {2}, 10)
+    assert {swarm.noted("resumed", host)[-1]["height"] for host in swarm.hosts[:founders]} <= {
+        height,
+        height + 1,
+    }
+    swarm.advance(3, swarm.hosts)
+
+
+def test_a_member_without_a_seat_links_to_the_relays_through_which_voters_poll_it():
+    swarm = WatchedSwarm(40, rules={"mesh_peers": 4})
+    swarm.advance(1)
+    admit(swarm, 1, dialable=False)
+    ctx = swarm.hosts[-1].peer.ctx
+    assert swarm.run_until(lambda: ctx.me >= 0, 1)
+    swarm.wait(0.05)
+    grid = ctx.view.grid
+    assert not ctx.seated
+    assert all(grid.relays(voter, ctx.me) <= ctx.links for voter in grid.voters)
+
+
+@pytest.mark.parametrize("redraw", [False, True])
+def test_newcomers_that_vanish_stop_no_restart_while_the_new_voters_have_a_quorum(monkeypatch, redraw):
+    swarm = WatchedSwarm(4)
+    swarm.advance(2)
+    admit(swarm, 6)
+    lose_handover(swarm, monkeypatch, swarm.hosts, redraw=redraw)
+    for host in swarm.hosts[7:]:
+        swarm.crash(host)
+    restart_with_room(swarm, swarm.hosts[:7])
+    swarm.advance(3, swarm.hosts[:7])
+
+
+def test_a_forged_lock_makes_nobody_wait_for_newcomers():
+    swarm = WatchedSwarm(4)
+    swarm.advance(2)
+    admit(swarm, 7)
+    founders, view = swarm.hosts[:4], swarm.checker.view
+    assert swarm.run_until(lambda: all(host.store.height() == view.state.height for host in founders), 1)
+    for host in swarm.hosts[4:]:
+        swarm.crash(host)
+    swarm.restart(founders)
+    lock = Certified(view.height, Phase.EMPTY, bytes(32), Certificate(2, b"\x0f", bytes(96)), None, 1)
+    swarm.feed(founders[0], fx.Received(1, Status("tell", view.height, proofs=(lock,))))
+    assert swarm.run_until(lambda: resumptions(swarm, founders) == {2}, 1)
+    assert swarm.noted("resumed", founders[0])[-1]["height"] == view.state.height
+
+
+def test_a_redraw_that_would_seat_unforeseen_voters_gets_no_votes(monkeypatch):
+    """Those that lost it could not know whom to ask."""
+    swarm = WatchedSwarm(4)
+    swarm.advance(2)
+    applications, proposals = tuple(arrive(swarm, 7)), swarm.sent(Proposal)
+    height, give_up = swarm.checker.view.height + 1, Leader.give_up
+    monkeypatch.setattr(Petitions, "knock", lambda *_, **__: None)
+    force_redraws(monkeypatch, range(height, height + 1))
+
+    def smuggle(self):
+        stage = self._stage
+        if stage.leader == stage.ctx.me and self._proposed < stage.round == ledger.REDRAW_ROUND:
+            self._propose(None, applications, redraw=True)
+        give_up(self)
+
+    monkeypatch.setattr(Leader, "give_up", smuggle)
+    swarm.advance(3)
+    assert any(decode_block(proposal.block).entries == applications for _, _, proposal in proposals)
+    assert swarm.checker.blocks[height - 1].redraw and len(swarm.checker.view.state.members) == 4
+
+
+def test_a_swarm_that_can_only_redraw_still_seats_newcomers_and_frees_leavers(monkeypatch):
+    swarm = WatchedSwarm(4)
+    swarm.advance(2)
+    height = swarm.checker.view.height + 1
+    force_redraws(monkeypatch, range(height, height + 100))
+    assert swarm.run_until(lambda: swarm.checker.view.state.redraws > 0, 10)
+    step, newcomer = swarm.step, swarm.join(Profile())
+    swarm.feed(swarm.hosts[3], fx.Leave())
+    assert swarm.run_until(lambda: newcomer.peer.ctx.seated and bool(swarm.noted("departed")), 30)
+    assert swarm.step == step
+
+
+def test_newcomers_that_outnumber_the_voters_take_up_their_pace():
+    swarm = WatchedSwarm(4)
+    normal = swarm.advance(4) / 4
+    admit(swarm, 7)
+    newcomers = swarm.hosts[4:]
+    assert swarm.run_until(lambda: resumptions(swarm, newcomers) == {1}, 10)
+    assert all(host.peer.ctx.step_seconds < 2 * normal for host in newcomers)
