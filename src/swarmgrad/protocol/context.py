@@ -47,9 +47,9 @@ class Pace:
     def record(self, name: str, seconds: float) -> None:
         self._samples.setdefault(name, deque(maxlen=9)).append(seconds)
 
-    def typical(self, name: str, default: float) -> float:
-        samples = self._samples.get(name)
-        return median(samples) if samples else default
+    def typical(self, name: str, default: float, fewest_samples: int = 1) -> float:
+        samples = self._samples.get(name, ())
+        return median(samples) if len(samples) >= fewest_samples else default
 
 
 class Context:

@@ -16,6 +16,9 @@ PICKY_SWEEPS = 4
 ROUND_TRIP_BYTES = 1 << 18
 """Added to each size, so that one estimate of seconds for a byte fits small blobs as well as large ones."""
 SLOW_SECONDS_PER_BYTE = 1e-6
+TELLING_BLOBS = 3
+"""Fewer say little of my link: one may be a tiny manifest, or come as fast or as slowly as a liar likes."""
+HEDGE_SECONDS = 2.0
 
 
 @dataclass(eq=False)
@@ -46,7 +49,7 @@ class Fetcher:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._pulls: dict[bytes, list[_Pull]] = {}
-        self._bulk_bytes = 0
+        self._bulk_bytes = self._bulk_blobs = 0
         self.asked: set[PeerId] = set()
         """These may send me blobs even if they are not members."""
 
@@ -105,13 +108,14 @@ class Fetcher:
         for pull in self._pulls.pop(blob.digest, ()):
             pull.attempt = -1  # Cancels its timer.
             self._bulk_bytes += blob.size * pull.bulk
+            self._bulk_blobs += pull.bulk
             if pull.source == sender:
                 size = self._bulk_bytes - pull.asked_after if pull.bulk else blob.size
                 seconds_per_byte = (self._ctx.now - pull.asked_at) / (size + ROUND_TRIP_BYTES)
                 self._ctx.pace.record("bulk" if pull.bulk else "fetch", seconds_per_byte)
                 self._ctx.forgive("fetch", sender, struck=pull.timeouts > 0)
-                if pull.bulk:
-                    self._hasten()
+            if pull.bulk:
+                self._hasten()
             if pull.scope.open and blob.size in pull.size:
                 if pull.givers is not None:
                     pull.givers.add(sender)
@@ -129,7 +133,7 @@ class Fetcher:
         self.asked &= self._ctx.links
 
     def _hasten(self) -> None:
-        """A timeout that rests on a guess, or on one slow source, gives way to what I have now measured."""
+        """A timeout that was set on a guess gives way to what I know now."""
         for pull in self._bulk_under_way():
             if self._ctx.now + (timeout := self._timeout(pull)) < pull.due:
                 self._retry(pull, timeout)
@@ -141,7 +145,7 @@ class Fetcher:
         def fire() -> None:
             if pull.attempt == attempt:
                 if pull.source is not None and delay:
-                    if pull.bulk and self._ctx.now < pull.asked_at + self.bulk_patience():
+                    if pull.bulk and not self._is_overdue(pull):
                         return self._retry(pull, delay)
                     self._ctx.strike("fetch", pull.source)
                     pull.timeouts += 1
@@ -189,7 +193,16 @@ class Fetcher:
         return self._retry(pull, self._timeout(pull))
 
     def _timeout(self, pull: _Pull) -> float:
-        return self._patience("bulk" if pull.bulk else "fetch", pull.size[-1]) * 1.5 ** min(pull.timeouts, 6)
+        patience = self._patience("bulk" if pull.bulk else "fetch", pull.size[-1])
+        return min(patience * 1.5 ** min(pull.timeouts, 6), HEDGE_SECONDS if self._is_hedged(pull) else inf)
+
+    def _is_overdue(self, pull: _Pull) -> bool:
+        return self._is_hedged(pull) or self._ctx.now >= pull.asked_at + self.bulk_patience()
+
+    def _is_hedged(self, pull: _Pull) -> bool:
+        """No other blob is coming that would tell a silent source from a slow link, so I risk a duplicate."""
+        early = pull.bulk and not pull.timeouts and self._bulk_blobs < TELLING_BLOBS
+        return early and self._bulk_under_way() == [pull]
 
     def _bulk_under_way(self) -> list[_Pull]:
         pulls = (pull for pulls in self._pulls.values() for pull in pulls)
@@ -205,4 +218,5 @@ class Fetcher:
             # A calm swarm fetches nothing, but a tile's inputs take longer to be attested than one to come.
             attest = ctx.pace.typical("attest", inf)
             guess = min(guess, attest / (ctx.view.codec().size("input") + ROUND_TRIP_BYTES))
-        return 0.1 + 3 * ctx.pace.typical(kind, guess) * (size + ROUND_TRIP_BYTES)
+        seconds_per_byte = ctx.pace.typical(kind, guess, TELLING_BLOBS if kind == "bulk" else 1)
+        return 0.1 + 3 * seconds_per_byte * (size + ROUND_TRIP_BYTES)
