@@ -33,6 +33,10 @@ def test_an_exhibit_that_comes_after_the_jury_has_hung_still_convicts(monkeypatc
         return [case for case in swarm.checker.view.state.cases.values() if len(case.panels) > 1]
 
     assert swarm.run_until(hung, 60)
+    # The jurors lose what they had recomputed ahead of the exhibit.
+    held_back.clear()
+    swarm.restart(swarm.hosts)
+    swarm.advance(2, swarm.hosts[:19])
     for exhibits, case, *rest in held_back:
         if case.accuser == hung()[0].accuser:
             collect(exhibits, case, *rest)
