@@ -283,10 +283,15 @@ On 73f9127 no verdict broke, 34 bans were repeated, and 28 honest owners were su
 repeated the run on 0f08ae9, and the manual has that one. It also held back exhibits for 10 to 31 blocks in the simulator, and the old and
 new rules gave the same bans at the same heights.
 
-**One failure is open.** On the same protocol, with 14 test workers on 32 cores, `striped_disks` failed once. Its logs show that the peer with the
-corrupted disk was restarted while it downloaded checkpoint 96, asked for six pieces again, and had not loaded them 8 s later, on loopback. The
-others had finished, and the launcher gave up after 5 s without an event. Its ledger was current, the report had no violation, and all six honest
-folders verified. The cause is unknown: a pull that waits long on the `false-history` attacker is one guess.
+## Two failures under load
+
+With 14 test workers on 32 cores, two tests failed once each.
+
+- `striped_disks` had found a real fault: [a restarted download waited 13 s for a silent source](download-timeouts.md). The trial is unchanged.
+- The test of the visitors' share was wrong. With a quarter of a core or less, the visitors never use up their fifth of a processor, so the queue
+  that it waits for never forms. Pinned beside three busy loops, it failed every time that we tried. Its clock now stands still while the handler is
+  preempted, and it passes beside twelve. Another model broke the code in 12 ways, and the old and new tests caught the same eight. The
+  order and pace of turns were among the four that both missed, and now have a test of their own.
 
 ## Wrong guesses
 
