@@ -142,6 +142,18 @@ model, which left four of them with the default, and gave 185 s.
 Of 400 schedules, the 276 in which nobody joined, left or was evicted log the same events at the same times as
 before, and send as many messages. None of 1,500 failed.
 
+### What a review of it found
+
+| Fault | Measured | Cure |
+|---|---|---|
+| After the empty block between two redraws, the swarm tried the failed layout again. One member could cause that each time, by leaving and returning | Four redraws among 8 peers took 13.7 s, not 7.4 | The redraw follows at once: 7.6 s |
+| The ledger takes that block for a time without training, so nobody could accuse a lie in the next step until it was committed | By reading. A liar's gradient was in that step for 4 of 4 seeds, and 2 of 4 after a redraw | Voters refuse a step there |
+| A peer that had lost its disk called itself a witness one message before it adopted the others' locks. That could hide a redraw from a third peer | The message only. We built no early resumption from it | It speaks after adopting them |
+| Older: a newcomer that left just after its admission departed, although the next layout had been dealt with it | With 2 or 3 founders and steps of 1 s, the swarm stopped for good | It takes the seat, and then gives it up |
+
+Cases age in the empty block, which they do not in a redraw, and one that expires there punishes nobody. That is a
+ledger rule, so we left it. It takes two failed heights in a row for each such block.
+
 ## Not done
 
 - Peers that lose power leave their links open for 14 s (10 in the simulator), and gathers need two strikes each to drop

@@ -10,8 +10,9 @@ from swarmgrad.protocol.blocks import Application, Certificate, Phase, decode_bl
 from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.messages import Status
+from swarmgrad.protocol.pacemaker import Pacemaker
 from swarmgrad.protocol.petitions import Petitions
-from swarmgrad.protocol.statements import Certified, Proposal
+from swarmgrad.protocol.statements import Certified, Presence, Proposal
 
 
 def arrive(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> list[Application]:
@@ -196,3 +197,87 @@ def test_newcomers_that_outnumber_the_voters_take_up_their_pace():
     newcomers = swarm.hosts[4:]
     assert swarm.run_until(lambda: resumptions(swarm, newcomers) == {1}, 10)
     assert all(host.peer.ctx.step_seconds < 2 * normal for host in newcomers)
+
+
+def come_and_go(patch: pytest.MonkeyPatch, peer: int) -> None:
+    """At every height it asks to leave, or to return."""
+    own = Petitions._own
+
+    def toggle(self):
+        ctx = self._ctx
+        presence = Presence(ctx.view.height, ctx.options.address, peer not in ctx.view.state.away)
+        return [ctx.sign(presence)] if ctx.me == peer else own(self)
+
+    patch.setattr(Petitions, "_own", toggle)
+
+
+def test_a_member_that_comes_and_goes_does_not_hold_up_a_run_of_redraws():
+    def seconds(*, toggling: bool) -> float:
+        swarm, plan = WatchedSwarm(8), Leader._plan
+        swarm.advance(6)
+        step = swarm.step + 1
+
+        def plan_after_four_redraws(self):
+            state = self._stage.view.state
+            if state.step != step or state.redraws >= 4:
+                plan(self)
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Leader, "_plan", plan_after_four_redraws)
+            if toggling:
+                come_and_go(patch, 7)
+            taken = swarm.advance(2)
+        assert any(not (block.work or block.redraw) for block in swarm.checker.blocks) == toggling
+        return taken
+
+    assert seconds(toggling=True) < 1.2 * seconds(toggling=False)
+
+
+@pytest.mark.parametrize("rounds_end_early", [True, False])
+def test_no_step_follows_the_block_between_two_redraws(monkeypatch, rounds_end_early):
+    """The ledger takes that block for a time without training, so nobody could veto a lie in the step."""
+    swarm = WatchedSwarm(8)
+    swarm.advance(2)
+    height, proposals = swarm.checker.view.height + 1, swarm.sent(Proposal)
+    force_redraws(monkeypatch, range(height, height + 2))
+    come_and_go(monkeypatch, 7)
+    if not rounds_end_early:
+        monkeypatch.setattr(Pacemaker, "check_round", lambda *_, **__: None)
+    swarm.advance(3)
+    first, between, second = swarm.checker.blocks[height - 1 : height + 2]
+    assert first.redraw and not (between.work or between.redraw) and second.redraw
+    tried = any(decode_block(p.block).work for _, _, p in proposals if p.height == second.height)
+    assert tried or rounds_end_early
+
+
+@pytest.mark.parametrize("founders", [2, 3])
+def test_a_newcomer_that_leaves_at_once_stays_for_the_seat_that_it_has_been_dealt(founders):
+    swarm = WatchedSwarm(founders)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 1
+    swarm.advance(2)
+    admit(swarm, founders - 1)
+    leavers = swarm.hosts[founders:]
+    assert swarm.run_until(lambda: all(host.peer.ctx.me >= 0 for host in leavers), 1)
+    for host in leavers:
+        swarm.feed(host, fx.Leave())
+    for host in leavers:
+        assert swarm.run_until(lambda host=host: bool(swarm.noted("departed", host)), 60)
+        swarm.crash(host)
+    swarm.advance(4)
+
+
+def test_a_voter_that_lost_its_disk_is_no_witness_until_it_shows_the_lock_on_a_redraw(monkeypatch):
+    """Others take a witness without that lock as a sign that no redraw has seated new voters."""
+    swarm = WatchedSwarm(4)
+    swarm.advance(2)
+    admit(swarm, 7)
+    height, wiped = swarm.checker.view.height, swarm.hosts[0]
+    lose_handover(swarm, monkeypatch, swarm.hosts, redraw=True)
+    swarm.restart(swarm.hosts[1:])
+    statuses = swarm.sent(Status)
+    swarm.restart([wiped], wipe=True)
+    assert swarm.run_until(lambda: resumptions(swarm, [wiped]) == {2}, 10)
+    told = [said for host, _, said in statuses if host is wiped and not said.blank]
+    assert told and {said.height for said in told} == {height}
+    assert all(any(proof.phase is Phase.EMPTY for proof in said.proofs) for said in told)

@@ -209,7 +209,7 @@ class Height:
                 or cases.justifies_veto(stage.view, candidate.after.news)
             )
         return vault.saved(block.step, block.work) and (
-            repeated or self._column.confirms(block.work.slices[stage.column])
+            repeated or (not stage.owes_redraw and self._column.confirms(block.work.slices[stage.column]))
         )
 
     def _awaited(self) -> str | None:

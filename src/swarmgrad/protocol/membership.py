@@ -177,6 +177,12 @@ def coming_voters(view: View, *, redraw: bool) -> list[frozenset[PeerId]]:
     return [frozenset(seats) - state.banned for seats in layouts]
 
 
+def is_due_a_seat(state: State, peer: PeerId) -> bool:
+    """A roster or a layout that is already fixed will make it a voter, even if it has left since."""
+    dealt = state.next_layout.seats if state.next_layout else ()
+    return peer not in state.banned and peer in (*dealt, *(state.roster.voters if state.roster else ()))
+
+
 def _layout_is_due(view: View, state: State) -> bool:
     age = state.height - state.layout_since
     if age + NOTICE_BLOCKS >= view.run.rules.layout_blocks:

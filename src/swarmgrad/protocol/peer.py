@@ -241,6 +241,7 @@ class Peer:
         self._check_finished()
         if not ctx.seated:
             return self._knock()
+        was_blank = recovery.blank
         if not recovery.done:
             if not recovery.try_finish(self._neighbourhood.seated, self._status()):
                 return None
@@ -249,7 +250,8 @@ class Peer:
             # Waits are a share of the time since the last commit, which for all I have seen is now.
             ctx.committed_at = ctx.now
             ctx.note("resumed", step=model.step, height=ctx.view.state.height)
-            self._sync.say("tell", sorted(ctx.links))
+            if not was_blank:
+                self._sync.say("tell", sorted(ctx.links))
         self._begun = ctx.view.height
         stage = Stage(ctx, self._router, model, self._petitions.submit)
         parent = self._chain.last.certificate if self._chain.last else None
@@ -257,6 +259,9 @@ class Peer:
         for proof in recovery.proofs():
             self._inbox.receive(NOBODY, proof, None)
         recovery.begin(stage.round)
+        if was_blank:
+            # Not sooner: I am now a witness, and one without a lock tells others that no redraw has passed.
+            self._sync.say("tell", sorted(ctx.links))
         self._send_docket()
         for sender, message, blob in self._early.take():
             self._inbox.receive(sender, message, blob)

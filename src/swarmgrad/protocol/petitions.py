@@ -66,7 +66,8 @@ class Petitions:
         ctx, state = self._ctx, self._ctx.view.state
         if self.leaving and not self._departed:
             last = not (state.next_layout or state.roster) and not membership.seating_is_outdated(state)
-            if ctx.me == NOBODY or (ctx.me in state.away | state.banned and (last or not ctx.seated)):
+            free = not ctx.seated and not membership.is_due_a_seat(state, ctx.me)
+            if ctx.me == NOBODY or (ctx.me in state.away | state.banned and (last or free)):
                 self._departed = True
                 ctx.note("departed")
 

@@ -48,6 +48,8 @@ class Stage:
         few = view.state.step == 0 and len(self.grid.voters) < view.run.rules.min_peers
         finished = view.state.step >= ctx.options.stop_at
         self.training = not (few or finished)
+        self.owes_redraw = self.training and view.state.redraws > 0 and view.state.idle_blocks > 0
+        """The last block stood in for a redraw. This layout has failed, and no lie here could be vetoed."""
         rests = [view.leader(round) in view.state.resting for round in range(2)]
         self.skips_leader = self.training and rests[0] and not rests[1]
         """The first leader has been failing with its tiles, so we skip its round as gradients are made."""
@@ -84,8 +86,8 @@ class Stage:
 
     @property
     def doomed(self) -> bool:
-        """So much of a column is known to be gone that only a new layout can help."""
-        return bool(self.ctx.down) and self.lacks_a_column(self.ctx.down)
+        """Only a new layout can help: one is owed, or too much of a column is known to be gone."""
+        return self.owes_redraw or (bool(self.ctx.down) and self.lacks_a_column(self.ctx.down))
 
     def lacks_a_column(self, absent: set[PeerId]) -> bool:
         """Whether some column has no majority left without these peers, so that no step can be audited."""
