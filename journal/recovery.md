@@ -154,6 +154,17 @@ before, and send as many messages. None of 1,500 failed.
 Cases age in the empty block, which they do not in a redraw, and one that expires there punishes nobody. That is a
 ledger rule, so we left it. It takes two failed heights in a row for each such block.
 
+Our first cure for the witness delayed that message at every start. The new order of messages failed two tests in
+`test_waiting.py`, which have nothing to do with restarts: a divided round took 1.67 usual ones, and a greedy voter
+got nine aggregates from one peer at height 4. Only a peer that has lost its disk needs the delay, so only it has it.
+Those two bounds evidently do not hold for every order of messages.
+
+The review also put 800 random faults at handovers. None forked or resumed early, and nine stalled, eight of them on
+the older code too. Eight had one cause. With a single live owner and the rest behind NAT, a dead peer's row gets no
+tile, and only the owner knows. It leads every round, and gave each up before the others' fallback. Six peers redrew
+for 3,755 s, until the eviction. After a failed round, a member now reports its tiles if every owner has sent one, and
+their next three steps take 1.0 s. The ninth stall remains: two of the three owners are dead, and hold two-thirds of the rows.
+
 ## Not done
 
 - Peers that lose power leave their links open for 14 s (10 in the simulator), and gathers need two strikes each to drop

@@ -93,3 +93,12 @@ def test_a_hung_leader_that_is_drawn_again_costs_no_second_timeout(seed):
     normal = swarm.advance(10) / 10
     swarm.pause(swarm.hosts[swarm.checker.view.leader(0)])
     assert swarm.advance(2) < 2 * normal + max(4 * normal, 0.5)
+
+
+@pytest.mark.parametrize("peers", [4, 6, 10])
+def test_steps_go_on_when_a_peer_dies_that_only_the_sole_owner_has_a_link_to(peers):
+    """The others cannot know that its row's tile will never come."""
+    swarm = WatchedSwarm(peers, hidden=range(1, peers))
+    swarm.advance(3)
+    swarm.crash(swarm.hosts[-1])
+    swarm.advance(10, seconds=20)

@@ -49,6 +49,10 @@ class Gather:
         return not (self._missing or self._arrived)
 
     @property
+    def outstanding(self) -> set[PeerId]:
+        return self._expected - self._arrived
+
+    @property
     def exhausted(self) -> bool:
         """Nobody is left who could still arrive."""
         return self._expected <= self._arrived
@@ -104,6 +108,6 @@ class Gather:
             self._missing.clear()
             return
         self.closed = True
-        for peer in self._expected - self._arrived:
+        for peer in self.outstanding:
             self._ctx.strike(self._duty, peer)
         self._then()

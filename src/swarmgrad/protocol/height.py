@@ -238,8 +238,7 @@ class Height:
         self._round = stage.round
         self._asked.clear()
         stage.ctx.note("round", height=stage.height, round=stage.round)
-        if self._column.reported:
-            self._column.refresh_report()
+        self._column.enter_round()
         stage.retell_leader(detour=False)
         for key in [key for key, kept in self._ahead.items() if kept[2].round <= stage.round]:
             with suppress(Invalid):
