@@ -15,6 +15,7 @@ transformers 5.27.1, safetensors 0.8.0.
 | the file system | a rename saves no data | `init` said "Founded" with its shards unsynced. A power cut could destroy the only copy of the data and the pretrained weights | shards are synced before the run file is written |
 | SQLite | recovers a commit that was written to the log and never synced | a peer killed in that gap could act on a record that a later power cut takes back | the log is synced before it is opened |
 | SQLite | trusts a file opened as immutable, or without locks, not to change | a reader such as `verify` reported damage if the peer started meanwhile | a read that finds the file changed connects again |
+| SQLite | refuses a reader that may not write the log's index, if it meets the index's header half changed | `status` or `verify` on a running peer could fail with "attempt to write a readonly database". The review missed this, and a loaded test found it. Against a writer at full speed, 208 of 604,000 reads failed | the read is tried again for up to a second: none of 1,279,000 fail |
 | transformers | loads BERT as a causal model, with attention that looks both ways | a run would train on a loss that copying the next input solves | `init` checks that a later token moves no earlier score |
 | transformers | fills missing weights at random, and logs it | a sentence encoder was accepted with a random head | refused |
 | transformers | keeps stop tokens in `generation_config.json`, and the length limit in the tokenizer's settings | exports lost both, so a chat model with two stop tokens would not stop | both are carried over |

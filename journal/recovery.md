@@ -164,6 +164,7 @@ the older code too. Eight had one cause. With a single live owner and the rest b
 tile, and only the owner knows. It leads every round, and gave each up before the others' fallback. Six peers redrew
 for 3,755 s, until the eviction. After a failed round, a member now reports its tiles if every owner has sent one, and
 their next three steps take 1.0 s. The ninth stall remains: two of the three owners are dead, and hold two-thirds of the rows.
+Nine peers in that state went on after the eviction, and had taken three steps within 10 s, for each of three seeds.
 
 ## Not done
 

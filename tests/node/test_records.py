@@ -3,6 +3,8 @@
 import os
 import shutil
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
 
 import pytest
@@ -14,6 +16,22 @@ from swarmgrad.node.store import DATABASE, Store
 CELL_COUNT_OFFSET = 3
 """In the header of a page of SQLite's."""
 RECORDS = [b"%04d" % height * 200 for height in range(1, 3001)]
+HALTING_WRITER = """
+import pathlib, sys, time
+from swarmgrad.node.store import DATABASE, Store
+store = Store(pathlib.Path(sys.argv[1]))
+store.append(1, b"block")
+index = open(f"{sys.argv[1]}/{DATABASE}-shm", "r+b", buffering=0)
+header = index.read(48)
+while print(flush=True) or sys.stdin.readline():
+    index.seek(0)
+    index.write(header[:8] + bytes(40))
+    print(flush=True)
+    time.sleep(0.1)
+    index.seek(0)
+    index.write(header)
+"""
+"""For each line that it reads, it leaves the two copies of the index's header unlike for a moment."""
 
 
 @pytest.fixture
@@ -47,6 +65,21 @@ def test_a_peer_that_starts_during_an_offline_read_does_not_look_damaged(crashed
         assert reader.records(1, 600) == RECORDS[:600]
         assert reader.get(PROMISES) == b"vote 2900" * 2000
         assert reader.records(601, 3000) == RECORDS[600:]
+
+
+def test_a_reader_that_meets_a_running_peers_commit_half_made_reads_on(tmp_path):
+    command, pipe = [sys.executable, "-c", HALTING_WRITER, tmp_path], subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, bufsize=0) as writer:
+
+        def begin_commit():
+            writer.stdout.readline()
+            writer.stdin.write(b"\n")
+            writer.stdout.readline()
+
+        begin_commit()
+        with closing(Store(tmp_path, readonly=True)) as reader:
+            begin_commit()
+            assert reader.records(1, 1) == [b"block"]
 
 
 def test_promises_that_vanish_from_a_long_ledger_count_as_a_lost_disk(tmp_path):

@@ -3,8 +3,10 @@
 import errno
 import sqlite3
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -44,6 +46,8 @@ _ERRNO_OF = {
     sqlite3.SQLITE_READONLY: errno.EROFS,
     sqlite3.SQLITE_PERM: errno.EACCES,
 }
+_RACES = sqlite3.SQLITE_READONLY_RECOVERY, sqlite3.SQLITE_READONLY_CANTINIT
+_RACE_TRIES, _RACE_PAUSE_SECONDS = 200, 0.005
 
 Result = TypeVar("Result")
 
@@ -169,7 +173,7 @@ class Records:
                 try:
                     with self._plain_errors(), self._reader:
                         self._reader.execute("BEGIN")
-                        result = query(self._reader)
+                        result = _outlasting_races(partial(query, self._reader))
                     if self._is_current():
                         return result
                 except (Invalid, OSError):
@@ -250,11 +254,23 @@ def _connection(path: Path, options: str) -> sqlite3.Connection:
     try:
         if _NO_LOCKS in options:
             connection.execute("PRAGMA locking_mode = EXCLUSIVE")  # Keeps the log's index in memory.
-        connection.execute(f"PRAGMA cache_size = -{_CACHE_KIB}")
+        _outlasting_races(partial(connection.execute, f"PRAGMA cache_size = -{_CACHE_KIB}"))
     except BaseException:
         connection.close()
         raise
     return connection
+
+
+def _outlasting_races(read: Callable[[], Result]) -> Result:
+    """A reader that may not write the log's index is refused if it meets a writer's change half made."""
+    for _ in range(_RACE_TRIES):
+        try:
+            return read()
+        except sqlite3.OperationalError as error:
+            if getattr(error, "sqlite_errorcode", 0) not in _RACES:
+                raise
+        time.sleep(_RACE_PAUSE_SECONDS)
+    return read()
 
 
 def _height(database: sqlite3.Connection) -> int:
