@@ -280,7 +280,7 @@ search and the retries, and the two tests caught nine.
 The narrowing hides none of them, and the code has none of them. The tests were then widened to catch the first two.
 
 On 73f9127 no verdict broke, 34 bans were repeated, and 28 honest owners were suspended. One more fix to juries followed, so another model
-repeated the run on 0f08ae9, and the manual has that one. It also held back exhibits for 10 to 31 blocks in the simulator, and the old and
+repeated the run on 0f08ae9. It also held back exhibits for 10 to 31 blocks in the simulator, and the old and
 new rules gave the same bans at the same heights.
 
 ## Two failures under load
@@ -292,6 +292,24 @@ With 14 test workers on 32 cores, two tests failed once each.
   that it waits for never forms. Pinned beside three busy loops, it failed every time that we tried. Its clock now stands still while the handler is
   preempted, and it passes beside twelve. Another model broke the code in 12 ways, and the old and new tests caught the same eight. The
   order and pace of turns were among the four that both missed, and now have a test of their own.
+
+## Handovers, and a replaced test
+
+Another model that had written none of the code repeated the schedule once on aeb2a5d, and added eight swarms whose machines lost power as a
+crowd of newcomers was seated. No verdict broke, and the manual has both runs. The second needed two changes to the recording scripts. The ledger numbers
+newcomers in the order that they join, so its news had to be renamed after their folders. And the launcher never restarts a peer that was told to
+leave, which broke `progress` in a rehearsal.
+
+It also ran 321 simulated swarms of 4 to 13 peers: with one to three that could be dialled, or with forced redraws and a member that came and went, or
+both, while under a third were dead or hung. Each made six steps within 15 s.
+
+`tests/faults/test_downloads.py` was not as strict as the test that it replaced, which fails on aeb2a5d. That test had a checkpoint of two pieces,
+so a process never times the three blobs that the new rule asks for. The new tests have six pieces, and allow 3 s for a last one where the old allowed 2 s.
+
+| Answers lost for one of two pieces | Seconds to catch up on a4ab139 | On aeb2a5d |
+|---|---|---|
+| the first | 0.2 | 2.1 |
+| the first two | 0.5 | 21.4 |
 
 ## Wrong guesses
 
