@@ -22,18 +22,21 @@ the worst of 3 to 50 restarts. A second model wrote the cases after the first fi
 | timers stand once set (e97a3c5) | 13.5 s | 13.5 s | 52.8 s | 22; 18 |
 | each timed blob shortens the others' timers (06b4244) | 0.4 s | 13.5 s | 52.8 s | 22; 45 |
 | and three arrivals before the estimate counts, and 2 s while under three blobs are under way | 0.4 s | 2.1 s | 3.1 s | 18; 23 |
-| three *samples* before it counts, and 2 s only for a lone blob (chosen) | 0.4 s | 2.1 s | 3.1 s | 6; 7 |
+| three *samples* before it counts, and 2 s only for a lone blob (ec7dbca) | 0.4 s | 2.1 s | 3.1 s | 6; 7 |
+| the same, with 1 s for its first source and 1.5 s for the second (chosen) | 0.4 s | 1.1 s | 1.1 s | 6; 7 |
 
 - The second row mended the failure that we had seen, passed 114 loaded trials, and made slow links worse. One sample is whatever a liar
   wants it to be.
 - The third assumed that many pieces are under way at once. For a small model it is two, so every first request was doubled.
+- The fourth came with new tests, and [the next reader](independent-check.md#handovers-and-a-replaced-test) ran the one that they replaced. It failed: a
+  checkpoint of two pieces never gives three samples, and two silent sources in a row cost 21 s. That test is back, and the case takes 2.6 s.
 - Taking wrong bytes for a refusal would have beaten this attacker, but not one that sends nothing.
 - Letting the launcher wait longer would have passed the trial and left the 13.5 s.
 
-With a live swarm and uneven uplinks of 0.5 to 4 MB/s, ten wiped peers took 346 s in all to catch up before, and 304 s after. They were sent
+With a live swarm and uneven uplinks of 0.5 to 4 MB/s, ten wiped peers took 346 s in all to catch up before, and 304 s under the fourth rule. They were sent
 14% more than they needed before, and 20% after. On fast links with a liar, five took 2.7 s each before, and 0.2 to 0.4 s after.
 
 ## What is left
 
-If all of a new process's first sources are silent, it waits out the guess: 27 s for two pieces. With 15% hostile that is one start in 44,
+If several blobs are under way and all of a new process's first sources are silent, it waits out the guess: 27 s for two pieces. With 15% hostile that is one start in 44,
 where two are asked at once. Telling the protocol that a blob has begun to arrive would shorten that, but a liar could then trickle.

@@ -147,3 +147,40 @@ def test_recovery_outlives_its_sources(power):
     swarm.restart([victim], wipe=True)
     swarm.advance(12, [victim])
     assert len(doomed) == 2 and swarm.contributed(victim)
+
+
+def lose_an_answer(swarm, victim, digests):
+    """The first of these blobs that comes to the victim is lost. Returns a list that then holds it."""
+    feed, lost = swarm.feed, []
+
+    def lossy(host, event):
+        blob = event.blob if host is victim and isinstance(event, fx.Received) else None
+        if blob and blob.digest in digests and not lost:
+            return lost.append(blob)
+        return feed(host, event)
+
+    swarm.feed = swarm._wires._feed = lossy
+    return lost
+
+
+@pytest.mark.parametrize("kept", ["nothing", "manifest"])
+def test_a_restarted_download_does_not_wait_for_a_silent_source_as_if_its_link_were_slow(kept):
+    """A new process has timed no transfer, and the guess for a piece of 4 MB is 13 s."""
+    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8}, options={"floats": 1_000_000})
+    swarm.advance(10)
+    swarm.stop_at = swarm.step + 1
+    swarm.stop_running_peers_at(swarm.stop_at)
+    swarm.wait(5)
+    victim, (step, manifest) = swarm.hosts[0], swarm.checker.view.state.checkpoint
+    pieces, blob = (
+        set(victim.store.pack_digests("checkpoint", step)) - {manifest},
+        victim.store.read(manifest),
+    )
+    swarm.crash(victim)
+    victim.store.delete_packs("checkpoint", step + 1)
+    victim.store.delete_packs("aggregate", step)
+    if kept == "manifest":
+        victim.store.write_pack("checkpoint", step, [blob])
+    lost = lose_an_answer(swarm, victim, pieces if kept == "manifest" else {manifest})
+    swarm.start(victim)
+    assert swarm.run_until(lambda: swarm.step_of(victim) == swarm.step, 2) and lost

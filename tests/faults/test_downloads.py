@@ -60,10 +60,11 @@ def test_pieces_that_come_quickly_shorten_the_wait_for_one_that_does_not(downloa
     assert downloader.catches_up_within(1) and downloader.lost
 
 
-def test_a_last_piece_is_soon_asked_of_another_peer(downloader):
+@pytest.mark.parametrize(("silent", "seconds"), [(1, 1.5), (2, 3)])
+def test_a_last_piece_is_soon_asked_of_another_peer(downloader, silent, seconds):
     downloader.keep(downloader.manifest, *downloader.pieces[1:])
-    downloader.lose_answers(downloader.pieces)
-    assert downloader.catches_up_within(3) and downloader.lost
+    downloader.lose_answers(downloader.pieces, silent)
+    assert downloader.catches_up_within(seconds) and len(downloader.lost) == silent
 
 
 def test_a_download_goes_on_after_all_its_first_sources_were_silent(downloader):

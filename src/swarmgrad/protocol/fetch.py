@@ -18,7 +18,7 @@ ROUND_TRIP_BYTES = 1 << 18
 SLOW_SECONDS_PER_BYTE = 1e-6
 TELLING_BLOBS = 3
 """Fewer say little of my link: one may be a tiny manifest, or come as fast or as slowly as a liar likes."""
-HEDGE_SECONDS = 2.0
+HEDGES, HEDGE_SECONDS = 2, 1.0
 
 
 @dataclass(eq=False)
@@ -194,14 +194,14 @@ class Fetcher:
 
     def _timeout(self, pull: _Pull) -> float:
         patience = self._patience("bulk" if pull.bulk else "fetch", pull.size[-1])
-        return min(patience * 1.5 ** min(pull.timeouts, 6), HEDGE_SECONDS if self._is_hedged(pull) else inf)
+        return min(patience, HEDGE_SECONDS if self._is_hedged(pull) else inf) * 1.5 ** min(pull.timeouts, 6)
 
     def _is_overdue(self, pull: _Pull) -> bool:
         return self._is_hedged(pull) or self._ctx.now >= pull.asked_at + self.bulk_patience()
 
     def _is_hedged(self, pull: _Pull) -> bool:
         """No other blob is coming that would tell a silent source from a slow link, so I risk a duplicate."""
-        early = pull.bulk and not pull.timeouts and self._bulk_blobs < TELLING_BLOBS
+        early = pull.bulk and pull.timeouts < HEDGES and self._bulk_blobs < TELLING_BLOBS
         return early and self._bulk_under_way() == [pull]
 
     def _bulk_under_way(self) -> list[_Pull]:
