@@ -311,6 +311,22 @@ so a process never times the three blobs that the new rule asks for. The new tes
 | the first | 0.2 | 2.1 |
 | the first two | 0.5 | 21.4 |
 
+## After the last fix
+
+A further model repeated both runs once on 1826220. No verdict broke, and the manual has the figures. Among the 144, 15 honest owners were
+suspended, against 6 on aeb2a5d. In the other four swarms it was 3, against 8. The longest step at a handover was 28 s, against 18.
+
+The replaced test is back, byte for byte as on a4ab139, and no test was loosened. The two cases above now take 1.1 and 2.6 s. The price is one more copy
+of a lone blob from honest but slow sources, for at most the first three blobs of a process:
+
+| Each source's upload, MB/s | Copies of a last piece of 4 MiB on aeb2a5d | On 1826220 |
+|---|---|---|
+| 3 | 1 | 2 |
+| 1 or 0.6 | 2 | 3 |
+
+The time to catch up was the same, but the simulator does not limit downlinks. Readers of a ledger whose writer ran at full speed and was killed
+14 times failed in none of 71,550 reads. On aeb2a5d they failed 49 times.
+
 ## Wrong guesses
 
 - Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a
