@@ -40,8 +40,8 @@ class FullSizePace(Pace):
         super().__init__()
         self._factors = {"step": (3 + floats / 1e6) / 3, "fetch": 1 + slice_bytes / 2**18}
 
-    def typical(self, name: str, default: float) -> float:
-        return super().typical(name, default * self._factors.get(name, 1))
+    def typical(self, name: str, default: float, fewest_samples: int = 1) -> float:
+        return super().typical(name, default * self._factors.get(name, 1), fewest_samples)
 
 
 def build(options: argparse.Namespace) -> Simulation:
