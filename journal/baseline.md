@@ -82,3 +82,20 @@ machine, six runs each of a3318f2 and 9a36fdc both averaged 62, with ranges of 5
 
 The ratio to btard's method depends on the machine more than on our changes. It was 3.5 on one launch with AVX2 (at 2c94f49), 4.0 on two
 others, and 6 to 8 with AVX-512, where our step costs 0.10 to 0.14 CPU-s in place of 0.22, and its own 0.74 to 1.44 in place of 1.09.
+
+## The same code on other machines
+
+The 1,000-peer run of 1826220 under `mixed:150` had a goodput of 226, where 73f9127 had had 302 and 292. Recovery, redraws and fetching had changed
+in between, so we suspected them. But the synthetic task's own CPU had risen by the same 30% as the protocol's, and its code had not changed. So we ran
+the code from before those changes on the same 61 machines:
+
+| Commit | Launch | Calm: goodput, median step | `mixed:150`: median of steps 6 to 31 | Its steps 2 and 3 |
+|---|---|---|---|---|
+| 73f9127 | the earlier | 476, 1.92 s | 2.3 s | 20.5 and 9.6 s |
+| e97a3c5 | the later | | 3.18 s | 26.6 and 13.8 s |
+| 1826220 | the later | 346, 2.74 s | 3.23 s | 20.0 and 5.6 s |
+
+The machines were slower, and the code was not. For the same reason the better p99, of 5.7 s against 9.7, is no gain: it is step 3, in one draw of the vetoes.
+
+All but one of the later runs lost their ledgers. The three machines that held them had more output than could be copied at once, and we released them
+before checking the copy. The other machines' logs gave the step times, and the calm goodput, in which every gradient is honest.
