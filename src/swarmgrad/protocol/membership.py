@@ -165,7 +165,9 @@ def changes_members(state: State, entry: Entry) -> bool:
 
 
 def coming_voters(view: View, *, redraw: bool) -> list[frozenset[PeerId]]:
-    """Each set of voters that the next block may seat. That of a redraw depends on whom it evicts."""
+    """Each other set of voters that the next block may seat. That of a redraw depends on whom it evicts."""
+    if redraw in view.coming:
+        return view.coming[redraw]
     state, layouts = view.state.draft(), []
     state.height += 1
     if state.next_layout and state.next_layout_at == state.height:
@@ -174,7 +176,8 @@ def coming_voters(view: View, *, redraw: bool) -> list[frozenset[PeerId]]:
         layouts.append(_seating(state)[0])
         _evict(view, state)
         layouts.append(_seating(state)[0])
-    return [frozenset(seats) - state.banned for seats in layouts]
+    groups = (frozenset(seats) - state.banned for seats in layouts)
+    return view.coming.setdefault(redraw, [voters for voters in groups if voters != view.grid.voters])
 
 
 def is_due_a_seat(state: State, peer: PeerId) -> bool:

@@ -109,7 +109,7 @@ class Recovery:
         sound = [peer for peer, said in level.items() if not said.blank]
         # If the others have committed this block, the voters that it seats may have gone on without them.
         coming = membership.coming_voters(view, redraw=self._may_be_redrawn([own, *level.values()], sound))
-        if self._enough(voters, level, sound, [new for new in coming if new != view.grid.voters]):
+        if self._enough(voters, level, sound, coming):
             reached = max((said.height for peer, said in level.items() if peer in voters), default=0)
             # These voters cannot speak for heights before their layout.
             reached = max(reached, view.state.layout_since)

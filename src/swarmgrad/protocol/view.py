@@ -55,6 +55,8 @@ class View:
     """What the last block did."""
     successors: dict[bytes, "View"] = field(default_factory=dict)
     """Blocks that have passed `ledger.extend`, by digest."""
+    coming: dict[bool, list[frozenset[PeerId]]] = field(default_factory=dict)
+    """Results of `membership.coming_voters`, which a starting peer needs at every answer that it hears."""
     proven: set[tuple[Phase, bytes, Certificate]] = field(default_factory=set)
     parent_proofs: set[tuple[Phase, bytes, Certificate]] = field(default_factory=set)
     """The previous view's `proven`, which spares a second check of the parent's certificate."""
