@@ -313,7 +313,7 @@ so a process never times the three blobs that the new rule asks for. The new tes
 
 ## After the last fix
 
-A further model repeated both runs once on 1826220. No verdict broke, and the manual has the figures. Among the 144, 15 honest owners were
+A further model repeated both runs once on 1826220. No verdict broke. Among the 144, 15 honest owners were
 suspended, against 6 on aeb2a5d. In the other four swarms it was 3, against 8. The longest step at a handover was 28 s, against 18.
 
 The replaced test is back, byte for byte as on a4ab139, and no test was loosened. The two cases above now take 1.1 and 2.6 s. The price is one more copy
@@ -326,6 +326,10 @@ of a lone blob from honest but slow sources, for at most the first three blobs o
 
 The time to catch up was the same, but the simulator does not limit downlinks. Readers of a ledger whose writer ran at full speed and was killed
 14 times failed in none of 71,550 reads. On aeb2a5d they failed 49 times.
+
+Another model repeated both runs once on faa6853, which caches the coming voters. No verdict broke, and the manual has the figures. It read the
+change and found no new behaviour: the result depends only on a view's state and on `redraw`, and the one caller does not alter it.
+In the five swarms 16 honest owners were suspended, against 18. The longest step at a handover was 31 s, against 28, with two rounds that timed out.
 
 ## Wrong guesses
 
