@@ -166,6 +166,9 @@ for 3,755 s, until the eviction. After a failed round, a member now reports its 
 their next three steps take 1.0 s. The ninth stall remains: two of the three owners are dead, and hold two-thirds of the rows.
 Nine peers in that state went on after the eviction, and had taken three steps within 10 s, for each of three seeds.
 
+The new rule also had a cost that no test saw. A starting peer worked out the coming voters at every answer, which took 23 ms in all among 1,000 peers.
+The simulation of 10,000 had made no step after 45 minutes, and one sample of its stack showed why. The result is now kept for each height: 2 ms.
+
 ## Not done
 
 - Peers that lose power leave their links open for 14 s (10 in the simulator), and gathers need two strikes each to drop
