@@ -207,11 +207,12 @@ class Column:
     def enter_round(self) -> None:
         """An owner's last rows may have no live sender. Behind NAT I cannot know, until a round fails."""
         stage = self._stage
-        delivering = {stage.grid.owner(row, stage.column) for row in self.ready}
         if self.reported:
             self._refresh_report()
-        elif stage.setbacks and delivering and self.gather.outstanding <= delivering:
-            self._report_if_useful()
+        elif stage.setbacks and self.ready:
+            delivering = {stage.grid.owner(row, stage.column) for row in self.ready}
+            if self.gather.outstanding <= delivering:
+                self._report_if_useful()
 
     def _refresh_report(self) -> None:
         self._stage.tell_leader(Holdings(self._stage.height, tuple(sorted(self.ready.items()))))

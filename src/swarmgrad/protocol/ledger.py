@@ -120,7 +120,9 @@ def select_for_redraw(view: View, candidates: Iterable[Entry]) -> tuple[tuple[En
     """
     entries, _ = select_entries(view, candidates)
     others = [entry for entry in entries if not membership.changes_members(view.state, entry)]
-    if view.redrawn and len(others) < len(entries):
+    if len(others) == len(entries):
+        return entries, True
+    if view.redrawn:
         return entries, False
     return select_entries(view, others)[0], True
 
