@@ -7,6 +7,20 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.messages import Give
 
 
+def lose_answers(swarm, victim, digests, count=1):
+    """The first of these blobs that come to the victim are lost. Returns a list that then holds them."""
+    feed, lost = swarm.feed, []
+
+    def lossy(host, event):
+        blob = event.blob if host is victim and isinstance(event, fx.Received) else None
+        if blob and blob.digest in digests and len(lost) < count:
+            return lost.append(blob)
+        return feed(host, event)
+
+    swarm.feed = swarm._wires._feed = lossy
+    return lost
+
+
 class Downloader:
     """A peer of a finished swarm, stopped and without its checkpoint of a manifest and six pieces."""
 
@@ -29,15 +43,7 @@ class Downloader:
         self._host.store.write_pack("checkpoint", self._step, blobs)
 
     def lose_answers(self, blobs, count=1):
-        """The first of these blobs that are sent to it never come."""
-        feed, self.lost = self.swarm.feed, []
-
-        def lossy(host, event):
-            if isinstance(event, fx.Received) and event.blob in blobs and len(self.lost) < count:
-                return self.lost.append(event.blob)
-            return feed(host, event)
-
-        self.swarm._wires._feed = lossy
+        self.lost = lose_answers(self.swarm, self._host, {blob.digest for blob in blobs}, count)
 
     def catches_up_within(self, seconds):
         self.swarm.start(self._host)
@@ -79,3 +85,26 @@ def test_a_manifest_that_comes_at_once_does_not_make_slow_sources_look_silent(do
     gifts = downloader.swarm.sent(Give)
     assert downloader.catches_up_within(30)
     assert sum(send.blob in downloader.pieces for _, send, _ in gifts) == len(downloader.pieces) == 6
+
+
+@pytest.mark.parametrize("kept", ["nothing", "manifest"])
+def test_a_restarted_download_does_not_wait_for_a_silent_source_as_if_its_link_were_slow(kept):
+    """A new process has timed no transfer, and the guess for a piece of 4 MB is 13 s."""
+    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8}, options={"floats": 1_000_000})
+    swarm.advance(10)
+    swarm.stop_at = swarm.step + 1
+    swarm.stop_running_peers_at(swarm.stop_at)
+    swarm.wait(5)
+    victim, (step, manifest) = swarm.hosts[0], swarm.checker.view.state.checkpoint
+    pieces, blob = (
+        set(victim.store.pack_digests("checkpoint", step)) - {manifest},
+        victim.store.read(manifest),
+    )
+    swarm.crash(victim)
+    victim.store.delete_packs("checkpoint", step + 1)
+    victim.store.delete_packs("aggregate", step)
+    if kept == "manifest":
+        victim.store.write_pack("checkpoint", step, [blob])
+    lost = lose_answers(swarm, victim, pieces if kept == "manifest" else {manifest})
+    swarm.start(victim)
+    assert swarm.run_until(lambda: swarm.step_of(victim) == swarm.step, 2) and lost
