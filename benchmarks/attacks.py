@@ -38,7 +38,7 @@ from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.records import open_records, simulated_records
 from swarmgrad.protocol.exhibits import Exhibits
-from swarmgrad.protocol.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.grid import most_hostile
 
 CALM = "calm"
 COLUMNS = [("real", 8), ("real", 20), ("real", 100), ("simulated", 1000)]
@@ -63,7 +63,7 @@ class Cell:
 
     @property
     def attackers(self) -> set[int]:
-        return set(range(self.peers - self.peers * HOSTILE_PERCENT // 100, self.peers))
+        return set(range(self.peers - most_hostile(self.peers), self.peers))
 
 
 @dataclass

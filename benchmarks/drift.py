@@ -37,7 +37,7 @@ from swarmgrad.node.store import Store
 from swarmgrad.protocol import auditor, bitmap, evidence, jobs, view
 from swarmgrad.protocol.blocks import decode_block
 from swarmgrad.protocol.effects import Effect, Perform
-from swarmgrad.protocol.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.grid import most_hostile
 from swarmgrad.protocol.statements import Input, read_as
 from swarmgrad.tasks.base import Vector
 
@@ -88,7 +88,7 @@ def lies_of(store: Store, begins: list[int]) -> list[int]:
 
 def curve(bias: float, audited: bool, peers: int, steps: int, seed: int) -> dict[str, Any]:
     """The distance moved along the attackers' direction, and along a typical one, every 10 steps."""
-    begins, points = [FIRST_LIE] * (peers * HOSTILE_PERCENT // 100), []
+    begins, points = [FIRST_LIE] * most_hostile(peers), []
     measure = evidence.measure if audited else lambda *_: 0.0
     # A small swarm would audit more than a large one. It is held to the large one's share.
     with (
@@ -138,7 +138,7 @@ class Trial:
 
 
 def begins_for(trial: Trial) -> list[int]:
-    hostile = trial.peers * HOSTILE_PERCENT // 100
+    hostile = most_hostile(trial.peers)
     return {
         "together": [FIRST_LIE] * hostile,
         "alone": [FIRST_LIE] + [NEVER] * (hostile - 1),

@@ -14,7 +14,7 @@ from itertools import count
 from statistics import mean
 from typing import Literal
 
-from swarmgrad.protocol.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.grid import most_hostile
 from swarmgrad.protocol.run import Rules
 
 TRIAL_BLOCKS = 2
@@ -136,7 +136,7 @@ def episode(policy: Policy, peers: int, hostile: int, liars: int, *, watched: bo
 
 def campaigns(policy: Policy, peers: int) -> dict[str, float]:
     """One draw of the lies per liar, for each way of starting."""
-    hostile = peers * HOSTILE_PERCENT // 100
+    hostile = most_hostile(peers)
 
     def lies(liars: int, gone: int = 0, *, watched: bool = False, wary: bool = False) -> float:
         return episode(policy, peers - gone, hostile - gone, liars, watched=watched, wary=wary) / liars

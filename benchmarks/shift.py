@@ -26,7 +26,7 @@ from swarmgrad.lab.records import Records, open_records, simulated_records
 from swarmgrad.lab.shift import Shift, shifts
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol import evidence
-from swarmgrad.protocol.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.grid import most_hostile
 
 FLOATS = 20_000
 PLAIN = "sign-flip label-flip stale little-is-enough inner-product mimic backdoor not-finite garbage bad-tile"
@@ -43,7 +43,7 @@ ALL_AT_ONCE = "all-at-once"
 def deal(attack: str, peers: int) -> dict[int, str]:
     """The attack of each hostile peer. They take the highest numbers, as in `swarmgrad local`."""
     kinds = list(ATTACKS)[1:] if attack == ALL_AT_ONCE else [attack]
-    count = max(1, peers * HOSTILE_PERCENT // 100)
+    count = max(1, most_hostile(peers))
     return dict(enumerate(sorted(kinds[place % len(kinds)] for place in range(count)), peers - count))
 
 

@@ -8,7 +8,7 @@ from swarmgrad.lab.mishaps import Mishaps, Remedy
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.protocol import bitmap
-from swarmgrad.protocol.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.grid import most_hostile
 from swarmgrad.protocol.run import Rules
 
 SIZES = range(1, 26)
@@ -51,7 +51,7 @@ def _draw_setting(chance: random.Random) -> Setting:
     # Small swarms have the least slack and cost the least, so they come up most.
     peers = chance.choices(SIZES, [1 / max(size, 7) ** 2.5 * min(size, 4) for size in SIZES])[0]
     others = range(2, peers)
-    hostile = chance.sample(others, peers * HOSTILE_PERCENT // 100 if chance.random() < 0.7 else 0)
+    hostile = chance.sample(others, most_hostile(peers) if chance.random() < 0.7 else 0)
     hidden = chance.sample(
         others, chance.randint(0, peers // 2) if peers > 3 and chance.random() < 0.4 else 0
     )

@@ -5,7 +5,7 @@ from statistics import median
 
 from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.grid import most_hostile
 from swarmgrad.protocol.messages import Poll, Routed, Standing, Status
 from swarmgrad.protocol.routing import Router
 from swarmgrad.protocol.run import PeerId
@@ -44,7 +44,7 @@ class Census:
         """Until I have timed a step, the median of the voters' figures is a better guess than the default."""
         ctx = self._ctx
         told = [said.step_seconds for peer, said in self.latest.items() if peer in ctx.view.grid.voters]
-        mostly_honest = len(told) > max(1, 2 * (len(ctx.view.grid.voters) * HOSTILE_PERCENT // 100))
+        mostly_honest = len(told) > max(1, 2 * most_hostile(len(ctx.view.grid.voters)))
         if mostly_honest and not ctx.pace.typical("step", 0) and (seconds := median(told)) > 0:
             ctx.pace.record("step", seconds)
 

@@ -30,9 +30,13 @@ def quorum(count: int) -> int:
     return 2 * count // 3 + 1
 
 
+def most_hostile(count: int) -> int:
+    return count * HOSTILE_PERCENT // 100
+
+
 def hostile_odds(peers: int, drawn: int, needed: int) -> Fraction:
     """The chance that at least `needed` of `drawn` peers are hostile."""
-    hostile = peers * HOSTILE_PERCENT // 100
+    hostile = most_hostile(peers)
     ways = sum(comb(hostile, k) * comb(peers - hostile, drawn - k) for k in range(needed, drawn + 1))
     return Fraction(ways, comb(peers, drawn))
 

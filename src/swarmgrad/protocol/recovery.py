@@ -7,7 +7,7 @@ from swarmgrad.protocol import membership
 from swarmgrad.protocol.blocks import Phase
 from swarmgrad.protocol.census import Census
 from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.grid import HOSTILE_PERCENT, majority, quorum
+from swarmgrad.protocol.grid import majority, most_hostile, quorum
 from swarmgrad.protocol.ledger import REDRAW_ROUND
 from swarmgrad.protocol.messages import Status
 from swarmgrad.protocol.run import PeerId
@@ -24,7 +24,7 @@ LARGE_SAMPLE = 24
 
 def fewest_witnesses(voters: int) -> int:
     """So many include an honest holder of any saved step, and an honest member of any quorum."""
-    hostile = voters * HOSTILE_PERCENT // 100
+    hostile = most_hostile(voters)
     return voters + 1 - min(majority(voters - hostile), quorum(voters) - hostile)
 
 

@@ -13,7 +13,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.blocks import Certificate, Phase, Signed, require
-from swarmgrad.protocol.grid import HOSTILE_PERCENT, Grid, Layout, grid_of, majority, quorum
+from swarmgrad.protocol.grid import Grid, Layout, grid_of, majority, most_hostile, quorum
 from swarmgrad.protocol.run import FULL_EFFORT, PeerId, Run
 from swarmgrad.protocol.signing import NO_SUBJECT, Domain
 from swarmgrad.protocol.state import News, State
@@ -209,7 +209,7 @@ class View:
         def rank(peer: PeerId) -> tuple[bool, bytes]:
             return peer in self.quiet or self.effort(peer) < FULL_EFFORT, digest(seed + peer.to_bytes(8))
 
-        enough = min(len(voters) * HOSTILE_PERCENT // 100 + 1, SAFE_DUTY)
+        enough = min(most_hostile(len(voters)) + 1, SAFE_DUTY)
         wanted = round((self._audit_rate - COVERT_SHARE) * len(voters))
         return frozenset(sorted(voters, key=rank)[: max(enough, wanted)])
 

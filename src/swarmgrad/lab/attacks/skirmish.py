@@ -9,7 +9,7 @@ from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.effects import Effect, Note
-from swarmgrad.protocol.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.grid import most_hostile
 from swarmgrad.protocol.run import Rules
 
 FIRST_STEP = 2
@@ -37,7 +37,7 @@ class Skirmish:
     """Each blob takes as long to send as one this many times larger."""
 
     def __post_init__(self) -> None:
-        self.attackers = set(range(self.peers - self.peers * HOSTILE_PERCENT // 100, self.peers))
+        self.attackers = set(range(self.peers - most_hostile(self.peers), self.peers))
         self.finished: set[int] = set()
         self.banned: dict[int, str] = {}
         self.suspended: dict[int, str] = {}
