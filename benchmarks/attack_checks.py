@@ -16,14 +16,15 @@ import launching
 from msgspec.structs import replace
 
 from swarmgrad.cli.main import main
-from swarmgrad.lab.fakes import FakeVerifier
 from swarmgrad.lab.records import Records
 from swarmgrad.lab.shift import shifts
 from swarmgrad.lab.simulator import Simulation
-from swarmgrad.node.history import commits
-from swarmgrad.node.home import Home, Settings
-from swarmgrad.node.store import Store
-from swarmgrad.protocol.blocks import Entry, Equivocation, Finding, Verdict, decode_block, encode
+from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.node.compute.history import commits
+from swarmgrad.node.home import Home
+from swarmgrad.node.settings import Settings
+from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Verdict, decode_block, encode
 
 VERIFY_REAL = launching.command("verify")
 VERIFY_SIMULATED = [sys.executable, __file__]
@@ -114,5 +115,5 @@ def check_evidence(folder: Path, command: list[str], bans: int) -> tuple[dict[st
 
 
 if __name__ == "__main__":
-    with patch("swarmgrad.node.offline.Verifier", FakeVerifier):
+    with patch("swarmgrad.node.inspect.offline.Verifier", FakeVerifier):
         sys.exit(main(["verify", sys.argv[1]]))

@@ -13,7 +13,7 @@ import numpy as np
 from launching import run_swarm, synthetic, table
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.protocol import bitmap
+from swarmgrad.protocol.types import bitmap
 
 SETTLING_STEPS = 3
 """Peers audit after their own gradients until they have timed a step."""

@@ -15,8 +15,8 @@ from contextlib import closing
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.node.packs import sync_directory
-from swarmgrad.node.store import Store
+from swarmgrad.node.storage.files import sync_directory
+from swarmgrad.node.storage.store import Store
 
 PEERS, STEPS, KEPT = 32, 16, 2
 DATA = mmap.mmap(-1, 6 * 2**20)

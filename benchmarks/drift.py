@@ -30,15 +30,18 @@ from swarmgrad.lab.attacks import Scene, drift_direction, parts_for
 from swarmgrad.lab.attacks.gradients import Drift
 from swarmgrad.lab.attacks.harness import Workshop
 from swarmgrad.lab.simulator import Host, Profile, Simulation
-from swarmgrad.node.engine import Engine
-from swarmgrad.node.history import commits
+from swarmgrad.node.compute.engine import Engine
+from swarmgrad.node.compute.history import commits
 from swarmgrad.node.shell import Parts
-from swarmgrad.node.store import Store
-from swarmgrad.protocol import auditor, bitmap, evidence, jobs, view
-from swarmgrad.protocol.blocks import decode_block
+from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Effect, Perform
-from swarmgrad.protocol.grid import most_hostile
-from swarmgrad.protocol.statements import Input, read_as
+from swarmgrad.protocol.rules import evidence, view
+from swarmgrad.protocol.rules.grid import most_hostile
+from swarmgrad.protocol.step import auditor
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.statements import Input, read_as
 from swarmgrad.tasks.base import Vector
 
 BIASES = (1.0, 0.1, 0.01, 0.001)

@@ -14,8 +14,8 @@ from itertools import count
 from statistics import mean
 from typing import Literal
 
-from swarmgrad.protocol.grid import most_hostile
-from swarmgrad.protocol.run import Rules
+from swarmgrad.protocol.rules.grid import most_hostile
+from swarmgrad.protocol.types.run import Rules
 
 TRIAL_BLOCKS = 2
 ALERT_BLOCKS = 8

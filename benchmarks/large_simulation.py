@@ -22,10 +22,11 @@ from home_links import DELAY_MS, RATE_MBIT
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol import peer, tiles
+from swarmgrad.protocol import peer
 from swarmgrad.protocol.context import Pace
 from swarmgrad.protocol.effects import Effect, Note
-from swarmgrad.protocol.grid import column_count
+from swarmgrad.protocol.rules.grid import column_count
+from swarmgrad.protocol.step import tiles
 
 SLICE_FLOATS = 256
 ENDLESS = 1_000_000

@@ -11,7 +11,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from swarmgrad.lab.report import Report
+from swarmgrad.lab.local.report import Report
 from swarmgrad.node.events import Event, parse_events
 from swarmgrad.node.home import Home
 

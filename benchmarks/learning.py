@@ -25,7 +25,7 @@ from launching import events_of, home_of, run_swarm
 from precision import train_in_fp32
 
 from swarmgrad.node.home import Home
-from swarmgrad.node.shelf import Shelf
+from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.registry import load_task
 

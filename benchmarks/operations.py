@@ -18,7 +18,7 @@ from pathlib import Path
 
 from launching import command, events_of, home_of, run_swarm, synthetic
 
-from swarmgrad.lab.faults import lose_disk
+from swarmgrad.lab.local.faults import lose_disk
 from swarmgrad.node.home import Home
 
 CASES = [(1_000_000, 208), (10_000_000, 208), (10_000, 1008), (10_000, 10_000)]

@@ -15,13 +15,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from swarmgrad.crypto.keys import Verifier
-from swarmgrad.node.history import SNAPSHOT, commits, latest_view
+from swarmgrad.node.compute.history import SNAPSHOT, commits, latest_view
 from swarmgrad.node.home import Home
 from swarmgrad.node.overview.chain import REPLAY_BLOCKS
 from swarmgrad.node.overview.watcher import Watcher
-from swarmgrad.node.store import Store
-from swarmgrad.protocol import ledger
-from swarmgrad.protocol.blocks import Commit, decode_block, encode
+from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.types.blocks import Commit, decode_block, encode
 
 
 def renumbered(commit: Commit, height: int) -> bytes:

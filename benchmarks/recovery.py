@@ -10,7 +10,7 @@ from statistics import median
 
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
-from swarmgrad.protocol import bitmap
+from swarmgrad.protocol.types import bitmap
 
 WARM_UP, WINDOW, AIM_STEPS = 6, 6, 3
 

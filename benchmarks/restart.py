@@ -13,8 +13,8 @@ from launching import events_of, home_of, run_swarm, synthetic, table
 
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
-from swarmgrad.node.offline import Reader
-from swarmgrad.protocol import bitmap
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.protocol.types import bitmap
 
 KILL_AT, RESTART_AT, STEPS, WINDOW = 20, 35, 60, 6
 

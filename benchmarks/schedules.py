@@ -12,7 +12,7 @@ from collections import Counter
 
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import Schedule
-from swarmgrad.protocol import stripes
+from swarmgrad.protocol.sync import stripes
 
 
 def use_pieces_of(size: int) -> None:

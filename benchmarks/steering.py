@@ -17,7 +17,7 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Perform
-from swarmgrad.protocol.run import FULL_EFFORT
+from swarmgrad.protocol.types.run import FULL_EFFORT
 
 SMALL_TEXT = {"width": 16, "layers": 1, "context": 16, "batch": 16}
 ATTACKS = [None, "withhold", "sift", "cherry-pick", "censor", "drop-inputs"]

@@ -16,15 +16,15 @@ import msgspec
 
 from swarmgrad.arguments import between
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.lab.faults import lose_disk
-from swarmgrad.lab.launcher import Launcher
-from swarmgrad.lab.plan import PLAN_FILE, add_options
-from swarmgrad.lab.report import Chronicle, build_report, summary, write_report
-from swarmgrad.lab.sites import SPREAD_PORTS, Spread
-from swarmgrad.lab.swarm import open_swarm
-from swarmgrad.lab.watch import Tail, Trace
+from swarmgrad.lab.local.faults import lose_disk
+from swarmgrad.lab.local.launcher import Launcher
+from swarmgrad.lab.local.plan import PLAN_FILE, add_options
+from swarmgrad.lab.local.report import Chronicle, build_report, summary, write_report
+from swarmgrad.lab.local.sites import SPREAD_PORTS, Spread
+from swarmgrad.lab.local.swarm import open_swarm
+from swarmgrad.lab.local.watch import Tail, Trace
 from swarmgrad.node.events import parse_events
-from swarmgrad.node.home import write_durably
+from swarmgrad.node.storage.files import write_durably
 
 FORMAT = 1
 HOST_FILE = "host.msgpack.gz"

@@ -22,7 +22,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.lab.links import EmulatedLink
 from swarmgrad.node.memory import keep_freed_memory
-from swarmgrad.node.transport import Lane, Transport
+from swarmgrad.node.net.transport import Lane, Transport
 
 PEERS = 4
 WORKLOADS = {"bulk": ([2**20] * 11 + [2**17], 40), "small": ([0, 15_000] * 25, 400)}

@@ -16,9 +16,9 @@ from launching import run_swarm, synthetic
 
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.node.home import Home
-from swarmgrad.node.transport import Transport
-from swarmgrad.protocol.blocks import encode
-from swarmgrad.protocol.messages import Status
+from swarmgrad.node.net.transport import Transport
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.messages import Status
 
 PEERS, FLOATS, STEPS = 4, 1_000_000, 60
 

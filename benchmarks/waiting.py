@@ -21,7 +21,9 @@ from home_links import DELAY_MS, RATE_MBIT
 
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.lab.simulator import Profile
-from swarmgrad.protocol import bitmap, column, fetch, serving, tiles
+from swarmgrad.protocol.net import fetch, serving
+from swarmgrad.protocol.step import column, tiles
+from swarmgrad.protocol.types import bitmap
 
 CALM = "calm"
 ATTACKS = [CALM, "silent", "lurk", "selective", "last-moment", "idle", "unpunishable"]

@@ -16,11 +16,11 @@ from pathlib import Path
 import numpy as np
 
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.lab.fakes import FakeIdentity
-from swarmgrad.node import founding
+from swarmgrad.lab.simulator.fakes import FakeIdentity
+from swarmgrad.node.setup import founding
 from swarmgrad.numeric.model import learning_rate
-from swarmgrad.protocol.run import decode_run
-from swarmgrad.protocol.signing import member_of
+from swarmgrad.protocol.types.run import decode_run
+from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks import Machine
 from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
 from swarmgrad.tasks.twin import OLD_PROCESSOR

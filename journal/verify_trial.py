@@ -14,10 +14,10 @@ from contextlib import closing
 from pathlib import Path
 
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node.history import PROMISES, SNAPSHOT
+from swarmgrad.node.compute.history import PROMISES, SNAPSHOT
 from swarmgrad.node.home import Home
-from swarmgrad.node.store import Store
-from swarmgrad.node.verification import verify
+from swarmgrad.node.inspect.verification import verify
+from swarmgrad.node.storage.store import Store
 
 COMMAND = [sys.executable, "-m", "swarmgrad"]
 RUN = 'name = "trial"\nsteps = 100000\n[task]\nname = "synthetic"\nfloats = 20000\n'

@@ -7,9 +7,9 @@ import pytest
 
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
-from swarmgrad.node import addresses
-from swarmgrad.node.bootstrap import fetch_run
-from swarmgrad.node.home import Contact
+from swarmgrad.node.net import addresses
+from swarmgrad.node.settings import Contact
+from swarmgrad.node.setup.bootstrap import fetch_run
 
 NOWHERE = [
     "169.254.169.254", "::ffff:169.254.169.254", "64:ff9b::a9fe:a9fe", "2002:a9fe:a9fe::", "fe80::1",
@@ -48,7 +48,7 @@ def dialled(monkeypatch):
 
         async def call():
             failed = asyncio.Event()
-            monkeypatch.setattr("swarmgrad.node.bootstrap._Caller.dial_failed", lambda *_: failed.set())
+            monkeypatch.setattr("swarmgrad.node.setup.bootstrap._Caller.dial_failed", lambda *_: failed.set())
             fetching = asyncio.create_task(fetch_run(bytes(32), [contact]))
             await failed.wait()
             fetching.cancel()

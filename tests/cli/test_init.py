@@ -9,11 +9,13 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
-from swarmgrad.node import capacity, greeting
-from swarmgrad.node.bootstrap import _Caller, fetch_run
-from swarmgrad.node.home import Contact, Home
-from swarmgrad.node.invitations import check_admission, new_secret, read_invite
-from swarmgrad.node.runfile import TEMPLATE, RunFile
+from swarmgrad.node.home import Home
+from swarmgrad.node.net import greeting
+from swarmgrad.node.settings import Contact
+from swarmgrad.node.setup import capacity
+from swarmgrad.node.setup.bootstrap import _Caller, fetch_run
+from swarmgrad.node.setup.invitations import check_admission, new_secret, read_invite
+from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
 
 RUN = 'name = "bowl"\nsteps = 10\n[task]\nname = "synthetic"\nfloats = 100\n'
 
@@ -178,8 +180,8 @@ def test_a_contact_of_another_version_is_named_at_once(monkeypatch):
 
 @pytest.mark.parametrize("task", ["name = 'synthetic'\nfloats = 10_000_000", "name = 'text'\nwidth = 512"])
 def test_a_model_too_large_for_the_founder_is_refused_before_it_is_built(init, monkeypatch, task):
-    monkeypatch.setattr("swarmgrad.node.capacity.free_memory", lambda: 100_000_000)
-    monkeypatch.setattr("swarmgrad.node.founding.load_task", None)
+    monkeypatch.setattr("swarmgrad.node.setup.capacity.free_memory", lambda: 100_000_000)
+    monkeypatch.setattr("swarmgrad.node.setup.founding.load_task", None)
     assert "100 MB is free: make it smaller" in init(RUN.split("[task]")[0] + "[task]\n" + task, fails=True)
 
 

@@ -12,9 +12,9 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.node.home import Home
-from swarmgrad.node.invitations import read_invite
-from swarmgrad.node.offline import Reader
-from swarmgrad.node.verification import verify
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.verification import verify
+from swarmgrad.node.setup.invitations import read_invite
 
 TASK = """
 import os

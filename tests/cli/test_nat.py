@@ -9,9 +9,9 @@ from contextlib import closing
 import pytest
 
 from swarmgrad.node.home import Home
-from swarmgrad.node.offline import Reader
-from swarmgrad.node.verification import verify
-from swarmgrad.protocol import bitmap
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.verification import verify
+from swarmgrad.protocol.types import bitmap
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 

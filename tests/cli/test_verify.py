@@ -12,15 +12,15 @@ from safetensors import safe_open
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
+from swarmgrad.node.compute.history import SNAPSHOT
 from swarmgrad.node.events import recent_events
-from swarmgrad.node.history import SNAPSHOT
 from swarmgrad.node.home import Home
-from swarmgrad.node.offline import Reader
-from swarmgrad.node.retrial import Ban, retry
-from swarmgrad.node.store import Store
-from swarmgrad.node.verification import verify
-from swarmgrad.protocol.blocks import decode_block, decode_commit, encode
-from swarmgrad.protocol.state import State
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.retrial import Ban, retry
+from swarmgrad.node.inspect.verification import verify
+from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.types.blocks import decode_block, decode_commit, encode
 
 STEPS = 70
 

@@ -3,9 +3,9 @@
 import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol import bitmap
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.messages import Bounce
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.messages import Bounce
 
 
 def test_peers_started_in_two_groups_form_one():

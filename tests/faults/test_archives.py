@@ -4,8 +4,8 @@ import pytest
 
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol import backfill
-from swarmgrad.protocol.messages import Want
+from swarmgrad.protocol.sync import backfill
+from swarmgrad.protocol.types.messages import Want
 
 
 def lacking(swarm, host):

@@ -10,13 +10,13 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.jobs import Tidy
-from swarmgrad.protocol.messages import Give, Want
+from swarmgrad.protocol.types.messages import Give, Want
 
 
 @pytest.fixture
 def small_chunks(monkeypatch):
     """A checkpoint of many pieces."""
-    monkeypatch.setattr("swarmgrad.protocol.stripes.CHUNK_BYTES", 64)
+    monkeypatch.setattr("swarmgrad.protocol.sync.stripes.CHUNK_BYTES", 64)
 
 
 @pytest.mark.usefixtures("small_chunks")

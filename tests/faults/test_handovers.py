@@ -5,14 +5,14 @@ import pytest
 from swarmgrad.lab.simulator import Host, Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import ledger
-from swarmgrad.protocol.blocks import Application, Certificate, Phase, decode_block
+from swarmgrad.protocol.consensus.pacemaker import Pacemaker
+from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.leader import Leader
-from swarmgrad.protocol.messages import Status
-from swarmgrad.protocol.pacemaker import Pacemaker
-from swarmgrad.protocol.petitions import Petitions
-from swarmgrad.protocol.statements import Certified, Presence, Proposal
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.types.blocks import Application, Certificate, Phase, decode_block
+from swarmgrad.protocol.types.messages import Status
+from swarmgrad.protocol.types.statements import Certified, Presence, Proposal
 
 
 def arrive(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> list[Application]:

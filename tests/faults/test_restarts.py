@@ -4,16 +4,16 @@ import gc
 
 import pytest
 
-from swarmgrad.lab.fakes import MemoryStore
 from swarmgrad.lab.promises import stored_promises
 from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.blocks import Phase
 from swarmgrad.protocol.jobs import SaveCommits
-from swarmgrad.protocol.messages import Status
-from swarmgrad.protocol.serving import Server
-from swarmgrad.protocol.statements import Certified, Vote
+from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.types.blocks import Phase
+from swarmgrad.protocol.types.messages import Status
+from swarmgrad.protocol.types.statements import Certified, Vote
 
 
 def test_the_first_peer_to_restart_finds_the_model_on_its_own_disk():

@@ -7,8 +7,8 @@ from swarmgrad.errors import UserError
 from swarmgrad.lab.attacks import BUILT_IN, check_attack
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
-from swarmgrad.protocol import cases
-from swarmgrad.protocol.run import Rules
+from swarmgrad.protocol.rules import cases
+from swarmgrad.protocol.types.run import Rules
 
 PEERS = 14
 RELAYED = Rules(mesh_peers=8)

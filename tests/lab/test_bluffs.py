@@ -5,12 +5,12 @@ import pytest
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.addresses import MOVES_PER_HEIGHT
-from swarmgrad.protocol.blocks import Phase
 from swarmgrad.protocol.effects import Received
-from swarmgrad.protocol.messages import Poll, Routed, Standing
-from swarmgrad.protocol.routing import RELAY_QUOTA
-from swarmgrad.protocol.statements import Certified, Presence
+from swarmgrad.protocol.net.addresses import MOVES_PER_HEIGHT
+from swarmgrad.protocol.net.routing import RELAY_QUOTA
+from swarmgrad.protocol.types.blocks import Phase
+from swarmgrad.protocol.types.messages import Poll, Routed, Standing
+from swarmgrad.protocol.types.statements import Certified, Presence
 
 BLUFF = "swarmgrad.lab.attacks.bluffs:"
 

@@ -3,8 +3,8 @@
 import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.protocol.blocks import Verdict
 from swarmgrad.protocol.effects import Note
+from swarmgrad.protocol.types.blocks import Verdict
 from swarmgrad.tasks import calibrate, thresholds
 
 LITIGANT = "swarmgrad.lab.attacks.litigants:"

@@ -14,7 +14,7 @@ import psutil
 import pytest
 
 from swarmgrad.cli.main import main
-from swarmgrad.lab.faults import lose_disk
+from swarmgrad.lab.local.faults import lose_disk
 from swarmgrad.node.events import parse_events
 from swarmgrad.node.home import Home
 
@@ -172,7 +172,7 @@ def test_a_swarm_that_lost_every_disk_fails_with_the_reason(lab, monkeypatch, ca
     lab.run(*SMALL, "--peers", 2, "--steps", 3)
     for number in range(2):
         lose_disk(lab.home(number))
-    monkeypatch.setattr("swarmgrad.lab.launcher.HOPELESS_SECONDS", 1.0)
+    monkeypatch.setattr("swarmgrad.lab.local.launcher.HOPELESS_SECONDS", 1.0)
     assert main(["local", "--dir", str(lab.dir)]) == 1
     assert "every peer has paused" in capsys.readouterr().err
     assert len(lab.events(0, "resumed")) == 1

@@ -2,10 +2,10 @@
 
 import pytest
 
-from swarmgrad.lab.chronicle import Chronicle, Turnout
-from swarmgrad.lab.report import build_report
-from swarmgrad.lab.watch import Tail, Trace
-from swarmgrad.protocol.bitmap import pack
+from swarmgrad.lab.local.chronicle import Chronicle, Turnout
+from swarmgrad.lab.local.report import build_report
+from swarmgrad.lab.local.watch import Tail, Trace
+from swarmgrad.protocol.types.bitmap import pack
 
 
 def live(trace, number, steps, started=0.0, state_hash="aa"):

@@ -3,9 +3,9 @@
 import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.protocol import auditor
-from swarmgrad.protocol.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.effects import Load, Note
+from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
+from swarmgrad.protocol.step import auditor
 
 LOOPHOLE = "swarmgrad.lab.attacks.loopholes:"
 MESH = 48

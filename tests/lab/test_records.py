@@ -10,7 +10,8 @@ from swarmgrad.lab.records import open_records, simulated_records
 from swarmgrad.lab.shift import honest_aggregate, shifts
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol import bitmap, evidence
+from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.types import bitmap
 
 STEPS = 4
 

@@ -1,7 +1,7 @@
 import pytest
 
 from swarmgrad.errors import UserError
-from swarmgrad.lab.scenario import Attack, Traits, read_scenario
+from swarmgrad.lab.local.scenario import Attack, Traits, read_scenario
 
 EXAMPLE = """
 [[peer]]

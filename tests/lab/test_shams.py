@@ -2,10 +2,10 @@
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol import juries
+from swarmgrad.protocol.disputes.exhibits import Exhibits
 from swarmgrad.protocol.effects import Perform
-from swarmgrad.protocol.exhibits import Exhibits
 from swarmgrad.protocol.jobs import Recompute
+from swarmgrad.protocol.rules import juries
 
 
 def test_a_hung_jury_recomputes_nothing_until_it_has_the_exhibit():

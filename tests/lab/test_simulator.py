@@ -4,9 +4,11 @@ import pytest
 
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import Schedule
-from swarmgrad.protocol import agreement, cases, recovery, view
-from swarmgrad.protocol.grid import majority
-from swarmgrad.protocol.vault import Vault
+from swarmgrad.protocol.consensus import agreement
+from swarmgrad.protocol.rules import cases, view
+from swarmgrad.protocol.rules.grid import majority
+from swarmgrad.protocol.sync import recovery
+from swarmgrad.protocol.sync.vault import Vault
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -3,7 +3,7 @@ from contextlib import closing
 
 import pytest
 
-from swarmgrad.lab.sites import Loopback
+from swarmgrad.lab.local.sites import Loopback
 
 
 def test_a_claimed_port_is_kept_for_its_peer_and_for_nobody_else():

@@ -6,17 +6,17 @@ from dataclasses import dataclass, replace
 
 import pytest
 
-from swarmgrad.lab import simulator
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.node.history import SNAPSHOT
+from swarmgrad.lab.simulator import simulation as simulator
+from swarmgrad.node.compute.history import SNAPSHOT
 from swarmgrad.node.home import Home
-from swarmgrad.node.store import Store
+from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.blocks import Equivocation
-from swarmgrad.protocol.messages import Submit
-from swarmgrad.protocol.signing import Domain
-from swarmgrad.protocol.statements import Input
+from swarmgrad.protocol.types.blocks import Equivocation
+from swarmgrad.protocol.types.messages import Submit
+from swarmgrad.protocol.types.signing import Domain
+from swarmgrad.protocol.types.statements import Input
 
 NAME = '<img src=x onerror="document.title=1">\x1b[2J\x9b"} 1\nforged 1\\ \u202e' + "wide" * 60
 ADDRESS = "<script>alert(1)</script>\x1b]0;x\x07\nPeer 0 was banned"

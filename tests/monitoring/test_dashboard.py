@@ -16,7 +16,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from swarmgrad.cli import dashboard
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
-from swarmgrad.node.store import Store
+from swarmgrad.node.storage.store import Store
 
 expect.set_options(timeout=60_000)
 

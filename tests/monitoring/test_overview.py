@@ -17,7 +17,7 @@ from swarmgrad.node.overview import chain, log
 from swarmgrad.node.overview.log import Log
 from swarmgrad.node.overview.timing import split
 from swarmgrad.node.overview.watcher import Watcher
-from swarmgrad.node.store import Store
+from swarmgrad.node.storage.store import Store
 
 
 def look(home):

@@ -6,7 +6,7 @@ import functools
 import uvloop
 
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.node.transport import Transport
+from swarmgrad.node.net.transport import Transport
 
 RUN = b"r" * 32
 MB = 2**20

@@ -8,8 +8,8 @@ import pytest
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.links import EmulatedLink
-from swarmgrad.node import crowd, link, pacing, transport
-from swarmgrad.node.transport import Lane
+from swarmgrad.node.net import crowd, link, pacing, transport
+from swarmgrad.node.net.transport import Lane
 
 from .loopback import MB, Peer, linked, on_uvloop, until
 

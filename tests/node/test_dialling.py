@@ -10,8 +10,8 @@ import pytest
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.lab.links import EmulatedLink
-from swarmgrad.node import greeting, transport
-from swarmgrad.node.transport import Lane
+from swarmgrad.node.net import greeting, transport
+from swarmgrad.node.net.transport import Lane
 
 from .loopback import MB, PEERS, Peer, linked, on_uvloop, until
 

@@ -9,16 +9,16 @@ from contextlib import closing
 
 import pytest
 
-from swarmgrad.node.history import PROMISES
-from swarmgrad.node.records import RECENT
-from swarmgrad.node.store import DATABASE, Store
+from swarmgrad.node.compute.history import PROMISES
+from swarmgrad.node.storage.records import RECENT
+from swarmgrad.node.storage.store import DATABASE, Store
 
 CELL_COUNT_OFFSET = 3
 """In the header of a page of SQLite's."""
 RECORDS = [b"%04d" % height * 200 for height in range(1, 3001)]
 HALTING_WRITER = """
 import pathlib, sys, time
-from swarmgrad.node.store import DATABASE, Store
+from swarmgrad.node.storage.store import DATABASE, Store
 store = Store(pathlib.Path(sys.argv[1]))
 store.append(1, b"block")
 index = open(f"{sys.argv[1]}/{DATABASE}-shm", "r+b", buffering=0)

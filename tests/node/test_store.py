@@ -16,9 +16,9 @@ from hypothesis import strategies as st
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node import scrubbing
-from swarmgrad.node.packs import check_packs
-from swarmgrad.node.store import Store
+from swarmgrad.node.storage import scrubbing
+from swarmgrad.node.storage.packs import check_packs
+from swarmgrad.node.storage.store import Store
 
 BLOBS = [Blob.of(bytes([index]) * size) for index, size in enumerate([0, 1, 300, 70])]
 DIGESTS = [blob.digest for blob in BLOBS]
@@ -147,7 +147,7 @@ def test_a_patrol_spares_packs_that_were_pruned_or_written_again_meanwhile(fille
 
 
 def test_damage_deep_in_a_long_ledger_is_never_read_and_makes_the_next_start_thorough(filled, monkeypatch):
-    monkeypatch.setattr("swarmgrad.node.records.RECENT", 8)
+    monkeypatch.setattr("swarmgrad.node.storage.records.RECENT", 8)
     spoil(filled / "ledger.sqlite", b"record 003")
     with closing(Store(filled)) as store:
         assert not store.suspect
@@ -221,7 +221,7 @@ def test_mistakes_get_a_user_error(filled):
 WRITER = """
 import itertools, pathlib, sys
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.node.store import Store
+from swarmgrad.node.storage.store import Store
 store = Store(pathlib.Path(sys.argv[1]))
 for height in itertools.count(1):
     store.write_pack("step", height, [Blob.of(b"%d" % height * 1000)])

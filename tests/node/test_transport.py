@@ -9,7 +9,7 @@ import pytest
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.links import EmulatedLink
-from swarmgrad.node.transport import Lane
+from swarmgrad.node.net.transport import Lane
 
 from .loopback import MB, Peer, linked, on_uvloop, until
 

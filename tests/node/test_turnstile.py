@@ -3,7 +3,7 @@
 import time
 from functools import partial
 
-from swarmgrad.node.turnstile import Turnstile
+from swarmgrad.node.net.turnstile import Turnstile
 
 from .loopback import on_uvloop, until
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from swarmgrad.crypto.hashing import Blob, digest
-from swarmgrad.node.versions import Versions
+from swarmgrad.node.compute.versions import Versions
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision

@@ -13,12 +13,12 @@ from noise.connection import Keypair, NoiseConnection
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import Invalid
-from swarmgrad.node.frames import BATCH, MAX_PIECE_BYTES, MAX_RECORD_BYTES, Inbox, Lane, Outbox
-from swarmgrad.node.greeting import Credentials, Greeting
-from swarmgrad.node.link import FRAMES_PER_S, Hub, Link
-from swarmgrad.node.noise import HandshakeState
-from swarmgrad.node.pacing import Pace
-from swarmgrad.node.turnstile import Turnstile
+from swarmgrad.node.net.frames import BATCH, MAX_PIECE_BYTES, MAX_RECORD_BYTES, Inbox, Lane, Outbox
+from swarmgrad.node.net.greeting import Credentials, Greeting
+from swarmgrad.node.net.link import FRAMES_PER_S, Hub, Link
+from swarmgrad.node.net.noise import HandshakeState
+from swarmgrad.node.net.pacing import Pace
+from swarmgrad.node.net.turnstile import Turnstile
 
 ALICE, BOB, EVE = (Identity(bytes([number]) * 32) for number in range(3))
 NOISE = bytes(range(251)) * 2400

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 from swarmgrad.lab.attacks.roles import BadTile
 from swarmgrad.protocol.jobs import ClipTile
-from swarmgrad.protocol.messages import Give, Inspect
-from swarmgrad.protocol.statements import Tile, read_as
+from swarmgrad.protocol.types.messages import Give, Inspect
+from swarmgrad.protocol.types.statements import Tile, read_as
 
 
 class FriendlyTile(BadTile):

@@ -26,57 +26,61 @@ class Mutant(NamedTuple):
 
 
 FAILING_PROPOSALS = Edit(
-    "protocol/agreement.py",
+    "protocol/consensus/agreement.py",
     "if candidate and free and",
     "if candidate and not (candidate.block.work and stage.height % 8 == 0) and free and",
 )
 """Every eighth step fails after the peers have looked ahead. That costs time, and breaks no promise."""
-LENIENT_AUDITS = Edit("protocol/weighing.py", "finding_for(gap / margin, calibration)", "Finding.INNOCENT")
+LENIENT_AUDITS = Edit(
+    "protocol/disputes/weighing.py", "finding_for(gap / margin, calibration)", "Finding.INNOCENT"
+)
 """Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
 GRADIENT = "self.own_gradient(job, version.parameters)"
 FIRST = "vars(self).setdefault('first', {})"
 
 MUTANTS = {
     "ledger_not_synced": Mutant(
-        [Edit("node/records.py", "synchronous = FULL", "synchronous = OFF")], trials.power_cuts, {"on-disk"}
+        [Edit("node/storage/records.py", "synchronous = FULL", "synchronous = OFF")],
+        trials.power_cuts,
+        {"on-disk"},
     ),
     "packs_not_synced": Mutant(
-        [Edit("node/packs.py", "os.fsync(descriptor)", "pass")], trials.power_cuts, {"on-disk"}
+        [Edit("node/storage/packs.py", "os.fsync(descriptor)", "pass")], trials.power_cuts, {"on-disk"}
     ),
     "majority_for_quorum": Mutant(
-        [Edit("protocol/grid.py", "2 * count // 3 + 1", "count // 2 + 1")],
+        [Edit("protocol/rules/grid.py", "2 * count // 3 + 1", "count // 2 + 1")],
         trials.narrow_partition,
         {"two-thirds"},
     ),
     "gradients_passed_unseen": Mutant(
         [
             Edit(
-                "protocol/audit.py",
+                "protocol/step/audit.py",
                 "self._attempt.run(Recompute(",
                 "self._gradient = {} if 1 else (Recompute(",
             ),
-            Edit("protocol/audit.py", "self._court.examine(", "self._passed() if 1 else ("),
+            Edit("protocol/step/audit.py", "self._court.examine(", "self._passed() if 1 else ("),
         ],
         trials.wrong_gradients,
         {"gradient-audit"},
     ),
     "tiles_passed_unseen": Mutant(
-        [Edit("protocol/evidence.py", "if _tile_is_right(", "if True or _tile_is_right(")],
+        [Edit("protocol/rules/evidence.py", "if _tile_is_right(", "if True or _tile_is_right(")],
         trials.wrong_tiles,
         {"tile-audit"},
     ),
     "no_second_audits": Mutant(
-        [Edit("protocol/auditor.py", "return drawn and tile.column in columns", "return False")],
+        [Edit("protocol/step/auditor.py", "return drawn and tile.column in columns", "return False")],
         trials.allied_tiles,
         {"no-free-lie"},
     ),
     "jurors_convict_unseen": Mutant(
-        [Edit("protocol/juror.py", "self._cast(trial, found)", "self._cast(trial, Finding.GUILTY)")],
+        [Edit("protocol/disputes/juror.py", "self._cast(trial, found)", "self._cast(trial, Finding.GUILTY)")],
         trials.false_accusations,
         {"no-honest-ban", "ban-evidence", "verify"},
     ),
     "gaps_left_open": Mutant(
-        [Edit("protocol/replica.py", "self._backfill.begin(step)", "pass")],
+        [Edit("protocol/sync/replica.py", "self._backfill.begin(step)", "pass")],
         trials.absent_archive,
         {"archive"},
     ),
@@ -90,7 +94,7 @@ MUTANTS = {
             FAILING_PROPOSALS,
             LENIENT_AUDITS,
             Edit(
-                "node/engine.py",
+                "node/compute/engine.py",
                 GRADIENT,
                 f"{FIRST}[version.step] if version.step in {FIRST} "
                 f"else {FIRST}.setdefault(version.step, {GRADIENT})",
@@ -103,7 +107,7 @@ MUTANTS = {
         [
             FAILING_PROPOSALS,
             LENIENT_AUDITS,
-            Edit("node/engine.py", GRADIENT, f"{FIRST}.setdefault(version.step, {GRADIENT})"),
+            Edit("node/compute/engine.py", GRADIENT, f"{FIRST}.setdefault(version.step, {GRADIENT})"),
         ],
         trials.quiet,
         {"signs-its-gradient"},

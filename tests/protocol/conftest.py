@@ -8,11 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.lab.fakes import FakeVerifier
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.protocol import bitmap, cases, evidence, juries, ledger
-from swarmgrad.protocol.blocks import Block, Certificate, Phase, SliceResult, Verdict, encode
-from swarmgrad.protocol.statements import Accusation, Charge, Claim, Input, Recipe, Tile, tile_seed
+from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.protocol.rules import cases, evidence, juries, ledger
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Block, Certificate, Phase, SliceResult, Verdict, encode
+from swarmgrad.protocol.types.statements import Accusation, Charge, Claim, Input, Recipe, Tile, tile_seed
 
 HASH = bytes(32)
 

@@ -5,12 +5,13 @@ from collections import Counter, defaultdict
 import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.protocol import bitmap, jobs
+from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Perform
-from swarmgrad.protocol.grid import HOSTILE_PERCENT
-from swarmgrad.protocol.run import Rules
-from swarmgrad.protocol.statements import Accusation, Input, read, read_as
-from swarmgrad.protocol.view import COVERT_SHARE, ticket_lot
+from swarmgrad.protocol.rules.grid import HOSTILE_PERCENT
+from swarmgrad.protocol.rules.view import COVERT_SHARE, ticket_lot
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.types.statements import Accusation, Input, read, read_as
 
 
 def test_those_on_duty_outnumber_the_hostile_and_change_with_every_block(court):

@@ -4,8 +4,8 @@ import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.protocol import jobs
-from swarmgrad.protocol.blocks import Finding
 from swarmgrad.protocol.effects import Note
+from swarmgrad.protocol.types.blocks import Finding
 
 
 def spoil_recomputations(engine, spoilt):

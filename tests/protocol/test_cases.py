@@ -4,11 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import bitmap, cases, juries
-from swarmgrad.protocol.blocks import Equivocation, Finding
-from swarmgrad.protocol.grid import hostile_odds
-from swarmgrad.protocol.state import FIRST_SUSPENSION_BLOCKS
-from swarmgrad.protocol.statements import Attestation, Charge, read
+from swarmgrad.protocol.rules import cases, juries
+from swarmgrad.protocol.rules.grid import hostile_odds
+from swarmgrad.protocol.rules.state import FIRST_SUSPENSION_BLOCKS
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Equivocation, Finding
+from swarmgrad.protocol.types.statements import Attestation, Charge, read
 
 LIFE = cases.TERMS * cases.TERM_BLOCKS
 

@@ -1,8 +1,8 @@
 """What hostile members can make a peer keep for a later height."""
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.early import Early, blob_room
-from swarmgrad.protocol.messages import Push
+from swarmgrad.protocol.net.early import Early, blob_room
+from swarmgrad.protocol.types.messages import Push
 
 
 def stuff(early, view, senders, height, *, near):

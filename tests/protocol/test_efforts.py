@@ -7,12 +7,13 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks import Attack
 from swarmgrad.lab.attacks.harness import Workshop
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.node.history import commits
+from swarmgrad.node.compute.history import commits
 from swarmgrad.node.shell import Parts
-from swarmgrad.protocol import bitmap, efforts, ledger
-from swarmgrad.protocol.blocks import decode_block
-from swarmgrad.protocol.stage import Stage
-from swarmgrad.protocol.statements import Effort, Input
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.rules import efforts, ledger
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.statements import Effort, Input
 
 
 def wish(court, effort, peer=1, **signing):

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import evidence
-from swarmgrad.protocol.blocks import Equivocation, Finding, Phase, encode
-from swarmgrad.protocol.signing import Domain
-from swarmgrad.protocol.statements import Accusation, Attestation, Charge, Holdings, Input, Vote, read
+from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.types.blocks import Equivocation, Finding, Phase, encode
+from swarmgrad.protocol.types.signing import Domain
+from swarmgrad.protocol.types.statements import Accusation, Attestation, Charge, Holdings, Input, Vote, read
 
 OTHER = b"\1" * 32
 

@@ -4,13 +4,14 @@ from dataclasses import replace
 
 import pytest
 
-from swarmgrad.lab.fakes import FakeVerifier
+from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.history import commits
-from swarmgrad.protocol import arrears, cases, evidence, exhibits, juries, ledger, membership
+from swarmgrad.node.compute.history import commits
+from swarmgrad.protocol.disputes import arrears, exhibits
 from swarmgrad.protocol.effects import Connect, Perform
 from swarmgrad.protocol.jobs import FindBans, SaveBlobs
-from swarmgrad.protocol.messages import Want
+from swarmgrad.protocol.rules import cases, evidence, juries, ledger, membership
+from swarmgrad.protocol.types.messages import Want
 
 LIAR, PEERS = 63, 64
 

@@ -4,10 +4,11 @@ from dataclasses import replace
 
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.node.engine import Engine
+from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.shell import Parts
-from swarmgrad.protocol import bitmap, jobs
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol import jobs
+from swarmgrad.protocol.types import bitmap
 
 
 def run(profiles, steps):

@@ -10,7 +10,7 @@ import pytest
 
 from swarmgrad.node.events import recent_events
 from swarmgrad.node.home import Home
-from swarmgrad.node.verification import verify
+from swarmgrad.node.inspect.verification import verify
 
 
 def last_step(home):

@@ -11,15 +11,15 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.lab.attacks import parts_for
-from swarmgrad.lab.fakes import FakeVerifier
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
-from swarmgrad.node.history import PROMISES, SNAPSHOT, commits, remember
+from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.node.compute.history import PROMISES, SNAPSHOT, commits, remember
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import ledger
-from swarmgrad.protocol.blocks import Signed, decode_block, decode_commit, encode
-from swarmgrad.protocol.messages import decode_message, read_sent
-from swarmgrad.protocol.statements import read
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.types.blocks import Signed, decode_block, decode_commit, encode
+from swarmgrad.protocol.types.messages import decode_message, read_sent
+from swarmgrad.protocol.types.statements import read
 
 EXAMPLES = settings.default.max_examples
 FUZZER = 6

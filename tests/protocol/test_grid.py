@@ -4,7 +4,7 @@ from itertools import combinations
 
 import pytest
 
-from swarmgrad.protocol.grid import (
+from swarmgrad.protocol.rules.grid import (
     CAPTURE_ODDS,
     Grid,
     capture_odds,
@@ -13,7 +13,7 @@ from swarmgrad.protocol.grid import (
     majority,
     quorum,
 )
-from swarmgrad.protocol.recovery import fewest_witnesses
+from swarmgrad.protocol.sync.recovery import fewest_witnesses
 
 
 def grid(peers, *, hidden=(), banned=(), probationers=(), squeeze=0):

@@ -5,11 +5,12 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.errors import Invalid
-from swarmgrad.lab.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
-from swarmgrad.node.history import commits
-from swarmgrad.protocol import bitmap, ledger, membership
-from swarmgrad.protocol.blocks import (
+from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
+from swarmgrad.node.compute.history import commits
+from swarmgrad.protocol.rules import ledger, membership
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import (
     Block,
     Certificate,
     Commit,
@@ -20,7 +21,7 @@ from swarmgrad.protocol.blocks import (
     decode_block,
     encode,
 )
-from swarmgrad.protocol.statements import AuditNote, Certified, Presence, read
+from swarmgrad.protocol.types.statements import AuditNote, Certified, Presence, read
 
 
 class Chain:

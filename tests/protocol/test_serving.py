@@ -3,8 +3,8 @@
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Options
 from swarmgrad.protocol.effects import Perform
-from swarmgrad.protocol.messages import Give
-from swarmgrad.protocol.serving import REPEATS, Server
+from swarmgrad.protocol.net.serving import REPEATS, Server
+from swarmgrad.protocol.types.messages import Give
 
 BLOB = Blob.of(b"a slice")
 

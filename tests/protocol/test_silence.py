@@ -9,8 +9,8 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Received, Tick
-from swarmgrad.protocol.messages import Give, Lack
-from swarmgrad.protocol.statements import Attestation
+from swarmgrad.protocol.types.messages import Give, Lack
+from swarmgrad.protocol.types.statements import Attestation
 
 
 def test_a_resting_leader_is_passed_over_before_the_tiles_are_in():

@@ -6,9 +6,9 @@ import pytest
 
 from swarmgrad.lab.attacks import BUILT_IN, Attack
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.protocol.run import Rules
-from swarmgrad.protocol.stage import Stage
-from swarmgrad.protocol.statements import AuditNote, read_as
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.types.statements import AuditNote, read_as
 
 
 @pytest.fixture(autouse=True)

@@ -4,13 +4,13 @@ from collections import Counter
 
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.lab.fakes import MemoryStore
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
+from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
-from swarmgrad.protocol.messages import Commits, Give
-from swarmgrad.protocol.statements import Input, Proposal
+from swarmgrad.protocol.types.messages import Commits, Give
+from swarmgrad.protocol.types.statements import Input, Proposal
 
 
 def swarm(peers, attack="", hostile=(), **options):

@@ -10,7 +10,7 @@ import pytest
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.evidence import ACCUSER_MARGIN
+from swarmgrad.protocol.rules.evidence import ACCUSER_MARGIN
 from swarmgrad.tasks.calibrate import calibrate, self_test
 from swarmgrad.tasks.synthetic import SyntheticOptions, SyntheticTask
 from swarmgrad.tasks.twin import OLD_PROCESSOR, Twin
@@ -162,7 +162,7 @@ def test_kinks_behind_a_layer_of_zeros_are_found():
 
 OTHER_MACHINE = """
 import sys, pathlib, msgspec, numpy as np
-from swarmgrad.protocol.run import Calibration, TaskSpec
+from swarmgrad.protocol.types.run import Calibration, TaskSpec
 from swarmgrad.tasks import Machine, calibrate, registry
 spec, calibration = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=tuple[TaskSpec, Calibration])
 task = registry.load_task(spec, Machine(lambda digest: pathlib.Path(sys.argv[1], digest.hex()), threads=2))

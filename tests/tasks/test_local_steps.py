@@ -5,11 +5,11 @@ import pytest
 
 from swarmgrad.errors import UserError
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.lab.fakes import FakeIdentity
-from swarmgrad.node.founding import found
-from swarmgrad.node.runfile import RunFile
-from swarmgrad.protocol.run import decode_run
-from swarmgrad.protocol.signing import member_of
+from swarmgrad.lab.simulator.fakes import FakeIdentity
+from swarmgrad.node.setup.founding import found
+from swarmgrad.node.setup.runfile import RunFile
+from swarmgrad.protocol.types.run import decode_run
+from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks import Task
 from swarmgrad.tasks.local_steps import LocalSteps
 

@@ -8,7 +8,7 @@ import pytest
 
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
-from swarmgrad.protocol.run import Rules, TaskSpec
+from swarmgrad.protocol.types.run import Rules, TaskSpec
 from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.custom import code_digest
 

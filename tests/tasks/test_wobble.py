@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.node.engine import Engine
+from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Perform
-from swarmgrad.protocol.run import Rules
+from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.sketch import signed_chunks
 from swarmgrad.tasks.thresholds import wobble
 

@@ -21,8 +21,8 @@ import msgspec
 from swarmgrad.cli import metrics
 from swarmgrad.cli.options import add_folder
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node.addresses import split_address
 from swarmgrad.node.home import Home
+from swarmgrad.node.net.addresses import split_address
 from swarmgrad.node.overview.report import Overview
 from swarmgrad.node.overview.watcher import Watcher
 

@@ -7,13 +7,15 @@ from typing import Any
 from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
-from swarmgrad.node import addresses, capacity
-from swarmgrad.node.bootstrap import fetch_run
-from swarmgrad.node.founding import settle
-from swarmgrad.node.holdings import repair
-from swarmgrad.node.home import Home, Settings
-from swarmgrad.node.invitations import Invite, check_admission, read_invite
-from swarmgrad.protocol.run import Run, decode_run
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.holdings import repair
+from swarmgrad.node.net import addresses
+from swarmgrad.node.settings import Settings
+from swarmgrad.node.setup import capacity
+from swarmgrad.node.setup.bootstrap import fetch_run
+from swarmgrad.node.setup.founding import settle
+from swarmgrad.node.setup.invitations import Invite, check_admission, read_invite
+from swarmgrad.protocol.types.run import Run, decode_run
 from swarmgrad.tasks.custom import import_factory
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.registry import BUILT_IN

@@ -14,8 +14,8 @@ from safetensors.numpy import save_file
 from swarmgrad.cli.options import add_folder
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
-from swarmgrad.node.offline import Reader
-from swarmgrad.node.packs import sync_directory
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.terminal import say
 
 

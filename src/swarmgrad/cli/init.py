@@ -6,11 +6,13 @@ from pathlib import Path
 
 from swarmgrad.cli.options import add_addresses, add_home
 from swarmgrad.errors import UserError
-from swarmgrad.node import addresses, capacity
-from swarmgrad.node.founding import found, settle
-from swarmgrad.node.home import Home, Settings
-from swarmgrad.node.runfile import TEMPLATE, RunFile
-from swarmgrad.protocol.signing import member_of
+from swarmgrad.node.home import Home
+from swarmgrad.node.net import addresses
+from swarmgrad.node.settings import Settings
+from swarmgrad.node.setup import capacity
+from swarmgrad.node.setup.founding import found, settle
+from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
+from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.terminal import say
 
 

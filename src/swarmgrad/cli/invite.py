@@ -6,10 +6,10 @@ from contextlib import closing
 from swarmgrad.arguments import between
 from swarmgrad.cli.options import add_home
 from swarmgrad.errors import UserError
-from swarmgrad.node.addresses import run_network
 from swarmgrad.node.home import Home
-from swarmgrad.node.invitations import Invite, choose_contacts, new_secret, read_invite
-from swarmgrad.node.offline import Reader
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.net.addresses import run_network
+from swarmgrad.node.setup.invitations import Invite, choose_contacts, new_secret, read_invite
 
 
 def configure(parser: ArgumentParser) -> None:

@@ -7,16 +7,16 @@ from contextlib import closing
 from pathlib import Path
 
 from swarmgrad.errors import Invalid
-from swarmgrad.lab.launcher import Launcher
-from swarmgrad.lab.plan import add_options
-from swarmgrad.lab.report import Report, build_report, summary, write_report
-from swarmgrad.lab.sites import Loopback
-from swarmgrad.lab.swarm import open_swarm
-from swarmgrad.node.engine import regenerate
-from swarmgrad.node.history import History
+from swarmgrad.lab.local.launcher import Launcher
+from swarmgrad.lab.local.plan import add_options
+from swarmgrad.lab.local.report import Report, build_report, summary, write_report
+from swarmgrad.lab.local.sites import Loopback
+from swarmgrad.lab.local.swarm import open_swarm
+from swarmgrad.node.compute.engine import regenerate
+from swarmgrad.node.compute.history import History
 from swarmgrad.node.home import Home
-from swarmgrad.node.shelf import Shelf
-from swarmgrad.node.store import Store
+from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.node.storage.store import Store
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.registry import load_task
 

@@ -7,8 +7,8 @@ from math import isfinite
 
 from swarmgrad.cli.options import add_folder
 from swarmgrad.node.home import Home
-from swarmgrad.node.retrial import Ban
-from swarmgrad.node.verification import verify
+from swarmgrad.node.inspect.retrial import Ban
+from swarmgrad.node.inspect.verification import verify
 from swarmgrad.terminal import say
 
 

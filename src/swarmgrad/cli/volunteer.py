@@ -12,11 +12,11 @@ from typing import NoReturn
 from swarmgrad.cli.enrolment import enrol
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.errors import UserError
-from swarmgrad.node.addresses import run_network, runner, split_address
 from swarmgrad.node.attendance import Attendance
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
 from swarmgrad.node.memory import keep_freed_memory
+from swarmgrad.node.net.addresses import run_network, runner, split_address
 from swarmgrad.terminal import say
 
 

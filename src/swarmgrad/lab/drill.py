@@ -11,12 +11,13 @@ from pathlib import Path
 
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.lab.attacks import parts_for
-from swarmgrad.node import addresses
 from swarmgrad.node.events import Event
-from swarmgrad.node.founding import settle
-from swarmgrad.node.home import Contact, Home, Pass, Settings
-from swarmgrad.node.invitations import choose_contacts, new_secret
-from swarmgrad.node.offline import Reader
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.net import addresses
+from swarmgrad.node.settings import Contact, Pass, Settings
+from swarmgrad.node.setup.founding import settle
+from swarmgrad.node.setup.invitations import choose_contacts, new_secret
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.terminal import say
 

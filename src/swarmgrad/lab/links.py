@@ -7,8 +7,8 @@ from collections import deque
 from collections.abc import Iterable
 from typing import Any, cast
 
-from swarmgrad.node.link import Link
-from swarmgrad.node.pacing import TIMER_S, Pace, turn_bytes
+from swarmgrad.node.net.link import Link
+from swarmgrad.node.net.pacing import TIMER_S, Pace, turn_bytes
 
 _BYTES_PER_MBIT = 125_000
 _WINDOW_BYTES = 4 * 2**20

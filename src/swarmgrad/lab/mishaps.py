@@ -7,15 +7,15 @@ from functools import partial
 from typing import Any
 
 from swarmgrad.lab.attacks import statement_in
-from swarmgrad.lab.fakes import MemoryStore
 from swarmgrad.lab.promises import Checker, stored_promises
 from swarmgrad.lab.simulator import Host, Profile, Simulation
+from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.blocks import Phase, Signed
-from swarmgrad.protocol.grid import quorum
 from swarmgrad.protocol.jobs import Apply, Preview
-from swarmgrad.protocol.recovery import fewest_witnesses
-from swarmgrad.protocol.statements import Certified, Vote
+from swarmgrad.protocol.rules.grid import quorum
+from swarmgrad.protocol.sync.recovery import fewest_witnesses
+from swarmgrad.protocol.types.blocks import Phase, Signed
+from swarmgrad.protocol.types.statements import Certified, Vote
 
 Remedy = Callable[[], None]
 

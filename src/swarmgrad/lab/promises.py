@@ -5,15 +5,16 @@ from collections import defaultdict
 import msgspec
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.lab.fakes import FakeVerifier
 from swarmgrad.lab.simulator import Host, Simulation
-from swarmgrad.node.history import PROMISES
-from swarmgrad.protocol import bitmap, ledger
+from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.node.compute.history import PROMISES
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.blocks import Block, Certificate, Commit, Phase, Signed, decode_block
 from swarmgrad.protocol.jobs import Promises, SaveCommits
 from swarmgrad.protocol.peer import Peer
-from swarmgrad.protocol.statements import Statement, Vote
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Phase, Signed, decode_block
+from swarmgrad.protocol.types.statements import Statement, Vote
 
 
 class BrokenPromise(Exception):

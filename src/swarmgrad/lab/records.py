@@ -13,17 +13,18 @@ import msgspec
 
 from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.errors import UserError
-from swarmgrad.lab.fakes import FakeVerifier
-from swarmgrad.node.history import commits
+from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.node.compute.history import commits
 from swarmgrad.node.home import Home
-from swarmgrad.node.offline import Reader
-from swarmgrad.node.store import Store
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Clipped, Codec
-from swarmgrad.protocol import bitmap, evidence, ledger
-from swarmgrad.protocol.blocks import Signed, SliceResult, Work, parse
-from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.statements import Input, Recipe, Tile, read_as, tile_seed
-from swarmgrad.protocol.view import View
+from swarmgrad.protocol.rules import evidence, ledger
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Signed, SliceResult, Work, parse
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Input, Recipe, Tile, read_as, tile_seed
 from swarmgrad.tasks.base import Vector
 
 if TYPE_CHECKING:

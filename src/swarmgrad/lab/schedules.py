@@ -7,9 +7,9 @@ from swarmgrad.lab.attacks import BUILT_IN, parts_for
 from swarmgrad.lab.mishaps import Mishaps, Remedy
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
-from swarmgrad.protocol import bitmap
-from swarmgrad.protocol.grid import most_hostile
-from swarmgrad.protocol.run import Rules
+from swarmgrad.protocol.rules.grid import most_hostile
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.run import Rules
 
 SIZES = range(1, 26)
 HEALING_SECONDS, HEALING_BLOCKS = 600, 100

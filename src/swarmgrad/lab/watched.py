@@ -4,14 +4,14 @@ from collections.abc import Collection, Sequence
 from typing import Any
 
 from swarmgrad.lab.attacks import parts_for
-from swarmgrad.lab.fakes import MemoryStore
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.schedules import ENDLESS
 from swarmgrad.lab.simulator import Host, Profile, Rules, Simulation
-from swarmgrad.protocol import bitmap
+from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.blocks import Signed
-from swarmgrad.protocol.messages import read_sent
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.messages import read_sent
 
 
 class WatchedSwarm(Simulation):

@@ -9,11 +9,11 @@ from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.blocks import encode
 from swarmgrad.protocol.context import NOBODY, Options
-from swarmgrad.protocol.messages import Status, Want
 from swarmgrad.protocol.peer import Memory, Peer
-from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.messages import Status, Want
+from swarmgrad.protocol.types.run import PeerId
 
 POLL_SECONDS = 0.05
 LEAVE_SECONDS, LEAVE_STEPS = 15.0, 8

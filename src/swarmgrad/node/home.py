@@ -1,70 +1,20 @@
 """A peer's folder: its key, the run file and its own settings."""
 
-import os
 import secrets
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta, Struct
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
-from swarmgrad.node.packs import lock_directory, sync_directory
-from swarmgrad.protocol.run import Address, Run, decode_run
+from swarmgrad.node.settings import FORMAT, Settings
+from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
+from swarmgrad.protocol.types.run import Run, decode_run
 
-FORMAT = 1
 _KEY_PREFIX = f"swarmgrad-key-{FORMAT}"
-
-Network = Literal["machine", "private", "internet"]
-"""Where a run's members are: on one machine's loopback, in a private network, or anywhere."""
-
-
-class Contact(Struct, frozen=True):
-    key: Annotated[bytes, Meta(min_length=32, max_length=32)]
-    address: Address
-
-
-class Pass(Struct, frozen=True):
-    """A one-time key, and the inviter's signature on it."""
-
-    seed: Annotated[bytes, Meta(min_length=32, max_length=32)]
-    grant: bytes
-
-
-class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    format: int = FORMAT
-    listen: str = ""
-    """`host:port` to accept links on, or empty to only dial out."""
-    address: str = ""
-    """`host:port` at which others can reach this peer, or empty behind NAT."""
-    network: Network | None = None
-    """By default, the network of the first founder that can be dialled."""
-    contacts: tuple[Contact, ...] = ()
-    invitation: Pass | None = None
-    threads: Annotated[int, Meta(ge=1)] = 1
-    device: str = "cpu"
-    upload_mbit: Annotated[float, Meta(gt=0)] | None = None
-    disk_bytes: Annotated[int, Meta(ge=0)] = 4 << 30
-    """History beyond what the protocol needs is kept until the store is this large."""
-    archive: bool = False
-    evaluate: bool = True
-    stop_at: Annotated[int, Meta(ge=1)] | None = None
-    """By default, the run's last step."""
-
-
-def write_durably(path: Path, data: bytes, mode: int = 0o644) -> None:
-    """After a power cut the file is either as it was or complete."""
-    partial = path.with_name(f".{path.name}.partial")
-    with open(partial, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    partial.replace(path)
-    sync_directory(path.parent)
 
 
 @dataclass(frozen=True)

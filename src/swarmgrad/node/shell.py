@@ -17,28 +17,28 @@ import psutil
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.node.addresses import split_address
-from swarmgrad.node.engine import Engine
-from swarmgrad.node.evaluation import Evaluate, Evaluator
+from swarmgrad.node.compute.engine import Engine
+from swarmgrad.node.compute.evaluation import Evaluate, Evaluator
+from swarmgrad.node.compute.history import remember
+from swarmgrad.node.compute.workers import Workers
 from swarmgrad.node.events import Event, EventLog, recent_events
-from swarmgrad.node.history import remember
 from swarmgrad.node.home import Home
 from swarmgrad.node.memory import peak_resident_bytes
-from swarmgrad.node.scrubbing import Scrubber
-from swarmgrad.node.shelf import Shelf
-from swarmgrad.node.store import Store
-from swarmgrad.node.transport import Lane, Shaper, Transport
-from swarmgrad.node.workers import Workers
+from swarmgrad.node.net.addresses import split_address
+from swarmgrad.node.net.transport import Lane, Shaper, Transport
+from swarmgrad.node.storage.scrubbing import Scrubber
+from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.selftest import check_arithmetic
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.blocks import encode
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.jobs import CHUNK_BYTES, Job
-from swarmgrad.protocol.messages import MAX_MESSAGE_BYTES, decode_message
 from swarmgrad.protocol.peer import Memory, Peer
-from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.signing import Domain
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, decode_message
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.registry import load_task
 

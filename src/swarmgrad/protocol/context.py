@@ -11,13 +11,13 @@ from typing import Any, TypeVar
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.protocol.blocks import Application, Signed
 from swarmgrad.protocol.effects import Effect, Note, Perform, Send, Urgency
 from swarmgrad.protocol.jobs import Job
-from swarmgrad.protocol.messages import Message
-from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.statements import Statement
-from swarmgrad.protocol.view import View
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Application, Signed
+from swarmgrad.protocol.types.messages import Message
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Statement
 
 R = TypeVar("R")
 NOBODY = PeerId(-1)

@@ -6,8 +6,8 @@ from typing import Any, Literal
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.jobs import Job
-from swarmgrad.protocol.messages import Message
-from swarmgrad.protocol.run import Member, PeerId
+from swarmgrad.protocol.types.messages import Message
+from swarmgrad.protocol.types.run import Member, PeerId
 
 Urgency = Literal["control", "step", "background"]
 

@@ -4,19 +4,29 @@ from contextlib import suppress
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import cases, ledger, membership, repairs
-from swarmgrad.protocol.agreement import Agreement, Candidate
-from swarmgrad.protocol.blocks import Certificate, Phase, Signed
-from swarmgrad.protocol.cell import Cell
-from swarmgrad.protocol.foresight import Foresight
+from swarmgrad.protocol import repairs
+from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
+from swarmgrad.protocol.consensus.pacemaker import AUDITS, EMPTY_PREPARE, SLICES, Pacemaker
+from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.leader import Leader
-from swarmgrad.protocol.messages import Abstain, Inspect, Locked, Offer, Push, Status, WantHeader, WantTile
-from swarmgrad.protocol.pacemaker import AUDITS, EMPTY_PREPARE, SLICES, Pacemaker
-from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.rules import cases, ledger, membership
 from swarmgrad.protocol.services import Services
-from swarmgrad.protocol.stage import Stage
-from swarmgrad.protocol.statements import (
+from swarmgrad.protocol.step.cell import Cell
+from swarmgrad.protocol.step.foresight import Foresight
+from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed
+from swarmgrad.protocol.types.messages import (
+    Abstain,
+    Inspect,
+    Locked,
+    Offer,
+    Push,
+    Status,
+    WantHeader,
+    WantTile,
+)
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import (
     AnyStatement,
     Attestation,
     AuditNote,
@@ -47,7 +57,9 @@ class Height:
         )
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
         self._leader = Leader(stage, self.agreement, parent, self._flowing_plan, services.court.carry)
-        self._cell = cell = Cell(stage, services, self.touch)
+        self._cell = cell = Cell(
+            stage, services.contributor, services.court, services.fetcher, services.server, self.touch
+        )
         self._column, self._slices, self.auditor = cell.column, cell.slices, cell.auditor
         self._foresight = Foresight(stage, services.contributor)
         self._plan: repairs.SignedPlan | None = None

@@ -4,15 +4,15 @@ from collections.abc import Callable, Sequence
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import messages as wire
-from swarmgrad.protocol.blocks import Commit, Phase, Signed
 from swarmgrad.protocol.context import NOBODY, Context
-from swarmgrad.protocol.early import Early
 from swarmgrad.protocol.height import Height, StepMessage
-from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.net.early import Early
+from swarmgrad.protocol.rules.view import Forged
 from swarmgrad.protocol.services import Services
-from swarmgrad.protocol.statements import Certified, Presence
-from swarmgrad.protocol.view import Forged
+from swarmgrad.protocol.types import messages as wire
+from swarmgrad.protocol.types.blocks import Commit, Phase, Signed
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Certified, Presence
 
 
 class Inbox:

@@ -8,11 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.blocks import Commit, Outcome, Record, Signed, Work
-from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.state import Case
-from swarmgrad.protocol.statements import Accusation, Certified, Input, Recipe
-from swarmgrad.protocol.view import View
+from swarmgrad.protocol.rules.state import Case
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Commit, Outcome, Record, Signed, Work
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Accusation, Certified, Input, Recipe
 
 R = TypeVar("R")
 CHUNK_BYTES = 4 << 20

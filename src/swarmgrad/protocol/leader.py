@@ -6,16 +6,28 @@ from functools import partial
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import cases, evidence, juries, ledger
-from swarmgrad.protocol.agreement import Agreement, prevote_phase
-from swarmgrad.protocol.blocks import Block, Certificate, Entry, Finding, Phase, Signed, Verdict, Work, encode
-from swarmgrad.protocol.gather import JITTER_SECONDS
-from swarmgrad.protocol.planner import Planner
-from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.signing import NO_SUBJECT
-from swarmgrad.protocol.stage import Stage
-from swarmgrad.protocol.state import Case
-from swarmgrad.protocol.statements import (
+from swarmgrad.protocol.consensus.agreement import Agreement, prevote_phase
+from swarmgrad.protocol.consensus.pacemaker import idle_seconds
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.consensus.tally import Tally
+from swarmgrad.protocol.rules import cases, evidence, juries, ledger
+from swarmgrad.protocol.rules.state import Case
+from swarmgrad.protocol.step.gather import JITTER_SECONDS
+from swarmgrad.protocol.step.planner import Planner
+from swarmgrad.protocol.types.blocks import (
+    Block,
+    Certificate,
+    Entry,
+    Finding,
+    Phase,
+    Signed,
+    Verdict,
+    Work,
+    encode,
+)
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.signing import NO_SUBJECT
+from swarmgrad.protocol.types.statements import (
     AuditNote,
     Ballot,
     Certified,
@@ -26,18 +38,11 @@ from swarmgrad.protocol.statements import (
     Vote,
     plan_digest,
 )
-from swarmgrad.protocol.tally import Tally
 
 ENTRIES_PER_PEER = 8
 DOCKETS_PER_PEER, DOCKET_BYTES_PER_PEER = 32, 1 << 19
-IDLE_SECONDS = 0.25
 AUDIT_SLACK = 0.2
 """Short enough that followers do not take this wait for a failure."""
-
-
-def idle_seconds(stage: Stage) -> float:
-    """A leader's rest before a block without a step. Terms count blocks, and jurors need time to compute."""
-    return max(IDLE_SECONDS, stage.ctx.step_seconds / 2 if stage.view.state.cases else 0)
 
 
 def _dated(case: Case) -> int:

@@ -2,12 +2,12 @@
 
 from collections import Counter
 
-from swarmgrad.protocol.addresses import Addresses
 from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.court import Court
+from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Connect, Disconnect
-from swarmgrad.protocol.grid import Grid, quorum
-from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.net.addresses import Addresses
+from swarmgrad.protocol.rules.grid import Grid, quorum
+from swarmgrad.protocol.types.run import PeerId
 
 GUEST_LINKS = 12
 REJECTS_PER_BEAT = 200

@@ -8,34 +8,34 @@ from functools import partial
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol import messages as wire
-from swarmgrad.protocol.arrears import Arrears
-from swarmgrad.protocol.auditor import Auditor
-from swarmgrad.protocol.blocks import MAX_ENTRIES, Block, Commit, decode_block
-from swarmgrad.protocol.census import Census
-from swarmgrad.protocol.chain import Chain
+from swarmgrad.protocol.consensus.pacemaker import OUTLIER
+from swarmgrad.protocol.consensus.stage import Stage, expiry
 from swarmgrad.protocol.context import NOBODY, Context, Options
-from swarmgrad.protocol.contributor import Contributor
-from swarmgrad.protocol.court import Court
-from swarmgrad.protocol.early import Early
-from swarmgrad.protocol.fetch import Fetcher
+from swarmgrad.protocol.disputes.arrears import Arrears
+from swarmgrad.protocol.disputes.court import Court
+from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.inbox import Inbox
 from swarmgrad.protocol.jobs import CHUNK_BYTES, Promises
 from swarmgrad.protocol.neighbourhood import Neighbourhood
-from swarmgrad.protocol.pacemaker import OUTLIER
-from swarmgrad.protocol.petitions import Petitions
-from swarmgrad.protocol.recovery import Recovery
-from swarmgrad.protocol.replica import Replica
-from swarmgrad.protocol.routing import Router
+from swarmgrad.protocol.net.early import Early
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.services import Services
-from swarmgrad.protocol.serving import Server
-from swarmgrad.protocol.stage import Stage, expiry
-from swarmgrad.protocol.state import State
-from swarmgrad.protocol.statements import Docket
-from swarmgrad.protocol.sync import Sync
-from swarmgrad.protocol.vault import Vault
-from swarmgrad.protocol.view import View
+from swarmgrad.protocol.step.auditor import Auditor
+from swarmgrad.protocol.step.contributor import Contributor
+from swarmgrad.protocol.sync.census import Census
+from swarmgrad.protocol.sync.chain import Chain
+from swarmgrad.protocol.sync.recovery import Recovery
+from swarmgrad.protocol.sync.replica import Replica
+from swarmgrad.protocol.sync.sync import Sync
+from swarmgrad.protocol.sync.vault import Vault
+from swarmgrad.protocol.types import messages as wire
+from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Block, Commit, decode_block
+from swarmgrad.protocol.types.statements import Docket
 
 HEARTBEAT_SECONDS = 0.5
 

@@ -1,13 +1,13 @@
 """Mending lost messages within a height: one peer says what it has, and another sends it the rest."""
 
-from swarmgrad.protocol.agreement import Agreement
-from swarmgrad.protocol.blocks import Signed
-from swarmgrad.protocol.messages import Locked, Status
-from swarmgrad.protocol.recovery import Recovery
-from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.serving import Server
-from swarmgrad.protocol.stage import Stage
-from swarmgrad.protocol.statements import Plan
+from swarmgrad.protocol.consensus.agreement import Agreement
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.sync.recovery import Recovery
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.messages import Locked, Status
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Plan
 
 SignedPlan = tuple[Signed, Plan]
 

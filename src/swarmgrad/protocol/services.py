@@ -3,18 +3,18 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from swarmgrad.protocol.blocks import Commit
-from swarmgrad.protocol.census import Census
-from swarmgrad.protocol.contributor import Contributor
-from swarmgrad.protocol.court import Court
-from swarmgrad.protocol.fetch import Fetcher
+from swarmgrad.protocol.disputes.court import Court
+from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.neighbourhood import Neighbourhood
-from swarmgrad.protocol.petitions import Petitions
-from swarmgrad.protocol.recovery import Recovery
-from swarmgrad.protocol.routing import Router
-from swarmgrad.protocol.serving import Server
-from swarmgrad.protocol.sync import Sync
-from swarmgrad.protocol.vault import Vault
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.step.contributor import Contributor
+from swarmgrad.protocol.sync.census import Census
+from swarmgrad.protocol.sync.recovery import Recovery
+from swarmgrad.protocol.sync.sync import Sync
+from swarmgrad.protocol.sync.vault import Vault
+from swarmgrad.protocol.types.blocks import Commit
 
 
 @dataclass(frozen=True)

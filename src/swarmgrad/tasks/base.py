@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmgrad.errors import UserError
-from swarmgrad.protocol.run import FULL_EFFORT
+from swarmgrad.protocol.types.run import FULL_EFFORT
 
 Vector = NDArray[np.float32]
 

@@ -7,8 +7,8 @@ import numpy as np
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
-from swarmgrad.protocol.run import FULL_EFFORT, Calibration
-from swarmgrad.protocol.weighing import WOBBLE_MARGIN
+from swarmgrad.protocol.disputes.weighing import WOBBLE_MARGIN
+from swarmgrad.protocol.types.run import FULL_EFFORT, Calibration
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.sketch import (
     Sketch,

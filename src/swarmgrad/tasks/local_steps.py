@@ -13,7 +13,7 @@ from msgspec import structs
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
-from swarmgrad.protocol.run import Calibration
+from swarmgrad.protocol.types.run import Calibration
 from swarmgrad.tasks.base import Task, Vector
 
 GAIN = 2

@@ -8,7 +8,7 @@ import msgspec
 
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
-from swarmgrad.protocol.run import MAX_LOCAL_STEPS, TaskSpec
+from swarmgrad.protocol.types.run import MAX_LOCAL_STEPS, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.custom import code_digest, import_factory
 from swarmgrad.tasks.factory import Setup

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from swarmgrad.errors import UserError
-from swarmgrad.protocol.run import TaskSpec
+from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.registry import load_task
 from swarmgrad.tasks.sketch import WIDTH, Summary, summarize

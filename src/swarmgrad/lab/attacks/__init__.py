@@ -12,7 +12,7 @@ from swarmgrad.lab.attacks.catalogue import BUILT_IN
 from swarmgrad.lab.attacks.gradients import drift_direction
 from swarmgrad.lab.attacks.harness import Workshop, statement_in
 from swarmgrad.node.shell import Parts
-from swarmgrad.protocol.run import PeerId
+from swarmgrad.protocol.types.run import PeerId
 
 __all__ = ["BUILT_IN", "Attack", "Scene", "check_attack", "drift_direction", "parts_for", "statement_in"]
 

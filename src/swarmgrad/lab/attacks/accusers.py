@@ -8,12 +8,13 @@ from msgspec import Meta, structs
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.protocol import bitmap, cases
-from swarmgrad.protocol.blocks import Certificate, Entry, Equivocation, Finding, Signed, Verdict, encode
 from swarmgrad.protocol.effects import Received
-from swarmgrad.protocol.messages import Want
-from swarmgrad.protocol.run import FULL_EFFORT
-from swarmgrad.protocol.statements import Accusation, AnyStatement, Charge, Docket, Input, Tile, read_as
+from swarmgrad.protocol.rules import cases
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Certificate, Entry, Equivocation, Finding, Signed, Verdict, encode
+from swarmgrad.protocol.types.messages import Want
+from swarmgrad.protocol.types.run import FULL_EFFORT
+from swarmgrad.protocol.types.statements import Accusation, AnyStatement, Charge, Docket, Input, Tile, read_as
 
 KEPT_BLOCKS = 2 * cases.LIMITATION_BLOCKS
 

@@ -10,16 +10,16 @@ import numpy as np
 from msgspec import Struct
 
 from swarmgrad.crypto.hashing import Blob, Buffer
-from swarmgrad.node.engine import Engine
-from swarmgrad.protocol.blocks import Signed
+from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import Job
-from swarmgrad.protocol.messages import Message
-from swarmgrad.protocol.routing import Router
-from swarmgrad.protocol.run import FULL_EFFORT, PeerId
-from swarmgrad.protocol.statements import Statement, TileList
-from swarmgrad.protocol.view import View
+from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.messages import Message
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.types.statements import Statement, TileList
 from swarmgrad.tasks.base import Vector
 
 

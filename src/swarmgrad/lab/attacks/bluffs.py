@@ -8,13 +8,13 @@ from msgspec import structs
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.network import TwoVersions
-from swarmgrad.protocol.blocks import Phase
+from swarmgrad.protocol.disputes.petitions import MAX_WAITING
 from swarmgrad.protocol.effects import Connect, Send
-from swarmgrad.protocol.messages import Poll, Routed, Status, Submit
-from swarmgrad.protocol.petitions import MAX_WAITING
-from swarmgrad.protocol.routing import RELAY_QUOTA
-from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.statements import Certified, Claim, Presence, Tile, Vote
+from swarmgrad.protocol.net.routing import RELAY_QUOTA
+from swarmgrad.protocol.types.blocks import Phase
+from swarmgrad.protocol.types.messages import Poll, Routed, Status, Submit
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Certified, Claim, Presence, Tile, Vote
 
 FOR_EVER = 1 << 40
 

@@ -10,10 +10,10 @@ from msgspec import Meta, Struct, structs
 
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks.base import Attack
-from swarmgrad.protocol.blocks import Signed, decode_block, encode
 from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.messages import decode_message
-from swarmgrad.protocol.statements import Proposal, read
+from swarmgrad.protocol.types.blocks import Signed, decode_block, encode
+from swarmgrad.protocol.types.messages import decode_message
+from swarmgrad.protocol.types.statements import Proposal, read
 
 
 class Fuzz(Attack):

@@ -12,8 +12,8 @@ from msgspec import Meta
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.lab.attacks.base import Attack, Scene
-from swarmgrad.protocol.run import Run
-from swarmgrad.protocol.view import View
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.draws import draw_integers
 

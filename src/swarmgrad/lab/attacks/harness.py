@@ -10,17 +10,18 @@ import numpy as np
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks.base import Attack, Scene
-from swarmgrad.node.engine import Engine
-from swarmgrad.protocol import cases, jobs
+from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.blocks import Entry, Equivocation, Finding, Signed
+from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
-from swarmgrad.protocol.messages import Message, Routed, Submit
 from swarmgrad.protocol.peer import Memory, Peer
-from swarmgrad.protocol.planner import Planner
-from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.statements import Accusation, AnyStatement, Ballot, Docket, Statement, read
-from swarmgrad.protocol.view import View
+from swarmgrad.protocol.rules import cases
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.step.planner import Planner
+from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Signed
+from swarmgrad.protocol.types.messages import Message, Routed, Submit
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Accusation, AnyStatement, Ballot, Docket, Statement, read
 from swarmgrad.tasks.base import Vector
 
 

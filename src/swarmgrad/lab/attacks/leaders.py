@@ -11,13 +11,14 @@ from msgspec import Meta, structs
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.protocol import bitmap, ledger
-from swarmgrad.protocol.blocks import Block, Certificate, Phase, Signed, decode_block, encode
 from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.messages import Routed
-from swarmgrad.protocol.planner import MIN_ROW_SHARE
-from swarmgrad.protocol.run import PeerId
-from swarmgrad.protocol.statements import (
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.step.planner import MIN_ROW_SHARE
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Block, Certificate, Phase, Signed, decode_block, encode
+from swarmgrad.protocol.types.messages import Routed
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import (
     Certified,
     Docket,
     Plan,

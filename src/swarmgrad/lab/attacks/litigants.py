@@ -5,12 +5,12 @@ from typing import Any, ClassVar
 from swarmgrad.lab.attacks.base import Scene
 from swarmgrad.lab.attacks.gradients import Drift, Size
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.effects import Received
 from swarmgrad.protocol.jobs import Contribute, Contribution, Job, ModelState, SaveBlobs
-from swarmgrad.protocol.juries import is_hung
-from swarmgrad.protocol.run import FULL_EFFORT
-from swarmgrad.protocol.statements import Accusation, Charge, Docket, Input
+from swarmgrad.protocol.rules.juries import is_hung
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.run import FULL_EFFORT
+from swarmgrad.protocol.types.statements import Accusation, Charge, Docket, Input
 from swarmgrad.tasks.base import Vector
 
 _BLANK = bytes(32)

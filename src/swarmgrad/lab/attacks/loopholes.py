@@ -12,13 +12,22 @@ from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.gradients import drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.roles import BadTile
-from swarmgrad.protocol.blocks import Signed, decode_block, encode
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import ClipTile, Job
-from swarmgrad.protocol.messages import Inspect, Routed
-from swarmgrad.protocol.run import FULL_EFFORT, PeerId
-from swarmgrad.protocol.statements import Accusation, Charge, Docket, Input, Plan, Proposal, Tile, read_as
-from swarmgrad.protocol.view import View
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Signed, decode_block, encode
+from swarmgrad.protocol.types.messages import Inspect, Routed
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.types.statements import (
+    Accusation,
+    Charge,
+    Docket,
+    Input,
+    Plan,
+    Proposal,
+    Tile,
+    read_as,
+)
 
 
 class Misfit(Attack):

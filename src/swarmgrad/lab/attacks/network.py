@@ -10,12 +10,20 @@ from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.protocol import bitmap
-from swarmgrad.protocol import messages as wire
-from swarmgrad.protocol.blocks import Certificate, Commit, Equivocation, Phase, Signed, decode_block, encode
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import CHUNK_BYTES
-from swarmgrad.protocol.statements import Certified, Docket, Input, Tile, Vote
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types import messages as wire
+from swarmgrad.protocol.types.blocks import (
+    Certificate,
+    Commit,
+    Equivocation,
+    Phase,
+    Signed,
+    decode_block,
+    encode,
+)
+from swarmgrad.protocol.types.statements import Certified, Docket, Input, Tile, Vote
 
 
 class _Unprovable(Attack):

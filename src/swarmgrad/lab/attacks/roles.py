@@ -12,12 +12,13 @@ from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.gradients import Size, drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.numeric.codec import Clipped
-from swarmgrad.protocol import evidence
-from swarmgrad.protocol.blocks import Signed
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, Job
-from swarmgrad.protocol.messages import Give, Inspect
-from swarmgrad.protocol.statements import (
+from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.messages import Give, Inspect
+from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
     Attestation,
     AuditNote,
@@ -30,7 +31,6 @@ from swarmgrad.protocol.statements import (
     read_as,
     tile_seed,
 )
-from swarmgrad.protocol.view import View
 
 
 def _invented_tile(view: View, column: int, scale: float) -> Clipped:

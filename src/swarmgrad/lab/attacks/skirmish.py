@@ -7,10 +7,10 @@ from typing import Any
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
-from swarmgrad.protocol import bitmap
 from swarmgrad.protocol.effects import Effect, Note
-from swarmgrad.protocol.grid import most_hostile
-from swarmgrad.protocol.run import Rules
+from swarmgrad.protocol.rules.grid import most_hostile
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.run import Rules
 
 FIRST_STEP = 2
 STALL_SECONDS, STALL_GRADIENTS = 4.5, 10

@@ -14,10 +14,10 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.lab.attacks.gradients import drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.protocol import efforts
 from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.messages import Abstain
-from swarmgrad.protocol.statements import Docket, Effort, Input, Statement
+from swarmgrad.protocol.rules import efforts
+from swarmgrad.protocol.types.messages import Abstain
+from swarmgrad.protocol.types.statements import Docket, Effort, Input, Statement
 from swarmgrad.tasks.base import Vector
 
 STUDIED_PEERS = 6

@@ -8,11 +8,13 @@ from msgspec import Struct
 from msgspec.structs import asdict
 
 from swarmgrad.errors import Invalid
-from swarmgrad.node.history import PAGE
+from swarmgrad.node.compute.history import PAGE
 from swarmgrad.node.overview.report import Ban, Quote
-from swarmgrad.node.store import Store
-from swarmgrad.protocol import bitmap, cases, evidence
-from swarmgrad.protocol.blocks import (
+from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.rules import cases, evidence
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import (
     Block,
     Equivocation,
     Finding,
@@ -21,8 +23,7 @@ from swarmgrad.protocol.blocks import (
     decode_block,
     decode_commit,
 )
-from swarmgrad.protocol.statements import Accusation, read, read_as
-from swarmgrad.protocol.view import View
+from swarmgrad.protocol.types.statements import Accusation, read, read_as
 
 _TAGS = [str(entry.__struct_config__.tag).encode() for entry in (Verdict, Equivocation)]
 

@@ -6,17 +6,18 @@ from math import sqrt
 from msgspec import Struct
 
 from swarmgrad.crypto.keys import TrustingVerifier
-from swarmgrad.node.history import commits, latest_view
+from swarmgrad.node.compute.history import commits, latest_view
 from swarmgrad.node.overview.bans import BanFinder
 from swarmgrad.node.overview.log import RECENT_STEPS
 from swarmgrad.node.overview.report import Audits, OpenCase, PeerRow, Radius, Standing
-from swarmgrad.node.store import Store
-from swarmgrad.protocol import bitmap, ledger
-from swarmgrad.protocol.blocks import Block, Work, decode_block
-from swarmgrad.protocol.juries import votes_needed
-from swarmgrad.protocol.run import PeerId, Run
-from swarmgrad.protocol.statements import AuditNote, read_as
-from swarmgrad.protocol.view import View
+from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.juries import votes_needed
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Block, Work, decode_block
+from swarmgrad.protocol.types.run import PeerId, Run
+from swarmgrad.protocol.types.statements import AuditNote, read_as
 
 REPLAY_BLOCKS = 2000
 """Further behind than this, jump to the peer's snapshot of its state."""

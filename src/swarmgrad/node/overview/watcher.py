@@ -14,7 +14,7 @@ from swarmgrad.node.overview.chain import Chain
 from swarmgrad.node.overview.log import Log
 from swarmgrad.node.overview.report import Condition, Overview
 from swarmgrad.node.overview.timing import PHASES
-from swarmgrad.node.store import Store
+from swarmgrad.node.storage.store import Store
 
 AVERAGED_STEPS = 20
 

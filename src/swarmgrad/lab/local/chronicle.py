@@ -1,0 +1,49 @@
+"""What a report needs of one peer's ledger."""
+
+from contextlib import closing, suppress
+
+from msgspec import Struct
+
+from swarmgrad.crypto.keys import TrustingVerifier
+from swarmgrad.errors import Invalid
+from swarmgrad.node.compute.history import commits
+from swarmgrad.node.home import Home
+from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.types import bitmap
+
+
+class Turnout(Struct, frozen=True, array_like=True):
+    """Who took part in one step, as bitmaps of ledger ids."""
+
+    seated: bytes
+    banned: bytes
+    contributors: list[bytes]
+    """For each slice."""
+
+
+class Chronicle(Struct):
+    keys: list[bytes] = []
+    """By ledger id."""
+    steps: list[Turnout] = []
+    banned: dict[int, int] = {}
+    """The step at which each was banned."""
+    suspended: set[int] = set()
+    late_rounds: int = 0
+
+
+def read_chronicle(home: Home) -> Chronicle:
+    """Replays the ledger, as far as it is sound."""
+    view, chronicle = ledger.genesis(home.run(), home.run_blob().digest, TrustingVerifier()), Chronicle()
+    with suppress(Invalid), closing(Store(home.path, readonly=True)) as store:
+        for commit in commits(store):
+            before, (block, view) = view, ledger.accept(view, commit)
+            chronicle.late_rounds += commit.certificate.round > 0
+            if block.work:
+                used = [result.contributors for result in block.work.slices]
+                seated, banned = bitmap.pack(before.grid.place), bitmap.pack(view.state.banned)
+                chronicle.steps.append(Turnout(seated, banned, used))
+            chronicle.banned |= {news.peer: block.step for news in view.news if news.event == "banned"}
+            chronicle.suspended |= {news.peer for news in view.news if news.event == "suspended"}
+    chronicle.keys = [member.key for member in view.state.members]
+    return chronicle

@@ -1,0 +1,117 @@
+"""What runs inside one peer's process: the ordinary shell, with the lab's slow machines and bad links."""
+
+import asyncio
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import uvloop
+from msgspec import Struct
+
+from swarmgrad.lab.links import EmulatedLink
+from swarmgrad.lab.local.scenario import Attack, Traits
+from swarmgrad.node.compute.engine import Engine
+from swarmgrad.node.home import Home
+from swarmgrad.node.memory import keep_freed_memory
+from swarmgrad.node.shell import Parts, Shell
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.types.run import FULL_EFFORT
+from swarmgrad.tasks.base import Vector
+
+ORDERS_SIGNAL = signal.SIGUSR1
+
+
+class Role(Struct, frozen=True):
+    number: int
+    home: str
+    traits: Traits
+    attack: Attack | None
+    allies: tuple[int, ...]
+    partitionable: bool
+    """Emulating a link costs time, so only peers that need it get one."""
+
+
+class Orders(Struct, frozen=True):
+    """What the scenario wants of a peer now. It is a file, so that it outlasts a restart."""
+
+    blocked: frozenset[bytes] = frozenset()
+    muted: frozenset[bytes] = frozenset()
+    """Keys that get nothing from this peer, although it hears them."""
+    leave: bool = False
+
+
+def orders_file(home: Home) -> Path:
+    return home.path / "orders.json"
+
+
+def read_orders(home: Home) -> Orders:
+    path = orders_file(home)
+    return msgspec.json.decode(path.read_bytes(), type=Orders) if path.exists() else Orders()
+
+
+def _slowed(make: Callable[..., Engine], traits: Traits) -> Callable[..., Engine]:
+    """Wraps the instance, because an attack may bring an engine class of its own."""
+
+    def build(*arguments: Any) -> Engine:
+        engine = make(*arguments)
+        compute = engine.gradient
+
+        def gradient(parameters: Vector, step: int, peer: int, effort: int) -> Vector:
+            start = time.monotonic()
+            result = compute(parameters, step, peer, effort)
+            took = time.monotonic() - start
+            time.sleep(max(took, traits.gradient_seconds * effort / FULL_EFFORT) * traits.slowdown - took)
+            return result
+
+        engine.gradient = gradient  # type: ignore[method-assign]
+        return engine
+
+    return build
+
+
+def _parts(role: Role, line: EmulatedLink) -> Parts:
+    parts, traits = Parts(), role.traits
+    if attack := role.attack:
+        from swarmgrad.lab.attacks import parts_for
+
+        parts = parts_for(
+            attack.name, first_step=attack.first_step, settings=attack.settings, allies=role.allies
+        )
+    if traits.slowdown > 1 or traits.gradient_seconds:
+        parts = replace(parts, engine=_slowed(parts.engine, traits))
+    if role.partitionable or traits.upload_mbit or traits.download_mbit or traits.delay_ms:
+        parts = replace(parts, shaper=line)
+    return parts
+
+
+async def _serve(role: Role, wait_for_start: Callable[[], None] | None) -> None:
+    home, traits, loop = Home(Path(role.home)), role.traits, asyncio.get_running_loop()
+    line = EmulatedLink(traits.upload_mbit, traits.download_mbit, traits.delay_ms / 1000)
+    parts = _parts(role, line)
+    parts.observers.append(lambda event: shell.stop() if event["event"] == "departed" else None)
+    shell = Shell(home, parts)
+
+    def obey() -> None:
+        orders = read_orders(home)
+        line.blocked, line.muted = set(orders.blocked), set(orders.muted)
+        if orders.leave:
+            loop.call_soon(shell.feed, fx.Leave())
+
+    if wait_for_start:
+        # Loading the task is the slow and uneven part of a start. A missing shard would have to be fetched.
+        if all((home.shards / digest.hex()).exists() for digest in shell.engine.run.task.shards):
+            _ = shell.engine.task
+        wait_for_start()
+    loop.add_signal_handler(ORDERS_SIGNAL, obey)
+    loop.add_signal_handler(signal.SIGTERM, shell.stop)
+    obey()
+    await shell.run()
+
+
+def run_peer(role: Role, wait_for_start: Callable[[], None] | None) -> None:
+    keep_freed_memory()
+    uvloop.run(_serve(role, wait_for_start))

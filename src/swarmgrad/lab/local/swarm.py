@@ -1,0 +1,224 @@
+"""A lab run's folder: founding it, and making each peer's home ready to start."""
+
+import argparse
+import os
+import secrets
+import shutil
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from functools import cached_property
+from pathlib import Path
+
+import msgspec
+from msgspec import structs
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.errors import UserError
+from swarmgrad.lab.local import budget
+from swarmgrad.lab.local.plan import PLAN_FILE, Plan, plan_from, read_plan
+from swarmgrad.lab.local.process import Role
+from swarmgrad.lab.local.sites import Site
+from swarmgrad.node.home import Home
+from swarmgrad.node.settings import Contact, Pass, Settings
+from swarmgrad.node.setup.founding import Charter, found, settle
+from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
+from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.signing import Domain, member_of
+from swarmgrad.tasks.registry import default_optimizer, prepare_task
+
+PEERS, UNFINISHED = "peers", ".founding"
+DISK_THREADS = 16
+"""Preparing a home is mostly waiting for fsync, which the disk can do for many homes at once."""
+
+
+class Swarm:
+    """The peers of one founded run that live on this machine."""
+
+    def __init__(self, folder: Path, plan: Plan, site: Site) -> None:
+        self.folder, self.plan, self.site = folder, plan, site
+        self.numbers = _numbers(folder)
+        self.attackers = plan.attackers()
+        self.run_blob, self.run = self.home(self.numbers[0]).run_blob(), self.home(self.numbers[0]).run()
+        self._common = Settings()
+
+    def home(self, number: int) -> Home:
+        return Home(self.folder / PEERS / str(number))
+
+    def key(self, number: int) -> bytes:
+        if number < self.plan.peers:
+            return self.run.founders[number].key
+        return self._identity(number).key
+
+    def _identity(self, number: int) -> Identity:
+        return self.home(number).identity() if self.site.holds(number) else Identity(self._key_seed(number))
+
+    def _key_seed(self, number: int) -> bytes:
+        return self.site.key_seed(self.plan.seed, number)
+
+    def role(self, number: int) -> Role:
+        scenario, attack = self.plan.scenario, self.attackers.get(number)
+        partitionable = any(fault.action == "partition" and number in fault.named for fault in scenario.event)
+        allies = tuple(self.attackers) if attack else ()
+        home = str(self.home(number).path.absolute())
+        return Role(number, home, scenario.traits(number), attack, allies, partitionable)
+
+    def configure(self, *, archive: bool) -> None:
+        """Write every peer's settings for this launch."""
+        budget.check_memory(len(self.numbers), self.run.calibration.floats)
+        before = {number: self.home(number).settings() for number in self.numbers}
+        archive = archive or before[self.numbers[0]].archive
+        disk_bytes = budget.history_bytes(self.folder, len(self.numbers))
+        addresses = {
+            number: _address(self.plan, self.site, number, before[number].address) for number in self.numbers
+        }
+        # The ledger learns a new address only once its peer is reached, so the others are told directly.
+        contacts = tuple(
+            Contact(self.key(number), address)
+            for number, address in addresses.items()
+            if address and (number >= self.plan.peers or address != self.run.founders[number].address)
+        )
+        self._common = Settings(
+            contacts=contacts, disk_bytes=disk_bytes, archive=archive, stop_at=self.plan.steps
+        )
+        with ThreadPoolExecutor(DISK_THREADS) as pool:
+            list(pool.map(self._save, addresses, addresses.values(), [s.invitation for s in before.values()]))
+
+    def _save(self, number: int, address: str, invitation: Pass | None) -> None:
+        settings = structs.replace(
+            self._common,
+            listen=address and f"{self.site.listen_host}:{address.rpartition(':')[2]}",
+            address=address,
+            invitation=invitation,
+            threads=self.plan.scenario.traits(number).threads,
+            evaluate=self.evaluates(number),
+        )
+        self.home(number).save_settings(settings)
+
+    def evaluates(self, number: int) -> bool:
+        return number == self._evaluator
+
+    @cached_property
+    def _evaluator(self) -> int:
+        """The first honest peer that the scenario leaves alone."""
+        scenario = self.plan.scenario
+        struck = {number for fault in scenario.event for number in fault.named}
+        return next((n for n in range(self.plan.peers) if n not in struck and n not in self.attackers), 0)
+
+    def admit(self, number: int) -> None:
+        """Make a newcomer's home. It gets an invitation and the run file, and fetches the rest."""
+        if number in self.numbers:
+            return
+        seed = secrets.token_bytes(32)
+        grant = self._identity(0).sign(Domain(self.run_blob.digest).grant(Identity(seed).key))
+        _make_home(self.home(number), self._key_seed(number), bytes(self.run_blob.data), ())
+        self._save(number, _address(self.plan, self.site, number), Pass(seed, grant))
+        self.numbers.append(number)
+
+
+def _numbers(folder: Path) -> list[int]:
+    homes = (path.parent.name for path in (folder / PEERS).glob("*/settings.json"))
+    return sorted(int(name) for name in homes if name.isdecimal())
+
+
+def _address(plan: Plan, site: Site, number: int, before: str = "") -> str:
+    return "" if plan.scenario.traits(number).nat else site.address(number, before)
+
+
+def _make_home(home: Home, key_seed: bytes, run: bytes, initial: Sequence[Blob]) -> None:
+    home.create_identity(key_seed)
+    settle(home, run, initial)
+
+
+def _charter(plan: Plan, data: Sequence[Path], shards: Path) -> Charter:
+    scenario = plan.scenario
+    options = scenario.task | ({"floats": plan.floats} if plan.floats else {})
+    task = prepare_task(plan.task, options, data, shards, plan.seed)
+    chosen = msgspec.to_builtins(default_optimizer(task, plan.steps)) | scenario.optimizer
+    optimizer = msgspec.convert(chosen, OptimizerSpec)
+    return Charter("local", plan.seed, plan.steps, task, optimizer, scenario.precision, scenario.rules)
+
+
+def _found(folder: Path, plan: Plan, data: Sequence[Path], site: Site) -> Run:
+    shards, numbers = folder / "shards", [number for number in range(plan.peers) if site.holds(number)]
+    if not numbers:
+        raise UserError(f"{plan.peers} peers leave none for this machine: raise --peers")
+    budget.check_memory(len(numbers), plan.floats or 0)
+    charter = _charter(plan, data, shards)
+    seeds = [site.key_seed(plan.seed, number) for number in range(plan.peers)]
+    members = [member_of(Identity(seed), _address(plan, site, number)) for number, seed in enumerate(seeds)]
+    run, initial = found(charter, shards, members)
+    encoded = run.encode()
+
+    def make(number: int) -> None:
+        home = Home(folder / str(number))
+        _make_home(home, seeds[number], encoded, initial)
+        home.save_settings(Settings(address=members[number].address))
+        try:
+            shutil.copytree(shards, home.shards, copy_function=os.link)
+        except OSError:
+            shutil.copytree(shards, home.shards, dirs_exist_ok=True)
+
+    with ThreadPoolExecutor(DISK_THREADS) as pool:
+        list(pool.map(make, numbers))
+    shutil.rmtree(shards)
+    return run
+
+
+def _earlier_plan(folder: Path) -> Plan | None:
+    names = {path.name for path in folder.iterdir()}
+    if names >= {PLAN_FILE, PEERS} and _numbers(folder):
+        return read_plan(folder)
+    if names and not {UNFINISHED} <= names <= {UNFINISHED, PLAN_FILE}:
+        raise UserError(f"{folder} is neither empty nor a run: give another --dir")
+    return None
+
+
+@contextmanager
+def _locked(folder: Path) -> Iterator[None]:
+    """Hold the folder against a second launcher. If it is new and stays empty, take it away again."""
+    if folder.exists() and not folder.is_dir():
+        raise UserError(f"{folder} is a file: give a folder as --dir")
+    made = [path for path in (folder, *folder.parents) if not path.exists()]
+    folder.mkdir(parents=True, exist_ok=True)
+    try:
+        with lock_directory(folder, f"a swarm is running in {folder}: stop it, or give another --dir"):
+            yield
+    finally:
+        with suppress(OSError):
+            for path in made:
+                path.rmdir()
+
+
+@contextmanager
+def open_swarm(options: argparse.Namespace, site: Site) -> Iterator[Swarm]:
+    """Found the run that `plan.add_options` describes, or find it again in its folder."""
+    folder: Path = options.dir
+    with _locked(folder), ExitStack() as stack:
+        stack.callback(site.close)
+        earlier = _earlier_plan(folder)
+        plan = plan_from(options, earlier)
+        plan.scenario.check(plan.peers, set(_numbers(folder)))
+        budget.claim_descriptors(plan.peers + len(plan.scenario.joiners))
+        if earlier is None:
+            # The peers' folder appears whole or not at all, so an interrupted founding starts again.
+            unfinished = folder / UNFINISHED
+            shutil.rmtree(unfinished, ignore_errors=True)
+            unfinished.mkdir()
+            try:
+                run = _found(unfinished, plan, options.data or (), site)
+                peers = sum(map(site.holds, range(plan.peers)))
+                budget.check_memory(peers, run.calibration.floats)
+                budget.check_disk(folder, run, peers, archive=options.archive)
+            except BaseException:
+                shutil.rmtree(unfinished)
+                raise
+        write_durably(folder / PLAN_FILE, msgspec.json.format(msgspec.json.encode(plan)) + b"\n")
+        if earlier is None:
+            unfinished.rename(folder / PEERS)
+            sync_directory(folder)
+        swarm = Swarm(folder, plan, site)
+        swarm.configure(archive=options.archive)
+        yield swarm

@@ -1,0 +1,149 @@
+"""Stand-ins that let thousands of simulated peers share one process: cheap signatures, a disk in memory."""
+
+import errno
+import random
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
+from hashlib import blake2b
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.keys import Identity, Verifier
+from swarmgrad.errors import Invalid
+from swarmgrad.node.storage.store import Store
+
+_MODULUS = (1 << 127) - 1
+_DAMAGED = b""
+
+
+def _stamp(key: bytes, message: bytes) -> bytes:
+    return blake2b(message, key=key).digest()
+
+
+@lru_cache(maxsize=1 << 16)
+def _number(data: bytes) -> int:
+    return int.from_bytes(blake2b(data, digest_size=16).digest()) % _MODULUS
+
+
+@lru_cache(maxsize=16)
+def _shared(data: bytes) -> bytes:
+    """One copy of what many peers save. A block grows with the swarm, so a copy each would be quadratic."""
+    return data
+
+
+class FakeIdentity(Identity):
+    """Anyone could forge these, so a simulated attacker must sign only as itself and its allies."""
+
+    def __init__(self, seed: bytes) -> None:
+        self.seed = self.key = seed
+        self.bls_key, self.bls_proof = seed * 3, bytes(48)
+
+    def sign(self, message: bytes) -> bytes:
+        return _stamp(self.key, message)
+
+    def bls_sign(self, message: bytes) -> bytes:
+        return (_number(self.bls_key) * _number(message) % _MODULUS).to_bytes(48)
+
+
+class FakeVerifier(Verifier):
+    """Its aggregate signatures are linear and unique, as BLS's are."""
+
+    def verify(self, key: bytes, message: bytes, signature: bytes) -> bool:
+        return signature == _stamp(key, message)
+
+    def verify_possession(self, key: bytes, bls_key: bytes, proof: bytes) -> bool:
+        return proof == bytes(48)
+
+    def bls_verify(self, bls_keys: Sequence[bytes], message: bytes, signature: bytes) -> bool:
+        expected = sum(map(_number, bls_keys)) * _number(message) % _MODULUS
+        return bool(bls_keys) and signature == expected.to_bytes(48)
+
+    def bls_verify_each(self, bls_keys: Sequence[bytes], message: bytes, signatures: Sequence[bytes]) -> bool:
+        pairs = zip(bls_keys, signatures, strict=True)
+        return bool(bls_keys) and all(self.bls_verify([key], message, signature) for key, signature in pairs)
+
+    def bls_combine(self, signatures: Sequence[bytes]) -> bytes | None:
+        return (sum(map(int.from_bytes, signatures)) % _MODULUS).to_bytes(48)
+
+
+class MemoryStore(Store):
+    """Every write is durable at once. The simulator models a crash by not running the pending ones."""
+
+    def __init__(self, *, created: bool = False) -> None:
+        self.created = created
+        self.full = False
+        """Every write fails."""
+        self._rows: list[bytes] = []
+        self._named: dict[str, bytes] = {}
+        self._blobs: dict[tuple[str, int], dict[bytes, Blob]] = {}
+
+    def copy(self) -> "MemoryStore":
+        twin = MemoryStore()
+        twin._rows, twin._named = self._rows.copy(), self._named.copy()
+        twin._blobs = {name: pack.copy() for name, pack in self._blobs.items()}
+        return twin
+
+    def rot(self, chance: random.Random) -> None:
+        """Lose some blobs and garble a record, as a failing disk would."""
+        for pack in self._blobs.values():
+            for digest in [digest for digest in pack if chance.random() < 0.3]:
+                del pack[digest]
+        if self._rows:
+            self._rows[chance.randrange(len(self._rows))] = _DAMAGED
+
+    def _require_writable(self) -> None:
+        if self.full:
+            raise OSError(errno.ENOSPC, "the simulated disk is full")
+
+    def append_many(self, first_height: int, records: Iterable[bytes]) -> None:
+        self._require_writable()
+        rows = list(map(_shared, records))
+        self._rows[first_height - 1 : first_height - 1 + len(rows)] = rows
+
+    def height(self) -> int:
+        return len(self._rows)
+
+    def records(self, start: int, limit: int) -> list[bytes]:
+        rows = self._rows[start - 1 : start - 1 + limit]
+        if _DAMAGED in rows:
+            raise Invalid("a simulated record is damaged")
+        return rows
+
+    def truncate(self, from_height: int) -> None:
+        del self._rows[from_height - 1 :]
+
+    def put(self, name: str, value: bytes) -> None:
+        self._require_writable()
+        self._named[name] = _shared(value)
+
+    def get(self, name: str) -> bytes | None:
+        return self._named.get(name)
+
+    def write_pack(self, kind: str, number: int, blobs: Iterable[Blob]) -> None:
+        self._require_writable()
+        live = kind in ("checkpoint", "initial")
+        pack = self._blobs.setdefault((kind, number), {})
+        pack.update((blob.digest, Blob(blob.digest, bytes(blob.data)) if live else blob) for blob in blobs)
+
+    def read(self, digest: bytes) -> Blob | None:
+        return next((pack[digest] for pack in reversed(self._blobs.values()) if digest in pack), None)
+
+    def has(self, digest: bytes) -> bool:
+        return self.read(digest) is not None
+
+    def packs(self, kind: str) -> list[tuple[int, int]]:
+        sizes = ((name, sum(blob.size for blob in pack.values())) for name, pack in self._blobs.items())
+        return sorted((number, size) for (found, number), size in sizes if found == kind)
+
+    def pack_digests(self, kind: str, number: int) -> list[bytes]:
+        return list(self._blobs.get((kind, number), ()))
+
+    def delete_packs(self, kind: str, below: int) -> None:
+        self._blobs = {
+            name: pack for name, pack in self._blobs.items() if name[0] != kind or name[1] >= below
+        }
+
+    def size(self) -> int:
+        return sum(blob.size for pack in self._blobs.values() for blob in pack.values())
+
+    def close(self) -> None:
+        pass

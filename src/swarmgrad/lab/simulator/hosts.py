@@ -1,0 +1,108 @@
+"""The simulator's machines and its clock."""
+
+import heapq
+import itertools
+from collections import defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeVarTuple
+
+from swarmgrad.lab.simulator.fakes import FakeIdentity, MemoryStore
+from swarmgrad.node.compute.engine import Engine
+from swarmgrad.node.shell import Parts
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.jobs import Queue
+from swarmgrad.protocol.peer import Peer
+from swarmgrad.protocol.types.run import PeerId
+
+Action = Callable[[], object]
+Given = TypeVarTuple("Given")
+_Entry = tuple[float, int, Callable[..., object], tuple[object, ...]]
+SLOTS_PER_SECOND = 1 << 14
+
+
+@dataclass
+class Profile:
+    """One simulated machine."""
+
+    gradient_seconds: float = 0.05
+    disk_seconds: float = 0.003
+    delay_seconds: float = 0.005
+    """One way, added to what it sends."""
+    upload_bytes_per_second: float = 1e9
+    dialable: bool = True
+    parts: Parts = field(default_factory=Parts)
+
+
+@dataclass(eq=False)
+class Host:
+    number: int
+    identity: FakeIdentity
+    profile: Profile
+    store: MemoryStore = field(default_factory=MemoryStore)
+    port: int = 1
+    """Change it while the host is down to give it a new address."""
+    peer: Peer | None = None
+    engine: Engine | None = None
+    life: int = 0
+    paused: list[Action] | None = None
+    links: dict[int, int] = field(default_factory=dict)
+    """For each linked host, a serial number. Messages die with the link that they were sent on."""
+    names: dict[int, PeerId] = field(default_factory=dict)
+    wanted: dict[int, str] = field(default_factory=dict)
+    """The address at which it dials each host."""
+    queues: defaultdict[Queue, list[tuple[bool, int, fx.Perform]]] = field(
+        default_factory=lambda: defaultdict(list)
+    )
+    """Heaps, in the order of a real peer's workers."""
+    working: dict[Queue, fx.Perform] = field(default_factory=dict)
+    uploads: deque[tuple[int, int, fx.Send]] = field(default_factory=deque)
+    arrivals: dict[int, float] = field(default_factory=dict)
+    tick_at: float | None = None
+    sent_bytes: float = 0
+    sent_messages: int = 0
+
+    @property
+    def address(self) -> str:
+        return f"host{self.number}:{self.port}" if self.profile.dialable else ""
+
+    def act(self, life: int, action: Callable[[*Given], object], *given: *Given) -> None:
+        """Run something of this life's now, or when a pause ends."""
+        if self.life == life:
+            action(*given) if self.paused is None else self.paused.append(partial(action, *given))
+
+
+class Clock:
+    """Actions wait with their arguments, since millions of closures would fill the memory.
+
+    They are filed by short slots of time, because one deep heap would keep missing the processor's cache.
+    """
+
+    def __init__(self) -> None:
+        self.now = 0.0
+        self._agenda: dict[int, list[_Entry]] = {}
+        self._slots: list[int] = []
+        self._order = itertools.count()
+
+    def at(self, delay: float, action: Callable[[*Given], object], *given: *Given) -> None:
+        when = self.now + delay
+        if (entries := self._agenda.get(slot := int(when * SLOTS_PER_SECOND))) is None:
+            entries = self._agenda[slot] = []
+            heapq.heappush(self._slots, slot)
+        heapq.heappush(entries, (when, next(self._order), action, given))
+
+    def later(self, host: Host, delay: float, action: Callable[[*Given], object], *given: *Given) -> None:
+        """Like `at`, but a crash of the host cancels it and a pause holds it back."""
+        self.at(delay, host.act, host.life, action, *given)
+
+    def step(self, end: float) -> bool:
+        """Run the next action, or move on to `end` and return False if there is none until then."""
+        if not self._slots or (entries := self._agenda[self._slots[0]])[0][0] > end:
+            self.now = end
+            return False
+        self.now, _, action, given = heapq.heappop(entries)
+        if not entries:
+            del self._agenda[heapq.heappop(self._slots)]
+        action(*given)
+        return True

@@ -1,0 +1,241 @@
+"""A seeded simulator of clock, network and disk that runs the real protocol and the real arithmetic."""
+
+import gc
+import heapq
+import itertools
+import random
+import tempfile
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import replace
+from functools import lru_cache
+from pathlib import Path
+from typing import Any
+from unittest.mock import patch
+
+from swarmgrad.crypto.hashing import derive, digest
+from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
+from swarmgrad.lab.simulator.hosts import Action, Clock, Host, Profile
+from swarmgrad.lab.simulator.wires import Wires
+from swarmgrad.node.compute.history import remember
+from swarmgrad.node.compute.workers import RETRY_SECONDS
+from swarmgrad.node.setup.founding import Charter, found
+from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol import jobs
+from swarmgrad.protocol.context import Options
+from swarmgrad.protocol.peer import Memory
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.types import messages
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.run import FULL_EFFORT, Rules
+from swarmgrad.protocol.types.signing import Domain, member_of
+from swarmgrad.tasks.base import Machine
+from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
+
+STATEMENTS_PER_HOST = 4
+"""The size of the caches of statements that all hosts share."""
+
+
+class Simulation:
+    def __init__(
+        self,
+        profiles: list[Profile],
+        seed: int = 0,
+        *,
+        steps: int = 10,
+        rules: Rules | None = None,
+        task: str = "synthetic",
+        options: dict[str, Any] | None = None,
+        scale: float = 1.0,
+        archive: bool = False,
+    ) -> None:
+        """`scale` makes each blob take as long to send as one that many times larger."""
+        self.random, self.seed, self.archive = random.Random(seed), seed, archive
+        self._clock = Clock()
+        self._job_order = itertools.count()
+        shared = lru_cache(STATEMENTS_PER_HOST * len(profiles))
+        self._read_sent, self._digest = shared(messages.read_sent), shared(vars(Signed)["digest"].fget)
+        self._wires = Wires(self._clock, self.random, self.feed, len(profiles), scale)
+        self.hosts = self._wires.hosts
+        self.notes: list[tuple[float, int, fx.Note]] = []
+        self.observers: list[Callable[[Host, fx.Effect], None]] = []
+        self.cut = self._wires.cut
+        """Pairs (a, b) for which what a sends to b is lost."""
+        self.stop_at = steps
+        for profile in profiles:
+            self._add(profile)
+        self._shards = tempfile.TemporaryDirectory()
+        shards = Path(self._shards.name)
+        spec = prepare_task(task, {"floats": 300} if options is None else options, [], shards, seed)
+        charter = Charter(
+            "simulation", seed, steps, spec, default_optimizer(spec, steps), rules=rules or Rules()
+        )
+        self.run, _ = found(charter, shards, [member_of(host.identity, host.address) for host in self.hosts])
+        self.run_id = digest(self.run.encode())
+        self.task = load_task(self.run.task, Machine(Shelf(shards).path))
+        if not spec.shards:
+            # Otherwise it goes at exit, which a pool's worker or a killed process never reaches.
+            self._shards.cleanup()
+        # Peers that start together share their views, so each block is checked once and not n times.
+        first = ledger.genesis(self.run, self.run_id, FakeVerifier())
+        for host in self.hosts:
+            self.start(host, Memory(first, [], None, blank=False))
+
+    def _add(self, profile: Profile) -> Host:
+        host = Host(
+            len(self.hosts), FakeIdentity(derive("simulated key", self.seed, len(self.hosts))), profile
+        )
+        self._wires.add(host)
+        return host
+
+    @property
+    def now(self) -> float:
+        return self._clock.now
+
+    def at(self, delay: float, action: Action) -> None:
+        self._clock.at(delay, action)
+
+    def run_until(self, done: Callable[[], bool], seconds: float) -> bool:
+        """Run for at most `seconds`. `done` is asked after each event that leaves a note."""
+        end, seen = self.now + seconds, -1
+        with self._thrifty():
+            while True:
+                if seen != len(self.notes):
+                    seen = len(self.notes)
+                    if done():
+                        return True
+                if not self._clock.step(end):
+                    return done()
+
+    @contextmanager
+    def _thrifty(self) -> Iterator[None]:
+        """Decode and hash a statement once for all, and collect garbage as seldom as a lone peer does."""
+        usual = gc.get_threshold()
+        gc.set_threshold(usual[0] * len(self.hosts), *usual[1:])
+        try:
+            with (
+                patch.object(messages, "read_sent", self._read_sent),
+                patch.object(Signed, "digest", property(self._digest)),
+            ):
+                yield
+        finally:
+            gc.set_threshold(*usual)
+
+    def stop_running_peers_at(self, step: int) -> None:
+        """One that starts later goes by `stop_at`."""
+        for host in self.hosts:
+            if host.peer:
+                host.peer.ctx.options = replace(host.peer.ctx.options, stop_at=step)
+
+    def step_of(self, host: Host) -> int:
+        return host.engine.model.step if host.engine and host.engine.model else -1
+
+    def join(self, profile: Profile, *, invited: bool = True) -> Host:
+        host = self._add(profile)
+        self.start(host, invited=invited)
+        return host
+
+    def start(self, host: Host, memory: Memory | None = None, *, invited: bool = True) -> None:
+        host.life += 1
+        domain, ticket = Domain(self.run_id), FakeIdentity(derive("simulated invitation", host.number))
+        invitation = (ticket, self.hosts[0].identity.sign(domain.grant(ticket.key))) if invited else None
+        address, secret = host.address, derive("simulated secret", self.seed, host.number, host.life)
+        application = domain.apply(host.identity, address, invitation)
+        options = Options(host.identity, secret, address, self.stop_at, application, self.archive)
+        parts = host.profile.parts
+        host.engine = parts.engine(self.run, host.store, lambda: self.task, None if self.archive else 0)
+        host.peer = parts.peer(options, memory or remember(host.store, self.run, self.run_id, FakeVerifier()))
+        host.store.created = False
+        self.feed(host, fx.Start())
+
+    def crash(self, host: Host, *, power: bool = False) -> None:
+        """Everything in memory is lost, and a write under way may or may not have reached the disk.
+
+        Without `power` it is a kill, which the others notice at once.
+        """
+        if host.engine and (write := host.working.get(jobs.Queue.DISK)) and self.random.random() < 0.5:
+            with suppress(OSError):
+                host.engine.perform(write.job)
+        host.life += 1
+        host.peer = host.engine = host.paused = host.tick_at = None
+        host.queues.clear()
+        host.working.clear()
+        self._wires.unplug(host, silently=power)
+
+    def pause(self, host: Host) -> None:
+        if host.peer and host.paused is None:
+            host.paused = []
+
+    def resume(self, host: Host) -> None:
+        backlog, host.paused = host.paused or [], None
+        for action in backlog:
+            action()
+
+    def partition(self, one: Iterable[int], other: Iterable[int], *, one_way: bool = False) -> None:
+        """With `one_way`, only what `one` sends is lost."""
+        self._wires.partition(one, other, one_way=one_way)
+
+    def heal(self) -> None:
+        self._wires.heal()
+
+    def feed(self, host: Host, event: fx.Event) -> None:
+        if host.peer is None:
+            return
+        for effect in host.peer.handle(event, self.now):
+            for observer in self.observers:
+                observer(host, effect)
+            self._carry_out(host, effect)
+        deadline = host.peer.deadline
+        if deadline is not None and (host.tick_at is None or deadline < host.tick_at):
+            host.tick_at = deadline
+            self._clock.later(host, max(deadline - self.now, 0) + 1e-9, self._tick, host, deadline)
+
+    def _tick(self, host: Host, deadline: float) -> None:
+        if host.tick_at == deadline:
+            host.tick_at = None
+            self.feed(host, fx.Tick())
+
+    def _carry_out(self, host: Host, effect: fx.Effect) -> None:
+        match effect:
+            case fx.Send():
+                self._wires.send(host, effect)
+            case fx.Perform():
+                entry = effect.job.deferrable, next(self._job_order), effect
+                heapq.heappush(host.queues[effect.job.queue], entry)
+                self._work(host, effect.job.queue)
+            case fx.Note():
+                self.notes.append((self.now, host.number, effect))
+                if effect.event == "joined":
+                    self._clock.later(host, 0, self._wires.rename, host)
+            case fx.Expire():
+                self._wires.expire(host, effect.below)
+            case fx.Connect():
+                self._wires.connect(host, effect)
+            case fx.Disconnect():
+                self._wires.disconnect(host, effect.peer)
+
+    def _work(self, host: Host, name: jobs.Queue) -> None:
+        queue = host.queues[name]
+        while queue and name not in host.working:
+            if (request := heapq.heappop(queue)[2]).wanted():
+                self._begin(host, request)
+
+    def _begin(self, host: Host, request: fx.Perform) -> None:
+        job = request.job
+        host.working[job.queue] = request
+        seconds = host.profile.disk_seconds if job.queue is jobs.Queue.DISK else 0.001
+        cached = isinstance(job, jobs.Contribute) and host.engine and host.engine.prepared(job)
+        if isinstance(job, jobs.Contribute | jobs.Recompute) and not cached:
+            seconds = host.profile.gradient_seconds * job.effort / FULL_EFFORT
+        self._clock.later(host, seconds * self.random.uniform(0.9, 1.2), self._finish, host, request)
+
+    def _finish(self, host: Host, request: fx.Perform) -> None:
+        try:
+            result = host.engine.perform(request.job) if host.engine else None
+        except OSError:
+            self._clock.later(host, RETRY_SECONDS, self._finish, host, request)
+            return
+        del host.working[request.job.queue]
+        self.feed(host, fx.Done(request, result))
+        self._work(host, request.job.queue)

@@ -1,0 +1,196 @@
+"""The simulator's network: ordered links that are dialled, delayed, cut and lost as TCP's are."""
+
+import itertools
+import random
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from swarmgrad.lab.simulator.hosts import Action, Clock, Host
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.run import PeerId
+
+DEAD_LINK_SECONDS = 10.0
+REDIAL_SECONDS = 0.5
+CONTACTS = 3
+
+
+class Wires:
+    def __init__(
+        self,
+        clock: Clock,
+        chance: random.Random,
+        feed: Callable[[Host, fx.Event], None],
+        founders: int,
+        scale: float,
+    ) -> None:
+        self._clock, self._random, self._feed = clock, chance, feed
+        self._founders, self._scale = founders, scale
+        self.hosts: list[Host] = []
+        self.cut: set[tuple[int, int]] = set()
+        self._by_key: dict[bytes, Host] = {}
+        self._serials = itertools.count(1)
+        self._stalled: defaultdict[tuple[int, int], list[Action]] = defaultdict(list)
+        self._dialling: set[tuple[int, int]] = set()
+
+    def add(self, host: Host) -> None:
+        self.hosts.append(host)
+        self._by_key[host.identity.key] = host
+
+    def partition(self, one: Iterable[int], other: Iterable[int], *, one_way: bool) -> None:
+        for a, b in itertools.product(one, other):
+            self.cut.update([(a, b)] if one_way else [(a, b), (b, a)])
+            if serial := self.hosts[a].links.get(b):
+                self._clock.at(DEAD_LINK_SECONDS, self._time_out, self.hosts[a], self.hosts[b], serial)
+
+    def heal(self) -> None:
+        self.cut.clear()
+        stalled, self._stalled = self._stalled, defaultdict(list)
+        for deliver in itertools.chain(*stalled.values()):
+            deliver()
+
+    def _time_out(self, a: Host, b: Host, serial: int) -> None:
+        if (a.number, b.number) in self.cut and a.links.get(b.number) == serial:
+            self._unlink(a, b)
+
+    def unplug(self, host: Host, *, silently: bool) -> None:
+        """A killed process closes its links. A machine without power leaves them to time out."""
+        host.wanted.clear()
+        host.uploads.clear()
+        for number, serial in list(host.links.items()):
+            self._drop(host, self.hosts[number], serial)
+            drop = partial(self._drop, self.hosts[number], host, serial)
+            self._clock.at(DEAD_LINK_SECONDS if silently else 1.3 * host.profile.delay_seconds, drop)
+
+    def connect(self, host: Host, request: fx.Connect) -> None:
+        """A searching host's contacts are the first host and the latest ones, wherever they are now."""
+        host.wanted = {self._by_key[member.key].number: member.address for member in request.members}
+        if request.searching:
+            dialable = [other for other in self.hosts if other.address and other is not host]
+            host.wanted.update((other.number, other.address) for other in dialable[:1] + dialable[-CONTACTS:])
+        for number in sorted(host.wanted):
+            self._dial(host, self.hosts[number], 0)
+
+    def disconnect(self, host: Host, peer: PeerId) -> None:
+        if other := self._host_of(host, peer):
+            self._clock.later(host, 0, self._unlink, host, other)
+
+    def _name(self, host: Host, other: Host) -> PeerId:
+        """The id under which `host` knows `other`."""
+        if other.number < self._founders:
+            return PeerId(other.number)
+        members = host.peer.ctx.view.state.members if host.peer else []
+        later = (
+            peer for peer in range(self._founders, len(members)) if members[peer].key == other.identity.key
+        )
+        return PeerId(next(later, -2 - other.number))
+
+    def _host_of(self, host: Host, peer: PeerId) -> Host | None:
+        if 0 <= peer < self._founders:
+            return self.hosts[peer]
+        members = host.peer.ctx.view.state.members if host.peer else []
+        if 0 <= peer < len(members):
+            return self._by_key.get(members[peer].key)
+        return self.hosts[-2 - peer] if -2 - len(self.hosts) < peer < -1 else None
+
+    def rename(self, host: Host) -> None:
+        """A guest that the ledger now lists changes its id, which the protocol sees as a new link."""
+        for number, old in list(host.names.items()):
+            if old < 0 <= (new := self._name(host, self.hosts[number])):
+                host.names[number] = new
+                self._feed(host, fx.LinkDown(old))
+                self._feed(host, fx.LinkUp(new))
+
+    def _dial(self, a: Host, b: Host, delay: float) -> None:
+        pair = a.number, b.number
+        if b.number not in a.links and pair not in self._dialling and a.wanted.get(b.number):
+            self._dialling.add(pair)
+            self._clock.at(delay + 2 * (a.profile.delay_seconds + b.profile.delay_seconds), self._link, a, b)
+
+    def _link(self, a: Host, b: Host) -> None:
+        pair = a.number, b.number
+        self._dialling.discard(pair)
+        if b.number in a.links or b.number not in a.wanted:
+            return
+        blocked = pair in self.cut or pair[::-1] in self.cut or a.wanted[b.number] != b.address
+        if b.peer is None or blocked or a.paused is not None or b.paused is not None:
+            if a.paused is None:
+                self._feed(a, fx.LinkDown(self._name(a, b)))
+            self._dial(a, b, REDIAL_SECONDS)
+            return
+        if a.number in b.links:
+            self._drop(b, a, b.links[a.number])
+        a.links[b.number] = b.links[a.number] = next(self._serials)
+        for one, other in (a, b), (b, a):
+            one.names[other.number] = self._name(one, other)
+            self._feed(one, fx.LinkUp(one.names[other.number]))
+
+    def _unlink(self, a: Host, b: Host) -> None:
+        if serial := a.links.get(b.number):
+            self._drop(a, b, serial)
+            self._drop(b, a, serial)
+
+    def _drop(self, host: Host, other: Host, serial: int) -> None:
+        """Close one end of a link."""
+        if host.links.get(other.number) == serial:
+            del host.links[other.number]
+            host.act(host.life, self._feed, host, fx.LinkDown(host.names.pop(other.number)))
+            self._dial(host, other, REDIAL_SECONDS)
+
+    def send(self, host: Host, send: fx.Send) -> None:
+        size = len(encode(send.message))
+        for peer in send.to:
+            other = self._host_of(host, peer)
+            if other is None or not (serial := host.links.get(other.number)):
+                continue
+            host.sent_messages += 1
+            host.sent_bytes += size
+            if send.blob is None:
+                self._transmit(host, other.number, serial, send)
+            else:
+                # Behind the blob that is being sent, and as on a real link ahead of the background's.
+                place = len(host.uploads)
+                while send.urgency == "step" and place > 1 and host.uploads[place - 1][2].urgency != "step":
+                    place -= 1
+                host.uploads.insert(place, (other.number, serial, send))
+                if len(host.uploads) == 1:
+                    self._upload(host)
+
+    def expire(self, host: Host, below: int) -> None:
+        """The blob that is being sent is finished in any case."""
+        host.uploads = deque(
+            item
+            for place, item in enumerate(host.uploads)
+            if place == 0 or item[2].expires is None or item[2].expires >= below
+        )
+
+    def _upload(self, host: Host) -> None:
+        """Blobs share the uplink one after another. Control messages overtake them."""
+        if host.uploads:
+            blob = host.uploads[0][2].blob
+            size = (blob.size if blob else 0) * self._scale
+            seconds = size / host.profile.upload_bytes_per_second
+            self._clock.later(host, seconds, self._uploaded, host, size)
+
+    def _uploaded(self, host: Host, size: float) -> None:
+        host.sent_bytes += size
+        self._transmit(host, *host.uploads.popleft())
+        self._upload(host)
+
+    def _transmit(self, host: Host, number: int, serial: int, send: fx.Send) -> None:
+        now, delay = self._clock.now, host.profile.delay_seconds * self._random.uniform(1, 1.3)
+        host.arrivals[number] = when = max(now + delay, host.arrivals.get(number, 0) + 1e-9)
+        self._clock.at(when - now, self._arrive, host, self.hosts[number], serial, send)
+
+    def _arrive(self, sender: Host, host: Host, serial: int, send: fx.Send) -> None:
+        if self.cut and (pair := (sender.number, host.number)) in self.cut:
+            self._stalled[pair].append(partial(self._arrive, sender, host, serial, send))
+        elif host.paused is not None:
+            host.paused.append(partial(self._receive, sender, host, serial, send))
+        else:
+            self._receive(sender, host, serial, send)
+
+    def _receive(self, sender: Host, host: Host, serial: int, send: fx.Send) -> None:
+        if host.links.get(sender.number) == serial:
+            self._feed(host, fx.Received(host.names[sender.number], send.message, send.blob))

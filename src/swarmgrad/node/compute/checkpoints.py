@@ -1,0 +1,106 @@
+"""The whole model state as verified pieces, so that it can be fetched from many peers at once."""
+
+from collections.abc import Callable, Sequence
+from itertools import islice
+
+import msgspec
+import numpy as np
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.model import Model
+from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.types.blocks import Digest, Record, encode, parse
+from swarmgrad.protocol.types.run import Run
+from swarmgrad.tasks.base import Vector
+
+FORMAT = 2
+
+
+class Manifest(Record, frozen=True):
+    format: int
+    step: int
+    pieces: tuple[Digest, ...]
+    """Stripe by stripe, the parameters and then any moments. Step 0 has only parameters."""
+
+
+_MANIFEST = msgspec.msgpack.Decoder(Manifest)
+
+
+def _pieces(arrays: Sequence[Vector], stripe: slice) -> list[memoryview]:
+    return [array[stripe].view(np.uint8).data for array in arrays if len(array) > stripe.start]
+
+
+def initial(parameters: Vector) -> list[Blob]:
+    """The manifest of step 0 and then its pieces, which are views of `parameters`."""
+    pieces = [Blob.of(*_pieces([parameters], stripe)) for stripe in stripes.cut(len(parameters))]
+    return [Blob.of(encode(Manifest(FORMAT, 0, tuple(piece.digest for piece in pieces)))), *pieces]
+
+
+class Cutter:
+    """Takes the checkpoints of one model, which it must be shown after every step since the last of them."""
+
+    def __init__(self, run: Run) -> None:
+        self._run, self._ranges = run, stripes.cut(run.calibration.floats)
+        self._digests: list[bytes] = []
+
+    def take(self, model: Model) -> dict[int, list[Blob]]:
+        """The pieces of each stripe that is due. They are views, so the next step spoils them."""
+        due = stripes.due(self._run, model.step)
+        taken = {number: list(map(Blob.of, _pieces(model.arrays, self._ranges[number]))) for number in due}
+        if 0 in due:
+            self._digests = []
+        self._digests += [piece.digest for pieces in taken.values() for piece in pieces]
+        return taken
+
+    def manifest(self, step: int) -> Blob:
+        return Blob.of(encode(Manifest(FORMAT, step, tuple(self._digests))))
+
+
+class Checkpoint:
+    """What a store holds of one published checkpoint."""
+
+    def __init__(self, store: Store, run: Run, step: int, manifest: bytes) -> None:
+        self._store, self._run, self.step, self.manifest = store, run, step, manifest
+        self._ranges = stripes.cut(run.calibration.floats)
+        self._stripes: list[list[bytes]] = []
+        if blob := store.read(manifest):
+            digests = iter(parse(_MANIFEST, bytes(blob.data)).pieces)
+            for stripe in self._ranges:
+                count = 2 if step and stripe.start < run.calibration.trainable else 1
+                self._stripes.append(list(islice(digests, count)))
+
+    def missing(self) -> list[bytes]:
+        """In an order that completes one stripe after another."""
+        names = [digest for stripe in self._stripes for digest in stripe] or [self.manifest]
+        return [digest for digest in dict.fromkeys(names) if not self._store.has(digest)]
+
+    def held(self) -> set[int]:
+        return {number for number, stripe in enumerate(self._stripes) if all(map(self._store.has, stripe))}
+
+    def assemble(self, advance: Callable[[Model], bool]) -> tuple[Model, set[int]]:
+        """A model, and the stripes in which it is right. `advance` applies its next step, if it can."""
+        run, right = self._run, set[int]()
+        first, parameters = stripes.first_step(run, self.step), np.zeros(run.calibration.floats, np.float32)
+        model = Model(run.optimizer, run.calibration.trainable, parameters, first)
+        for step in range(first, self.step + 1):
+            if step > first and not (right and advance(model)):
+                model.step, right = step, set()
+            right.update(number for number in stripes.due(run, step) if self._fill(model, number))
+        return model, right
+
+    def load(self, advance: Callable[[Model], bool]) -> Model | None:
+        if self.missing():
+            return None
+        model, right = self.assemble(advance)
+        return model if len(right) == len(self._ranges) else None
+
+    def _fill(self, model: Model, number: int) -> bool:
+        if not self._stripes:
+            return False
+        places = _pieces(model.arrays, self._ranges[number])
+        for digest, place in zip(self._stripes[number], places, strict=False):
+            if (piece := self._store.read(digest)) is None:
+                return False
+            place[:] = piece.data
+        return True

@@ -1,0 +1,295 @@
+"""Carries out the protocol's jobs, on the model and the store. Each call blocks."""
+
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import cached_property, singledispatchmethod
+from itertools import islice
+from typing import Any
+
+import numpy as np
+
+from swarmgrad.crypto.hashing import Blob, digest
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.compute import checkpoints
+from swarmgrad.node.compute.history import PROMISES, SNAPSHOT, History, commits
+from swarmgrad.node.compute.upkeep import Keeper
+from swarmgrad.node.compute.versions import Version, Versions
+from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.model import Model
+from swarmgrad.protocol import jobs
+from swarmgrad.protocol.rules import cases, evidence, ledger
+from swarmgrad.protocol.rules.state import Case
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Work, encode
+from swarmgrad.protocol.types.messages import MAX_COMMITS
+from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.statements import tile_seed
+from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.tasks.calibrate import self_test
+from swarmgrad.tasks.sketch import relative_distance
+from swarmgrad.tasks.thresholds import wobble
+
+SNAPSHOT_BLOCKS = 32
+
+
+class Engine:
+    def __init__(
+        self,
+        run: Run,
+        store: Store,
+        load_task: Callable[[], Task],
+        disk_bytes: int | None,
+        files: Callable[[bytes], Blob | None] = lambda _: None,
+    ) -> None:
+        """`disk_bytes` is None for an archive. `files` finds blobs that live outside the store."""
+        self.run, self.store = run, store
+        self._load_task, self._files = load_task, files
+        self.history = History(store, run, lambda: regenerate(self.task, run))
+        self._keeper = Keeper(store, run, self.history, disk_bytes)
+        self._versions: Versions | None = None
+        self.task_cpu_seconds = 0.0
+        self._tested = False
+        self._last: tuple[tuple[object, ...], list[Blob]] | None = None
+
+    @property
+    def model(self) -> Model | None:
+        return self._versions.model if self._versions else None
+
+    @cached_property
+    def task(self) -> Task:
+        return self._load_task()
+
+    @contextmanager
+    def _in_task(self) -> Iterator[None]:
+        start = time.thread_time()
+        yield
+        self.task_cpu_seconds += time.thread_time() - start
+
+    def gradient(self, parameters: Vector, step: int, peer: int, effort: int) -> Vector:
+        with self._in_task():
+            return self.task.contribution(parameters, self.run.batch_seed(step, peer), effort)
+
+    def loss(self) -> tuple[int, float] | None:
+        with self._in_task():
+            return (self.model.step, self.task.loss(self.model.parameters)) if self.model else None
+
+    @singledispatchmethod
+    def perform(self, job: object) -> Any:
+        raise TypeError(f"no such job: {job!r}")
+
+    def _origin(self, job: jobs.Contribute) -> Version | None:
+        versions, step = self._versions, job.view.state.step
+        return versions.held(step) if versions and step >= versions.model.step else None
+
+    def prepared(self, job: jobs.Contribute) -> list[Blob] | None:
+        """A step that was begun from a preview, or is tried again after a veto, needs no new gradient."""
+        version = self._origin(job)
+        return self._last[1] if version and self._last and self._last[0] == _key(version, job) else None
+
+    @perform.register
+    def _contribute(self, job: jobs.Contribute) -> jobs.Contribution | None:
+        if (version := self._origin(job)) is None:
+            return None
+        if ready := self.prepared(job):
+            return jobs.Contribution(ready, job.effort, 0)
+        start = time.monotonic()
+        gradient = self.own_gradient(job, version.parameters)
+        seconds = time.monotonic() - start
+        inputs = job.view.codec().encode(gradient, self.run.batch_seed(version.step + 1, job.peer))
+        self._last = _key(version, job), [Blob.of(data) for data in inputs]
+        return jobs.Contribution(self._last[1], job.effort, seconds)
+
+    def own_gradient(self, job: jobs.Contribute, parameters: Vector) -> Vector:
+        return self.gradient(parameters, job.view.state.step + 1, job.peer, job.effort)
+
+    @perform.register
+    def _pin(self, job: jobs.Pin) -> None:
+        if self._versions:
+            self._versions.pin(job.step - 1)
+
+    @perform.register
+    def _recompute(self, job: jobs.Recompute) -> Vector | None:
+        gradient = self._gradient_of(job.peer, job.step, job.effort, job.state_hash)
+        if gradient is None:
+            return None
+        codec = Codec(len(gradient), job.columns, self.run.precision)
+        return codec.take_all(gradient) if job.column is None else codec.take(job.column, gradient)
+
+    @perform.register
+    def _reproduce(self, job: jobs.Reproduce) -> Blob | None:
+        given = job.given
+        gradient = self._gradient_of(job.peer, given.step, given.effort, given.state_hash)
+        if gradient is None:
+            return None
+        codec = Codec(len(gradient), given.columns, self.run.precision)
+        return Blob.of(codec.encode(gradient, self.run.batch_seed(given.step, job.peer))[given.column])
+
+    @perform.register
+    def _wobble(self, job: jobs.Wobble) -> float | None:
+        given, calibration = job.given, self.run.calibration
+        parameters = self._parameters_before(given.step, given.state_hash)
+        if parameters is None:
+            return None
+        codec = Codec(calibration.floats, given.columns, self.run.precision)
+
+        def moved_by(point: Vector) -> float:
+            nudged = codec.take(given.column, self.gradient(point, given.step, job.peer, given.effort))
+            return relative_distance(nudged, job.gradient)
+
+        return wobble(moved_by, parameters, calibration.trainable, job.enough)
+
+    def _parameters_before(self, step: int, state_hash: bytes) -> Vector | None:
+        version = self._versions.recall(step - 1) if self._versions else None
+        return version.parameters if version and version.state_hash == state_hash else None
+
+    def _gradient_of(self, peer: int, step: int, effort: int, state_hash: bytes) -> Vector | None:
+        """In the task's own buffer, which its next call overwrites."""
+        parameters = self._parameters_before(step, state_hash)
+        if parameters is None:
+            return None
+        gradient = self.gradient(parameters, step, peer, effort)
+        # Memory that has gone bad since its hash was taken would make every honest peer look guilty.
+        return gradient if _hash_of(parameters) == state_hash else None
+
+    @perform.register
+    def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
+        view, bundle = job.view, Blob.of(b"".join(blob.data for blob in job.inputs))
+        parts = evidence.split(bundle.data, len(job.inputs))
+        clipped = view.codec().tile(
+            job.column, parts, view.radius, tile_seed(view.height, job.row, job.column)
+        )
+        outcome = evidence.outcome_of(clipped)
+        inputs = [Blob(blob.digest, part) for blob, part in zip(job.inputs, parts, strict=True)]
+        return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [bundle, *inputs])
+
+    @perform.register
+    def _clip_slice(self, job: jobs.ClipSlice) -> jobs.Clipping:
+        clipped = evidence.cook(job.view, job.recipe, job.tiles)
+        outcome = evidence.outcome_of(clipped)
+        return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [])
+
+    @perform.register
+    def _measure(self, job: jobs.Measure) -> float:
+        return evidence.measure(job.view, job.accusation, job.blobs, job.gradient)
+
+    @perform.register
+    def _preview(self, job: jobs.Preview) -> None:
+        if self._versions and self._versions.model.step == job.step - 1:
+            self._versions.preview(job.work, job.slices)
+
+    @perform.register
+    def _apply(self, job: jobs.Apply) -> jobs.ModelState | None:
+        versions = self._versions
+        if versions is None:
+            raise RuntimeError("a step cannot be applied before a checkpoint is loaded")
+        if versions.model.step != job.step - 1 or not versions.apply(job.work, job.slices):
+            return None
+        if self._last and self._last[0][0] != versions.current.state_hash:
+            self._last = None
+        return jobs.ModelState(job.step, versions.current.state_hash, self._keeper.take(versions.model))
+
+    @perform.register
+    def _tidy(self, job: jobs.Tidy) -> None:
+        self._keeper.tidy(job.keep_from)
+
+    @perform.register
+    def _restore(self, job: jobs.Restore) -> jobs.ModelState | list[bytes]:
+        self._versions = self._last = None
+        if job.step and not self._tested:
+            if not isinstance(first := self._initial(), Model):
+                return first
+            del first
+        model = self._keeper.restore(job.step, job.manifest) if job.step else self._initial()
+        if not isinstance(model, Model):
+            return model
+        self._versions = Versions(model, self.history, self.run.precision)
+        state_hash = self._versions.current.state_hash
+        return jobs.ModelState(job.step, state_hash, job.manifest if job.step else None)
+
+    def _initial(self) -> Model | list[bytes]:
+        if isinstance(first := self.history.initial(), Model):
+            self._admit(first)
+        return first
+
+    def _admit(self, first: Model) -> None:
+        """Test this machine, and keep the initial parameters for newcomers who cannot compute them."""
+        if not self._tested:
+            with self._in_task():
+                self_test(self.task, first.parameters, self.run.calibration, self.run.seed)
+            self._tested = True
+        if not self.task.bit_reproducible and not self.store.packs("initial"):
+            self.store.write_pack("initial", 0, checkpoints.initial(first.parameters))
+
+    @perform.register
+    def _save_promises(self, job: jobs.SavePromises) -> None:
+        self.store.put(PROMISES, encode(job.promises))
+
+    @perform.register
+    def _save_commits(self, job: jobs.SaveCommits) -> None:
+        state = job.view.state
+        before = state.height - len(job.commits)
+        self.store.append_many(before + 1, [encode(commit) for commit in job.commits])
+        if before // SNAPSHOT_BLOCKS != state.height // SNAPSHOT_BLOCKS:
+            self.store.put(SNAPSHOT, encode(state))
+
+    @perform.register
+    def _save_blobs(self, job: jobs.SaveBlobs) -> None:
+        self.store.write_pack(job.kind, job.number, job.blobs)
+
+    @perform.register
+    def _archive(self, job: jobs.Archive) -> None:
+        self.store.write_pack("tile", job.step, [Blob.of(encode(job.tile)), job.bundle])
+
+    @perform.register
+    def _read_blobs(self, job: jobs.ReadBlobs) -> list[Blob | None]:
+        return [self.store.read(name) or self._files(name) for name in job.digests]
+
+    @perform.register
+    def _find_gaps(self, job: jobs.FindGaps) -> list[tuple[int, Work]]:
+        gaps = []
+        with suppress(Invalid):
+            for block in islice(self.history.blocks(job.heights.start), len(job.heights)):
+                if block.work and not all(map(self.store.has, block.work.digests)):
+                    gaps.append((block.step, block.work))
+        return gaps
+
+    @perform.register
+    def _find_bans(self, job: jobs.FindBans) -> tuple[View, list[Case]] | None:
+        view, count, lacking = job.view, job.last - job.view.state.height, []
+        with suppress(Invalid):
+            for commit in islice(commits(self.store, view.height, count), count):
+                view = ledger.extend(view, commit.block, vouched=True)
+                for case in cases.behind_bans(view.news):
+                    wanted = evidence.exhibits(view, cases.accusation_of(case))
+                    if not all(self.store.has(name) for name, _ in wanted):
+                        lacking.append(case)
+        return (view, lacking) if view is not job.view else None
+
+    @perform.register
+    def _read_commits(self, job: jobs.ReadCommits) -> list[Commit]:
+        found, size = [], 0
+        with suppress(Invalid):
+            for commit in commits(self.store, job.start, MAX_COMMITS):
+                found.append(commit)
+                size += len(encode(commit))
+                if size > MAX_BLOCK_BYTES or len(found) == MAX_COMMITS:
+                    break
+        return found
+
+
+def _hash_of(parameters: Vector) -> bytes:
+    return digest(parameters.view(np.uint8).data)
+
+
+def _key(version: Version, job: jobs.Contribute) -> tuple[object, ...]:
+    return version.state_hash, version.step, job.effort, job.view.grid.columns
+
+
+def regenerate(task: Task, run: Run) -> Vector | None:
+    """The run's initial parameters, if the task gives exactly them on this machine."""
+    parameters = np.array(task.initial(), np.float32, copy=None if task.bit_reproducible else True)
+    if len(parameters) != run.calibration.floats:
+        raise UserError("the task has another size here than in the run: install the founder's versions")
+    return parameters if _hash_of(parameters) == run.calibration.initial_digest else None

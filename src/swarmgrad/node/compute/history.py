@@ -1,0 +1,176 @@
+"""Reading a stored ledger: a peer's place after a restart, and the model at any step that it still holds."""
+
+from bisect import bisect_left
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from itertools import takewhile, zip_longest
+
+import msgspec
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.keys import Verifier
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.compute.checkpoints import Checkpoint
+from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.model import Model
+from swarmgrad.protocol.jobs import Promises
+from swarmgrad.protocol.peer import Memory
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.types.blocks import Block, Commit, Work, decode_block, decode_commit, encode, parse
+from swarmgrad.protocol.types.run import Run
+from swarmgrad.tasks.base import Vector
+
+SNAPSHOT = "state-2"
+"""A cache of the ledger's state. A new layout of `State` takes a new name, and the ledger is replayed."""
+PROMISES = "promises"
+PAGE = 256
+ANY_HEIGHT = 1 << 62
+
+_STATE = msgspec.msgpack.Decoder(State)
+_PROMISES = msgspec.msgpack.Decoder(Promises)
+
+
+class History:
+    def __init__(self, store: Store, run: Run, regenerate: Callable[[], Vector | None]) -> None:
+        """`regenerate` gives the initial parameters, if this machine can compute them."""
+        self._store, self._run, self._regenerate = store, run, regenerate
+
+    def block(self, height: int) -> Block:
+        return decode_block(next(commits(self._store, height, 1)).block)
+
+    def height_of(self, step: int) -> int:
+        """The height of the block that committed `step`, or one past the last."""
+        end, reach = self._store.height() + 1, 1
+        # From the tip, so that finding a recent step reads no old block, which a start has not checked.
+        while reach < end and self.block(end - reach).step >= step:
+            reach *= 2
+        start = max(1, end - reach)
+        return start + bisect_left(range(start, end), step, key=lambda height: self.block(height).step)
+
+    def blocks(self, start: int, page: int = PAGE) -> Iterator[Block]:
+        return (decode_block(commit.block) for commit in commits(self._store, start, page))
+
+    def initial(self) -> Model | list[bytes]:
+        if not self._store.has(self._run.checkpoint) and (parameters := self._regenerate()) is not None:
+            return Model(self._run.optimizer, self._run.calibration.trainable, parameters)
+        stored = Checkpoint(self._store, self._run, 0, self._run.checkpoint)
+        return stored.load(self.replay) or stored.missing()
+
+    def published(self, step: int) -> Checkpoint | None:
+        manifest: bytes | None = self._run.checkpoint
+        if step:
+            block = next(self.blocks(self.height_of(step) + 1, page=1), None)
+            manifest = block.checkpoint if block else None
+        return Checkpoint(self._store, self._run, step, manifest) if manifest else None
+
+    def checkpoint(self, step: int) -> Model | None:
+        """The model from my checkpoint of this step, if that is whole and is the one that was published."""
+        if step == 0:
+            return model if isinstance(model := self.initial(), Model) else None
+        return stored.load(self.replay) if (stored := self.published(step)) else None
+
+    def holds(self, first: int, last: int) -> bool:
+        """Whether the store lists the aggregates of these steps."""
+        blocks = takewhile(lambda block: block.step <= last, self.blocks(self.height_of(first)))
+        return all(self._store.has(name) for block in blocks if block.work for name in block.work.digests)
+
+    def replay(self, model: Model) -> bool:
+        """Apply the next step from the store, which must have its block."""
+        work = self.block(self.height_of(model.step + 1)).work
+        return work is not None and self.advance(model, work) is not None
+
+    def checkpoint_steps(self) -> list[int]:
+        return sorted({0, *(step for step, _ in self._store.packs("checkpoint"))})
+
+    def advance(self, model: Model, work: Work, held: Sequence[Blob | None] = ()) -> bytes | None:
+        """Apply a step and return the new state hash, or None if a slice is neither `held` nor on disk."""
+        found = [blob or self._store.read(digest) for digest, blob in zip_longest(work.digests, held)]
+        slices = [blob.data for blob in found if blob]
+        if len(slices) < len(work.slices):
+            return None
+        return model.apply(
+            Codec(len(model.parameters), len(slices), self._run.precision), slices, work.radius
+        )
+
+    def model_at(self, step: int, *, exactly: bool = True) -> Model | None:
+        """Replay from the nearest checkpoint. Unless `exactly`, stop early where the stored steps end."""
+        for start in reversed([start for start in self.checkpoint_steps() if start <= step]):
+            if model := self.checkpoint(start):
+                for block in self.blocks(self.height_of(start + 1)):
+                    if model.step == step or (block.work and not self.advance(model, block.work)):
+                        break
+                return model if model.step == step or not exactly else None
+        return None
+
+
+def commits(store: Store, start: int = 1, page: int = PAGE) -> Iterator[Commit]:
+    while records := store.records(start, page):
+        yield from map(decode_commit, records)
+        start += len(records)
+
+
+def latest_view(store: Store, first: View) -> View:
+    """The view after the last stored block. Blocks since the last snapshot are checked again."""
+    view = first
+    with suppress(Invalid):
+        if (snapshot := store.get(SNAPSHOT)) and (state := parse(_STATE, snapshot)).height <= store.height():
+            view = View(first.run, first.domain, first.verifier, state)
+    for commit in commits(store, view.height):
+        view = ledger.accept(view, commit, vouched=True)[1]
+    return view
+
+
+def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memory:
+    """What a starting peer knows. A damaged ledger is cut back to its sound part, to be fetched again."""
+    if store.created:
+        _mark_lost(store)
+    if store.suspect:
+        _cut_damage(store)
+    try:
+        view = latest_view(store, ledger.genesis(run, run_id, verifier))
+        start = History(store, run, lambda: None).height_of(stripes.first_step(run, view.state.checkpoint[0]))
+        tail = list(commits(store, start))
+    except Invalid as error:
+        if _cut_damage(store):
+            return remember(store, run, run_id, verifier)
+        # Its checksums hold, so the rules have changed. Cutting it back would erase every copy at an upgrade.
+        raise UserError(
+            f"the stored ledger is whole, but this swarmgrad rejects it ({error}): install the run's version"
+        ) from error
+    try:
+        promises = parse(_PROMISES, data) if (data := store.get(PROMISES)) else None
+    except Invalid:
+        promises = _mark_lost(store)
+    if promises and promises.height > view.height:
+        promises = _mark_lost(store)
+    return Memory(view, tail, promises, blank=promises is not None and promises.doubt >= view.height)
+
+
+def _mark_lost(store: Store) -> Promises:
+    """The mark outlives a second crash, which would otherwise hide the loss of the first."""
+    promises = Promises(height=0, doubt=ANY_HEIGHT)
+    store.put(PROMISES, encode(promises))
+    return promises
+
+
+def _cut_damage(store: Store) -> bool:
+    if (damaged := _first_damaged(store)) is not None:
+        _mark_lost(store)
+        store.truncate(damaged)
+    return damaged is not None
+
+
+def _first_damaged(store: Store) -> int | None:
+    def sound(start: int, count: int) -> bool:
+        with suppress(Invalid):
+            return bool(store.records(start, count))
+        return False
+
+    pages = (start for start in range(1, store.height() + 1, PAGE) if not sound(start, PAGE))
+    return next(
+        (height for start in pages for height in range(start, start + PAGE) if not sound(height, 1)), None
+    )

@@ -1,0 +1,82 @@
+"""Keeping a peer's history in order: writing checkpoints, completing them from older ones, and pruning."""
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.node.compute.checkpoints import Checkpoint, Cutter
+from swarmgrad.node.compute.history import History
+from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.model import Model
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.types.run import Run
+
+
+class Keeper:
+    def __init__(self, store: Store, run: Run, history: History, disk_bytes: int | None) -> None:
+        """`disk_bytes` is None for an archive."""
+        self._store, self._run, self._history, self._disk_bytes = store, run, history, disk_bytes
+        self._cutter = Cutter(run)
+        self._unsaved: tuple[int, list[Blob]] | None = None
+
+    def take(self, model: Model) -> bytes | None:
+        """Call after each step. Returns the manifest's digest if this one completes a checkpoint."""
+        blobs = [piece for pieces in self._cutter.take(model).values() for piece in pieces]
+        if complete := ledger.checkpoint_is_due(self._run, model.step):
+            blobs.append(self._cutter.manifest(model.step))
+        if blobs:
+            self._unsaved = stripes.next_checkpoint(self._run, model.step), blobs
+        return blobs[-1].digest if complete else None
+
+    def tidy(self, keep_from: int) -> None:
+        """Write what was taken, while the model stands still. Pruning goes first, since it makes room."""
+        self._prune(keep_from)
+        if self._unsaved:
+            self._store.write_pack("checkpoint", *self._unsaved)
+            self._unsaved = None
+
+    def _prune(self, keep_from: int) -> None:
+        """Drop the oldest history first, a checkpoint's worth at a time."""
+        for step, _ in self._store.packs("checkpoint"):
+            if self._disk_bytes is None or step > keep_from or self._store.size() <= self._disk_bytes:
+                return
+            self._store.delete_packs("checkpoint", step)
+            self._store.delete_packs("aggregate", stripes.first_step(self._run, step) + 1)
+
+    def restore(self, step: int, manifest: bytes) -> Model | list[bytes]:
+        """The model, or the pieces that the store lacks for it: none, if it lacks only aggregates."""
+        self._unsaved = None
+        target = Checkpoint(self._store, self._run, step, manifest)
+        if target.missing() and (source := self._best_source(target)):
+            self._carry(source, target)
+            target = Checkpoint(self._store, self._run, step, manifest)
+        return target.load(self._history.replay) or target.missing()
+
+    def _best_source(self, target: Checkpoint) -> Checkpoint | None:
+        """Of the older checkpoints that my aggregates connect to `target`, the one that adds most to it."""
+        lacking = set(stripes.due(self._run, 0)) - target.held()
+        best, most, reach = None, 0, target.step
+        for step in reversed([step for step in self._history.checkpoint_steps() if step < target.step]):
+            first = stripes.first_step(self._run, step)
+            if most == len(lacking) or not self._history.holds(first + 1, reach):
+                break
+            reach, source = first, self._history.published(step)
+            if source and (gain := len(lacking & source.held() if step else lacking)) > most:
+                best, most = source, gain
+        return best
+
+    def _carry(self, source: Checkpoint, target: Checkpoint) -> None:
+        """Bring stripes forward: those of an unfinished download, or those that a crash kept off the disk."""
+        history, cutter = self._history, Cutter(self._run)
+        model, right = (
+            source.assemble(history.replay)
+            if source.step
+            else (history.checkpoint(0), set(stripes.due(self._run, 0)))
+        )
+        wanted = right - target.held()
+        while model and model.step < target.step and history.replay(model):
+            if model.step >= stripes.first_step(self._run, target.step):
+                taken = cutter.take(model)
+                blobs = [piece for number in wanted.intersection(taken) for piece in taken[number]]
+                if (manifest := cutter.manifest(target.step)).digest == target.manifest:
+                    blobs.append(manifest)
+                if blobs:
+                    self._store.write_pack("checkpoint", target.step, blobs)

@@ -1,0 +1,92 @@
+"""The versions of the parameters that a peer holds in memory: the model's, and at most two others."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.node.compute.history import History
+from swarmgrad.numeric.codec import Codec, Floats
+from swarmgrad.numeric.model import Model, Preview
+from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.types.blocks import Work
+
+PINNED_STEPS = 5
+
+
+class Version(NamedTuple):
+    step: int
+    state_hash: bytes
+    parameters: Floats
+
+
+class Versions:
+    """One spare buffer holds the next step's parameters once they are previewed, and until then the last's.
+
+    A trial may pin one more. Anything older is replayed from the disk.
+    """
+
+    def __init__(self, model: Model, history: History, precision: Precision) -> None:
+        self.model, self._history, self._precision = model, history, precision
+        self.current = Version(model.step, model.state_hash(), model.parameters)
+        # Writing both buffers now spares the first two steps their page faults, while others wait.
+        self._spare: Version | None = self.current._replace(parameters=model.parameters.copy())
+        np.copyto(model.parameters, self._spare.parameters)
+        self._pinned: Version | None = None
+        self._preview: tuple[tuple[bytes, ...], float, Preview] | None = None
+
+    def held(self, step: int) -> Version | None:
+        versions = self.current, self._spare, self._pinned
+        return next((version for version in versions if version and version.step == step), None)
+
+    def pin(self, step: int) -> None:
+        if step <= self.model.step and (version := self.held(step)):
+            self._pinned = version
+
+    def recall(self, step: int) -> Version | None:
+        """The parameters after a committed step, if this peer holds them or can replay them."""
+        if step > self.model.step:
+            return None
+        if not self.held(step):
+            # A replay needs a whole model's memory, so everything else makes way.
+            self.model.settle()
+            self._pinned = self._spare = self._preview = None
+            if past := self._history.model_at(step):
+                self._pinned = Version(step, past.state_hash(), past.parameters)
+        return self.held(step)
+
+    def preview(self, work: Work, slices: Sequence[Blob]) -> None:
+        if self._previewed(work):
+            return
+        model, spare = self.model, self._spare
+        self._spare = self._preview = None
+        out = spare.parameters if spare and spare is not self._pinned else np.empty_like(model.parameters)
+        codec = Codec(len(out), len(slices), self._precision)
+        preview = model.preview(codec, [blob.data for blob in slices], work.radius, out)
+        self._spare = Version(model.step + 1, preview.state_hash, out)
+        self._preview = work.digests, work.radius, preview
+
+    def apply(self, work: Work, slices: Sequence[Blob | None]) -> bool:
+        """False if a slice is neither given nor intact on disk."""
+        model, last = self.model, self.current
+        if preview := self._previewed(work):
+            model.adopt(preview)
+            state_hash, self._spare = preview.state_hash, last
+        else:
+            if self._pinned is last:
+                self._pinned = last._replace(parameters=last.parameters.copy())
+            if (applied := self._history.advance(model, work, slices)) is None:
+                return False
+            state_hash = applied
+            if self._preview:
+                self._spare = None
+        self.current, self._preview = Version(model.step, state_hash, model.parameters), None
+        if self._pinned and self._pinned.step < model.step - PINNED_STEPS:
+            self._pinned = None
+        return True
+
+    def _previewed(self, work: Work) -> Preview | None:
+        return (
+            self._preview[2] if self._preview and self._preview[:2] == (work.digests, work.radius) else None
+        )

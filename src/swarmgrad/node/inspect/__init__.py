@@ -1,0 +1,1 @@
+"""Reading a peer's folder without running the peer."""

@@ -1,0 +1,115 @@
+"""What a peer's folder ought to hold, by its own event log, and whether its files are whole."""
+
+from collections.abc import Callable, Iterator
+from contextlib import closing, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.errors import Invalid
+from swarmgrad.node.events import EventLog, parse_events
+from swarmgrad.node.home import Home
+from swarmgrad.node.storage.packs import Packs, check_packs
+from swarmgrad.node.storage.records import cast_suspicion
+from swarmgrad.node.storage.store import DATABASE, Store
+from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
+from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.types.blocks import require
+from swarmgrad.protocol.types.run import Run
+
+_MILESTONES = ("started", "resumed", "loaded", "applied", "replayed", "diverged", "finished", "repaired")
+
+
+class Milestone(msgspec.Struct, gc=False):
+    """An event that is logged only once what it reports is on disk."""
+
+    event: str
+    step: int = 0
+    height: int = 0
+    state_hash: str = ""
+
+
+def milestones(home: Home) -> Iterator[Milestone]:
+    for path in (home.events_file.with_suffix(".jsonl.1"), home.events_file):
+        with suppress(FileNotFoundError):
+            for event in parse_events(path.read_bytes()):
+                if event.get("event") in _MILESTONES:
+                    try:
+                        yield msgspec.convert(event, Milestone)
+                    except msgspec.ValidationError as error:
+                        raise Invalid(f"{path} has an altered line: {error}") from error
+
+
+@dataclass
+class Duty:
+    """What the peer has had on its present disk, and so must still have unless it pruned it."""
+
+    aggregates: set[int] = field(default_factory=set)
+    checkpoints: set[int] = field(default_factory=set)
+    hashes: dict[int, str] = field(default_factory=dict)
+    """The state hash that it logged for each step."""
+
+
+def duty_of(log: list[Milestone], step_at: Callable[[int], int]) -> Duty:
+    """`step_at` gives the number of steps that were committed at a height."""
+    duty, reached = Duty(), 0
+    for entry in log:
+        if entry.event in ("applied", "replayed"):
+            duty.aggregates.add(entry.step)
+            # A checkpoint is written while the next step is under way.
+            duty.checkpoints.add(entry.step - 1)
+            duty.hashes[entry.step] = entry.state_hash
+            reached = max(reached, entry.step)
+        elif entry.event == "loaded":
+            duty.checkpoints.add(entry.step)
+        elif entry.event == "diverged":
+            duty.hashes.clear()
+        elif entry.event == "repaired" or (entry.event == "started" and step_at(entry.height) < reached):
+            # After a repair, or with an old or empty disk, a peer does not fetch again what it can skip.
+            duty, reached = Duty(hashes=duty.hashes), 0
+    return duty
+
+
+def pruned_through(home: Home, run: Run) -> int:
+    """The first step of the oldest checkpoint, if pruning explains what is missing before it. Otherwise 0."""
+    with closing(Store(home.path, readonly=True)) as store:
+        checkpoints, aggregates, size = store.packs("checkpoint"), store.packs("aggregate"), store.size()
+    if not checkpoints or not aggregates or checkpoints[0][0] > aggregates[-1][0] - LIMITATION_BLOCKS:
+        return 0
+    oldest, oldest_bytes = stripes.first_step(run, checkpoints[0][0]), checkpoints[0][1]
+    if aggregates[0][0] > oldest:
+        return oldest
+    # Older aggregates are left only if pruning was interrupted, and it starts only on a full store.
+    settings = home.settings()
+    before = size + 3 * oldest_bytes + (run.rules.checkpoint_steps + 2) * aggregates[-1][1]
+    return oldest if not settings.archive and before > settings.disk_bytes else 0
+
+
+def _held_shards(home: Home, run: Run) -> dict[Path, bool]:
+    """Each data shard that is here, and whether it is right."""
+    paths = {home.shards / shard.hex(): shard for shard in run.task.shards}
+    return {path: digest(path.read_bytes()) == shard for path, shard in paths.items() if path.exists()}
+
+
+def check_files(home: Home, run: Run) -> int:
+    """Hash every byte of every pack and data shard, and return how many files that was."""
+    shards = _held_shards(home, run)
+    for path, right in shards.items():
+        require(right, f"{path} is damaged")
+    return len(shards) + check_packs(home.packs)
+
+
+def repair(home: Home, run: Run) -> int:
+    """Drop what is damaged, and log that the history has gaps. The peer fetches again what it needs."""
+    with home.locked():
+        wrong = [path for path, right in _held_shards(home, run).items() if not right]
+        for path in wrong:
+            path.unlink()
+        home.packs.mkdir(exist_ok=True)
+        cast_suspicion(home.path / DATABASE)
+        count = len(wrong) + sum(mend() for _, mend in Packs(home.packs, readonly=False).menders())
+        with closing(EventLog(home.events_file)) as log:
+            log.write("repaired", {"files": count})
+    return count

@@ -1,0 +1,182 @@
+"""Checks a peer's folder from genesis, trusting nothing in it. Any fault raises `Invalid`."""
+
+from contextlib import closing
+from dataclasses import dataclass, field
+from itertools import islice
+
+import msgspec
+
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.compute.checkpoints import Checkpoint, Cutter
+from swarmgrad.node.compute.history import PROMISES, SNAPSHOT, commits
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect import holdings
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.retrial import Ban, retry
+from swarmgrad.numeric.model import Model
+from swarmgrad.protocol.jobs import Promises
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Work, parse, require
+
+
+@dataclass
+class Report:
+    name: str
+    run_id: bytes
+    blocks: int = 0
+    steps: int = 0
+    files: int = 0
+    replayed: list[int] = field(default_factory=list)
+    """The steps whose state hash was recomputed from their aggregate."""
+    checkpoints: list[int] = field(default_factory=list)
+    bans: list[Ban] = field(default_factory=list)
+    obstacle: str = ""
+    """Why the initial parameters could not be computed here."""
+
+
+def verify(home: Home) -> Report:
+    # The log is read before the store is opened, so a running peer can only have more than it claims.
+    log = list(holdings.milestones(home))
+    with closing(Reader(home)) as reader:
+        return _Verification(reader, log).run()
+
+
+class _Verification:
+    def __init__(self, reader: Reader, log: list[holdings.Milestone]) -> None:
+        self._reader, self._log, self._run, self._store = reader, log, reader.run, reader.store
+        self._report = Report(reader.run.name, reader.run_id)
+        self._step_at = [0]
+        self._hashes = {0: reader.run.calibration.initial_digest}
+        self._manifests = {0: reader.run.checkpoint}
+        self._duty = holdings.Duty()
+        self._cutter = Cutter(reader.run)
+        self._pruned = 0
+
+    def run(self) -> Report:
+        view = self._check_ledger()
+        self._check_log(view.state)
+        self._report.files = holdings.check_files(self._reader.home, self._run)
+        self._replay(view)
+        return self._report
+
+    def _check_ledger(self) -> View:
+        store, report, view = self._store, self._report, self._reader.genesis()
+        founders = self._run.founders
+        require(len({member.bls_key for member in founders}) == len(founders), "two founders share a key")
+        for peer, member in enumerate(founders):
+            proved = view.verifier.verify_possession(member.key, member.bls_key, member.bls_proof)
+            require(proved, f"founder {peer} has no proof of its key")
+        snapshot = parse(msgspec.msgpack.Decoder(State), data) if (data := store.get(SNAPSHOT)) else None
+        promises = parse(msgspec.msgpack.Decoder(Promises), data) if (data := store.get(PROMISES)) else None
+        report.blocks = store.height()
+        self._require_height(max(snapshot.height if snapshot else 0, promises.height - 1 if promises else 0))
+
+        for commit in islice(commits(store), report.blocks):
+            try:
+                block, view = ledger.accept(view, commit)
+            except Invalid as error:
+                raise Invalid(f"block {view.height} is not valid: {error}") from error
+            agreed = self._hashes.setdefault(block.hashed_step, block.state_hash) == block.state_hash
+            require(agreed, f"block {block.height} publishes a second hash for step {block.hashed_step}")
+            if block.checkpoint:
+                self._manifests[block.hashed_step] = block.checkpoint
+            if snapshot and snapshot.height == block.height:
+                require(snapshot == view.state, "the stored snapshot is not the state that the blocks imply")
+            self._step_at.append(block.step)
+            report.bans += [Ban(news, block.height) for news in view.news if news.event == "banned"]
+        report.steps = view.state.step
+        return view
+
+    def _require_height(self, height: int) -> None:
+        last = self._report.blocks
+        require(
+            0 <= height <= last, f"the ledger ends at block {last}, but this peer has saved block {height}"
+        )
+
+    def _check_log(self, state: State) -> None:
+        for entry in self._log:
+            self._require_height(entry.height)
+            require(
+                entry.step <= state.step,
+                f"the ledger ends at step {state.step}, but events.jsonl has reached step {entry.step}",
+            )
+            if entry.event == "finished":
+                require(entry.step <= state.hashed_step, "the ledger has lost the block that ended the run")
+        self._duty = holdings.duty_of(self._log, self._step_at.__getitem__)
+        for step, published in self._hashes.items():
+            self._compare_with_log(step, published)
+
+    def _compare_with_log(self, step: int, state_hash: bytes) -> None:
+        logged = self._duty.hashes.get(step, state_hash.hex())
+        require(logged == state_hash.hex(), f"events.jsonl has the wrong state hash for step {step}")
+
+    def _replay(self, view: View) -> None:
+        """One pass, which takes up the next held checkpoint wherever the aggregates break off."""
+        bans: dict[int | None, list[Ban]] = {}
+        for ban in self._report.bans:
+            bans.setdefault(ban.needs_step, []).append(ban)
+        model = self._initial()
+        for block in islice(self._reader.history.blocks(1), self._report.blocks):
+            if block.work:
+                for ban in bans.pop(block.step - 1, ()):
+                    retry(ban, self._reader, view, model)
+                model = self._checkpoint(self._step(model, block.step, block.work), block.step)
+        for step, remaining in bans.items():
+            for ban in remaining:
+                retry(ban, self._reader, view, model if model and model.step == step else None)
+
+    def _initial(self) -> Model | None:
+        # Only a bit-reproducible task has no tolerance, and only its peers store no initial parameters.
+        if self._duty.checkpoints and self._run.calibration.suspend_gap > 0:
+            require(self._store.packs("initial"), "the pack with the initial parameters is missing")
+        try:
+            model = self._reader.history.checkpoint(0)
+        except UserError as error:
+            self._report.obstacle = str(error)
+            return None
+        if model:
+            require(model.state_hash() == self._hashes[0], "the initial parameters are not the run's")
+        return model
+
+    def _step(self, model: Model | None, step: int, work: Work) -> Model | None:
+        state_hash = self._reader.history.advance(model, work) if model else None
+        if state_hash is None:
+            if step in self._duty.aggregates and not all(map(self._store.has, work.digests)):
+                require(self._was_pruned(step), f"the aggregate of step {step} is missing")
+            return None
+        published = self._hashes.get(step, state_hash)
+        require(state_hash == published, f"replaying step {step} does not give its published state hash")
+        self._compare_with_log(step, state_hash)
+        self._report.replayed.append(step)
+        return model
+
+    def _checkpoint(self, model: Model | None, step: int) -> Model | None:
+        if model:
+            self._cutter.take(model)
+        if not ledger.checkpoint_is_due(self._run, step):
+            return model
+        if model:
+            name = self._cutter.manifest(step).digest
+            published = self._manifests.get(step, name)
+            require(name == published, f"replaying step {step} does not give its published checkpoint")
+            held = not Checkpoint(self._store, self._run, step, name).missing()
+        elif step in self._manifests:
+            model = self._reader.history.checkpoint(step)
+            held = model is not None
+            if model:
+                require(model.state_hash() == self._hashes[step], f"checkpoint {step} has another state hash")
+        else:
+            return None
+        if held:
+            self._report.checkpoints.append(step)
+        elif step in self._duty.checkpoints:
+            require(self._was_pruned(step + 1), f"the checkpoint of step {step} is missing")
+        return model
+
+    def _was_pruned(self, step: int) -> bool:
+        """Looks again before it says no, because a running peer prunes while it is being checked."""
+        if step > self._pruned:
+            self._pruned = holdings.pruned_through(self._reader.home, self._run)
+        return step <= self._pruned

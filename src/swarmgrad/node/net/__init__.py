@@ -1,0 +1,1 @@
+"""The link layer: encrypted TCP connections between peers."""

@@ -1,0 +1,72 @@
+"""What links that this peer did not ask for may cost it: processor time, memory and sockets.
+
+A caller is still being greeted. A visitor has been greeted, and is neither wanted nor a member.
+"""
+
+from collections.abc import Callable, Mapping
+
+from swarmgrad.node.net.frames import Farewell
+from swarmgrad.node.net.link import Link
+from swarmgrad.node.net.turnstile import Turnstile
+
+MAX_VISITORS = 256
+MAX_VISITOR_BYTES = 256 * 2**20
+"""Queued for all visitors together, on top of room for sixteen of the blob at hand. Their keys are free."""
+MAX_UNASKED_BYTES = 64 * 2**20
+"""Half received on all the links that we do not want, on top of room for four of the largest blobs."""
+CALLER_SHARE, VISITOR_SHARE, DISTANT_MEMBER_SHARE = 0.2, 0.2, 0.4
+"""Of one processor, for each kind of link that we have not asked for."""
+
+_SERVING_S_PER_BYTE = 2e-9
+"""To read, check, encrypt and send a blob. It happens on other threads, or after the request was metered."""
+
+
+class Crowd:
+    def __init__(
+        self,
+        links: Mapping[bytes, Link],
+        is_wanted: Callable[[bytes], bool],
+        is_member: Callable[[bytes], bool],
+        limits: Callable[[bytes], tuple[int, int]],
+    ) -> None:
+        """`links` is the transport's own table, oldest first."""
+        self._links, self._is_wanted, self._is_member, self._limits = links, is_wanted, is_member, limits
+        self._caller_turns, self._visitor_turns = Turnstile(CALLER_SHARE), Turnstile(VISITOR_SHARE)
+        self._member_turns = Turnstile(DISTANT_MEMBER_SHARE)
+
+    def is_visitor(self, key: bytes) -> bool:
+        return not self._is_wanted(key) and not self._is_member(key)
+
+    def turnstile(self, link: Link) -> Turnstile:
+        if not link.up:
+            return self._caller_turns
+        return self._member_turns if self._is_member(link.key) else self._visitor_turns
+
+    def served(self, link: Link, blob_bytes: int) -> None:
+        self.turnstile(link).charge(blob_bytes * _SERVING_S_PER_BYTE)
+
+    def opened(self, link: Link) -> None:
+        """A large message has begun to arrive. If there is no room, those that hold the most go."""
+        if link.wanted:
+            return
+        held = {other: other.inbox.open_bytes for other in self._links.values() if other.inbox.unfinished}
+        unasked = sorted((other for other in held if not other.wanted), key=held.__getitem__)
+        room = MAX_UNASKED_BYTES + 4 * max(self._limits(other.key)[1] for other in (link, *unasked))
+        for other in unasked:
+            room -= held[other]
+            if room < 0:
+                other.dismiss(Farewell.CROWDED)
+
+    def make_room_for_visitor(self) -> None:
+        if len(self._links) >= MAX_VISITORS:
+            visitors = [link for key, link in self._links.items() if self.is_visitor(key)]
+            for link in visitors[: max(0, len(visitors) + 1 - MAX_VISITORS)]:
+                link.dismiss(Farewell.CROWDED)
+
+    def shed_visitor(self, blob_bytes: int, drop: Callable[[bytes], None]) -> None:
+        """Drop the visitor with the longest queue, if all their queues together are over the limit."""
+        queued = {
+            key: sum(link.outbox.queued_bytes) for key, link in self._links.items() if self.is_visitor(key)
+        }
+        if sum(queued.values()) > MAX_VISITOR_BYTES + 16 * blob_bytes:
+            drop(max(queued, key=queued.__getitem__))

@@ -1,0 +1,250 @@
+"""How messages are cut into records and put together again. No I/O and no cryptography.
+
+A record is either a batch of frames, which carry small messages whole and announce large ones, or
+the next piece of the large message that is open in one lane. docs/wire.md has the layout.
+"""
+
+import struct
+from collections import deque
+from collections.abc import Callable
+from enum import IntEnum
+
+from blake3 import blake3
+from msgspec import Struct
+
+from swarmgrad.crypto.hashing import Blob, Buffer
+from swarmgrad.errors import Invalid
+from swarmgrad.node.memory import uninitialised
+from swarmgrad.node.net.noise import TAG_BYTES
+
+
+class Lane(IntEnum):
+    """Messages keep their order within a lane. An earlier lane overtakes a later one, even mid-blob."""
+
+    CONTROL = 0
+    STEP = 1
+    BACKGROUND = 2
+
+
+class Signal(IntEnum):
+    """Frames that the two ends of a link address to each other."""
+
+    ACCEPT = 3
+    CLOSE = 4
+    WANT = 5
+
+
+class Farewell(IntEnum):
+    """Why a link is closed on purpose. A number, so that no stranger's text reaches a log."""
+
+    LEAVING = 0
+    DUPLICATE = 1
+    REFUSED = 2
+    CROWDED = 3
+    UNWANTED = 4
+
+
+FAREWELLS: dict[int, str] = {
+    Farewell.LEAVING: "the peer is shutting down",
+    Farewell.DUPLICATE: "the peer is already linked to us",
+    Farewell.REFUSED: "the peer refuses us for now",
+    Farewell.CROWDED: "the peer has no room for us now",
+    Farewell.UNWANTED: "neither side needs the link",
+}
+
+BATCH = len(Lane)
+"""The channel of a batch. A piece's channel is its lane."""
+MAX_PIECE_BYTES = 256 * 1024
+MAX_FRAMES = 256
+PREFIX = struct.Struct(">I")
+"""A record's channel in the top byte, and the size of its plaintext in the rest."""
+
+_WHOLE, _OPEN, _CANCEL = range(3)
+_SIGNALS = frozenset(Signal)
+_FRAME = struct.Struct(">BBII")
+_NO_BLOB = 0xFFFFFFFF
+_INLINE_BYTES = 32 * 1024
+"""Up to this size, copying a message into a batch is cheaper than giving it records of its own."""
+
+MAX_RECORD_BYTES = MAX_PIECE_BYTES + _INLINE_BYTES + MAX_FRAMES * _FRAME.size
+
+
+def record_size(data: memoryview) -> int:
+    """The size of the record that `data` begins with, or of its prefix if that is still incomplete."""
+    if len(data) < PREFIX.size:
+        return PREFIX.size
+    size: int = PREFIX.unpack_from(data)[0] & 0xFFFFFF
+    if size > MAX_RECORD_BYTES:
+        raise Invalid("a record is too large")
+    return PREFIX.size + size + TAG_BYTES
+
+
+class _Outgoing(Struct, gc=False):
+    header: bytes
+    data: Buffer
+    blob_size: int
+    """As announced, which tells an empty blob from none."""
+    size: int
+    expires: int | None
+    unsent: list[memoryview] | None = None
+    """What is left of the header and the blob, once the message has been announced."""
+
+
+class Outbox:
+    """What one link has yet to send. It refers to blobs and does not copy them."""
+
+    def __init__(self) -> None:
+        self.queues: list[deque[_Outgoing]] = [deque() for _ in Lane]
+        self.queued_bytes = [0 for _ in Lane]
+        self._signals: dict[tuple[int, int], int] = {}
+
+    def put(self, lane: int, header: bytes, blob: Blob | None, expires: int | None) -> None:
+        data = blob.data if blob else b""
+        size = len(header) + len(data)
+        self.queues[lane].append(_Outgoing(header, data, len(data) if blob else _NO_BLOB, size, expires))
+        self.queued_bytes[lane] += size
+
+    def signal(self, kind: Signal, value: int) -> None:
+        """Replaces an unsent signal of the same kind, so they cannot pile up."""
+        self._signals[kind, 0] = value
+
+    def expire(self, below: int) -> None:
+        for lane, queue in enumerate(self.queues):
+            if not queue:
+                continue
+            kept = deque(message for message in queue if message.expires is None or message.expires >= below)
+            if queue[0].unsent and not (kept and kept[0] is queue[0]):
+                self._signals[_CANCEL, lane] = 0
+            self.queues[lane] = kept
+            self.queued_bytes[lane] = sum(message.size for message in kept)
+
+    def first_lane(self) -> int | None:
+        """The most urgent lane that has something to send."""
+        # Unrolled, and without the names of `Lane`, since this runs several times for each message.
+        control, step, background = self.queues
+        return 0 if control or self._signals else 1 if step else 2 if background else None
+
+    def take(self, piece_bytes: int, last_lane: int) -> list[tuple[int, Buffer]]:
+        """The next records as (channel, plaintext): all signals, then about `piece_bytes` of messages."""
+        records: list[tuple[int, Buffer]] = []
+        batch: list[Buffer] = []
+        if self._signals:
+            batch += (_FRAME.pack(*which, value, 0) for which, value in self._signals.items())
+            self._signals.clear()
+        room, frames = piece_bytes, len(batch)
+        for lane in range(last_lane + 1):
+            queue = self.queues[lane]
+            while queue and room > 0 and frames < MAX_FRAMES:
+                message = queue[0]
+                header, data = message.header, message.data
+                frames += 1
+                if message.size <= _INLINE_BYTES:
+                    batch += _FRAME.pack(_WHOLE, lane, len(header), message.blob_size), header, data
+                    room -= message.size
+                else:
+                    if message.unsent is None:
+                        batch.append(_FRAME.pack(_OPEN, lane, len(header), message.blob_size))
+                        message.unsent = [memoryview(part) for part in (header, data) if part]
+                    if batch:
+                        records.append((BATCH, b"".join(batch)))
+                        batch = []
+                    piece, rest = message.unsent[0][:piece_bytes], message.unsent[0][piece_bytes:]
+                    message.unsent[:1] = [rest] if rest else []
+                    records.append((lane, piece))
+                    room -= len(piece)
+                if not message.unsent:
+                    self.queued_bytes[lane] -= queue.popleft().size
+        if batch:
+            records.append((BATCH, b"".join(batch)))
+        return records
+
+
+class _Incoming:
+    def __init__(self, header_size: int, blob_size: int) -> None:
+        try:
+            self.header = uninitialised(header_size)
+            self.blob = None if blob_size == _NO_BLOB else uninitialised(blob_size)
+        except MemoryError:
+            raise Invalid("a message does not fit in memory") from None
+        self.unfilled = [part for part in (self.header, self.blob) if part]
+        self.size = sum(map(len, self.unfilled))
+        self.hasher = blake3()
+
+
+class Inbox:
+    """Parses one link's records. Raises `Invalid` at the first broken rule, before allocating."""
+
+    def __init__(
+        self,
+        limits: Callable[[], tuple[int, int]],
+        on_message: Callable[[bytes, Blob | None], None],
+        on_signal: Callable[[Signal, int], None],
+        on_open: Callable[[], None],
+    ) -> None:
+        self._limits = limits
+        self._on_message = on_message
+        self._on_signal = on_signal
+        self._on_open = on_open
+        self.unfinished: dict[int, _Incoming] = {}
+
+    @property
+    def open_bytes(self) -> int:
+        return sum(message.size for message in self.unfinished.values())
+
+    def read_batch(self, batch: bytes) -> int:
+        """Returns the number of frames."""
+        offset = frames = 0
+        while offset < len(batch):
+            frames += 1
+            if frames > MAX_FRAMES or offset + _FRAME.size > len(batch):
+                raise Invalid("a batch is malformed")
+            kind, lane, header_size, blob_size = _FRAME.unpack_from(batch, offset)
+            offset += _FRAME.size
+            if kind == _WHOLE:
+                middle = offset + header_size
+                end = offset + self._admit(lane, header_size, blob_size)
+                if end > len(batch):
+                    raise Invalid("a message runs past its batch")
+                blob = None if blob_size == _NO_BLOB else Blob.of(batch[middle:end])
+                self._on_message(batch[offset:middle], blob)
+                offset = end
+            elif kind == _OPEN and self._admit(lane, header_size, blob_size) > _INLINE_BYTES:
+                self.unfinished[lane] = _Incoming(header_size, blob_size)
+                self._on_open()
+            elif kind == _CANCEL and lane in self.unfinished:
+                del self.unfinished[lane]
+            elif kind in _SIGNALS:
+                self._on_signal(Signal(kind), header_size)
+            else:
+                raise Invalid("a frame is unknown or out of place")
+        return frames
+
+    def read_piece(self, lane: int, size: int, fill: Callable[[memoryview], None]) -> None:
+        """Have `fill` write the lane's next `size` bytes to where they belong."""
+        message = self.unfinished.get(lane)
+        if message is None or not 0 < size <= len(message.unfilled[0]):
+            raise Invalid("a piece belongs to no message")
+        piece, rest = message.unfilled[0][:size], message.unfilled[0][size:]
+        fill(piece)
+        if message.blob and len(message.unfilled) == 1:
+            message.hasher.update(piece)
+        message.unfilled[:1] = [rest] if rest else []
+        if not message.unfilled:
+            del self.unfinished[lane]
+            blob = None if message.blob is None else Blob(message.hasher.digest(), message.blob.toreadonly())
+            self._on_message(bytes(message.header), blob)
+
+    def _admit(self, lane: int, header_size: int, blob_size: int) -> int:
+        """Check that a message may begin, and return its size."""
+        if lane >= BATCH or lane in self.unfinished:
+            raise Invalid("a message is in the wrong lane")
+        max_header, max_blob = self._limits()
+        if blob_size == _NO_BLOB:
+            blob_size = 0
+        if header_size > max_header or blob_size > max_blob:
+            raise Invalid("a message is over the size limit")
+        # Blobs travel in two lanes, so an honest sender never comes to this.
+        room = len(Lane) * max_header + 2 * max_blob
+        if self.unfinished and self.open_bytes + header_size + blob_size > room:
+            raise Invalid("the open messages together are over the size limit")
+        return header_size + blob_size

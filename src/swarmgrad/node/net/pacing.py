@@ -1,0 +1,91 @@
+"""Rate limits, and the order in which links may use the upload."""
+
+import asyncio
+import time
+from collections import OrderedDict
+from typing import Protocol
+
+from swarmgrad.node.net.frames import MAX_PIECE_BYTES, Lane, Outbox
+
+TIMER_S = 0.001
+"""The event loop's resolution. A shorter wait would spin."""
+
+_BYTES_PER_ITERATION = 4 * 2**20
+_TURN_S = 0.005
+_CATCH_UP_S = 0.1
+
+
+class Pace:
+    """A token bucket that may go into debt, kept as the time at which the debt is paid."""
+
+    def __init__(self, per_s: float) -> None:
+        self._per_s = per_s
+        self._paid_at = 0.0
+
+    def spend(self, amount: float) -> None:
+        self._paid_at += amount / self._per_s
+
+    def wait_s(self, burst_s: float) -> float:
+        """Seconds of debt, or of credit if negative. Credit beyond `burst_s` is forfeited."""
+        now = time.monotonic()
+        if self._paid_at < now - burst_s:
+            self._paid_at = now - burst_s
+        return self._paid_at - now
+
+
+def turn_bytes(bytes_per_s: float | None) -> int:
+    """A few milliseconds' worth. A power of two, because BLAKE3 is fastest on aligned pieces."""
+    if bytes_per_s is None:
+        return MAX_PIECE_BYTES
+    return min(MAX_PIECE_BYTES, 1 << max(12, int(bytes_per_s * _TURN_S).bit_length() - 1))
+
+
+class Sender(Protocol):
+    outbox: Outbox
+    writable: bool
+
+    def write_some(self, max_piece_bytes: int, last_lane: int) -> None: ...
+
+
+class Uplink:
+    """Gives links turns at writing: the most urgent lane first, and round robin within a lane."""
+
+    def __init__(self, bytes_per_s: float | None) -> None:
+        self.sent_bytes = 0
+        self._pace = None if bytes_per_s is None else Pace(bytes_per_s)
+        self._turn_bytes = turn_bytes(bytes_per_s)
+        self._waiting: list[OrderedDict[Sender, None]] = [OrderedDict() for _ in Lane]
+        self._scheduled = False
+
+    def request_turn(self, sender: Sender) -> None:
+        lane = sender.outbox.first_lane()
+        if lane is None or not sender.writable:
+            return
+        self._waiting[lane][sender] = None
+        if not self._scheduled:
+            self._scheduled = True
+            asyncio.get_running_loop().call_soon(self._give_turns, TIMER_S)
+
+    def count(self, size: int) -> None:
+        self.sent_bytes += size
+        if self._pace:
+            self._pace.spend(size)
+
+    def _give_turns(self, burst_s: float) -> None:
+        # Idle time earns next to no credit, but time lost to a late timer is made up.
+        loop = asyncio.get_running_loop()
+        yield_at = self.sent_bytes + _BYTES_PER_ITERATION
+        control, step, background = self._waiting
+        while control or step or background:
+            lane = 0 if control else 1 if step else 2
+            if self._pace and (wait_s := self._pace.wait_s(burst_s)) > 0:
+                loop.call_later(max(wait_s, TIMER_S), self._give_turns, _CATCH_UP_S)
+                return
+            if self.sent_bytes >= yield_at:
+                loop.call_soon(self._give_turns, burst_s)
+                return
+            sender, _ = self._waiting[lane].popitem(last=False)
+            # Under a cap, bulk data that rode along would delay other links' urgent messages.
+            sender.write_some(self._turn_bytes, lane if self._pace else Lane.BACKGROUND)
+            self.request_turn(sender)
+        self._scheduled = False

@@ -1,0 +1,294 @@
+"""Authenticated, encrypted links to the peers that the protocol asks for. docs/wire.md has the rules."""
+
+import asyncio
+import errno
+import random
+import time
+from collections import Counter
+from collections.abc import Callable, Mapping
+from typing import Protocol
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.errors import UserError
+from swarmgrad.node.memory import uninitialised
+from swarmgrad.node.net.crowd import Crowd
+from swarmgrad.node.net.dialer import Dialer, describe
+from swarmgrad.node.net.frames import Farewell, Lane, Signal
+from swarmgrad.node.net.greeting import Credentials
+from swarmgrad.node.net.link import FRAME_BURST_S, FRAMES_PER_S, SCRATCH_BYTES, Hub, Link
+from swarmgrad.node.net.pacing import Pace, Uplink
+
+__all__ = ["Handler", "Lane", "Shaper", "Transport"]
+
+TICK_S = 1.0
+REFUSAL_S = 4.0
+MAX_HANDSHAKES = 256
+MAX_QUEUED_MESSAGES = 16384
+MAX_QUEUED_BYTES = 64 * 2**20
+"""For each lane of each link, on top of room for four of the largest blobs."""
+
+_DEFERENCE_S = 0.25
+"""The higher key dials this much later, which spares most pairs a second handshake.
+A peer without links does not: it has probably just restarted, and the others have backed off."""
+_LINK_COST = 500
+"""A new link counts as this many frames, so that reconnecting is no way to flood."""
+_LINGER_S = 1.0
+
+
+class Handler(Protocol):
+    """Called from the event loop, never from inside a call to the transport, except for `limits`."""
+
+    def link_up(self, key: bytes) -> None: ...
+
+    def link_down(self, key: bytes) -> None:
+        """Messages to or from `key` may have been lost. They are lost in no other way."""
+
+    def dial_failed(self, key: bytes, reason: str) -> None: ...
+
+    def received(self, key: bytes, header: bytes, blob: Blob | None) -> None: ...
+
+    def limits(self, key: bytes) -> tuple[int, int]:
+        """The largest header and the largest blob that `key` may send."""
+
+    def is_member(self, key: bytes) -> bool: ...
+
+
+class Shaper(Protocol):
+    """Stands between the links and their sockets."""
+
+    upload_bytes_per_s: float | None
+
+    def wrap(self, link: Link) -> asyncio.BaseProtocol: ...
+
+    def reaches(self, key: bytes) -> bool: ...
+
+
+class Transport:
+    def __init__(
+        self,
+        identity: Identity,
+        run_id: bytes,
+        handler: Handler,
+        upload_bytes_per_s: float | None = None,
+        shaper: Shaper | None = None,
+    ) -> None:
+        caps = [cap for cap in (upload_bytes_per_s, shaper.upload_bytes_per_s if shaper else None) if cap]
+        self._key = identity.key
+        self._handler = handler
+        self._shaper = shaper
+        self._uplink = Uplink(min(caps, default=None))
+        self._wanted: dict[bytes, str] = {}
+        self._links: dict[bytes, Link] = {}
+        self._crowd = Crowd(self._links, lambda key: key in self._wanted, handler.is_member, handler.limits)
+        self._hub = Hub(
+            Credentials(identity, run_id),
+            self._uplink,
+            uninitialised(SCRATCH_BYTES),
+            self._greeted,
+            self._closed,
+            handler.limits,
+            self._received,
+            self._crowd.turnstile,
+            self._crowd.opened,
+        )
+        self._dialer = Dialer(self._hub, self._wrap, handler.dial_failed)
+        self._callers: dict[Link, None] = {}
+        """Incoming connections that are still being greeted, oldest first."""
+        self._frame_paces: dict[bytes, Pace] = {}
+        self._refused_until: dict[bytes, float] = {}
+        self._servers: list[asyncio.Server] = []
+        self._ticker: asyncio.TimerHandle | None = None
+        self._closing = False
+
+    @property
+    def sent_bytes(self) -> int:
+        """All that was handed to TCP, handshakes and keepalives included."""
+        return self._uplink.sent_bytes
+
+    @property
+    def links(self) -> int:
+        return len(self._links)
+
+    async def listen(self, host: str, port: int) -> int:
+        """Returns the port, which the system chooses if `port` is 0."""
+        if not 0 <= port < 65536:
+            raise UserError(f"there is no port {port}: choose one up to 65535")
+        try:
+            server = await asyncio.get_running_loop().create_server(self._answer, host, port, backlog=1024)
+        except (OSError, UnicodeError) as error:
+            if isinstance(error, OSError) and error.errno == errno.EADDRINUSE:
+                raise UserError(f"port {port} is in use: choose another, or stop what uses it") from error
+            raise UserError(f"cannot listen on {host}:{port} ({describe(error)}): change it") from error
+        self._servers.append(server)
+        self._keep_ticking()
+        return int(server.sockets[0].getsockname()[1])
+
+    def want(self, peers: Mapping[bytes, str]) -> None:
+        """Keep links to `peers`, and dial those that have a `host:port`. Replaces the last set."""
+        if peers == self._wanted or self._closing:
+            return
+        self._keep_ticking()
+        before, self._wanted = self._wanted, dict(peers)
+        for key in {key for key, _ in before.items() ^ self._wanted.items()}:
+            if link := self._links.get(key):
+                link.set_wanted(key in peers)
+            else:
+                self._redial(key)
+
+    def send(
+        self,
+        key: bytes,
+        header: bytes,
+        blob: Blob | None = None,
+        lane: Lane = Lane.CONTROL,
+        expires: int | None = None,
+    ) -> bool:
+        """Queue a message. False if there is no link or that lane's queue is full."""
+        link = self._links.get(key)
+        if link is None:
+            return False
+        queued, size = link.outbox.queued_bytes[lane], len(blob.data) if blob else 0
+        if queued > MAX_QUEUED_BYTES and queued - MAX_QUEUED_BYTES > 3 * max(
+            size, self._handler.limits(key)[1]
+        ):
+            return False
+        if len(link.outbox.queues[lane]) >= MAX_QUEUED_MESSAGES:
+            return False
+        link.outbox.put(lane, header, blob, expires)
+        self._uplink.request_turn(link)
+        if not link.wanted:
+            self._crowd.served(link, size)
+            # Adding up every queue for each small answer would itself be a way to flood.
+            if link.outbox.queued_bytes[lane] >> 20 > queued >> 20 and self._crowd.is_visitor(key):
+                self._crowd.shed_visitor(size, self.drop)
+        return True
+
+    def expire(self, below: int) -> None:
+        """Drop the queued and half-sent messages whose `expires` is under `below`."""
+        for link in self._links.values():
+            if any(link.outbox.queues):
+                link.outbox.expire(below)
+                self._uplink.request_turn(link)
+
+    def drop(self, key: bytes) -> None:
+        """Close the link to `key`, and neither dial nor accept it for a few seconds."""
+        self._refused_until[key] = time.monotonic() + REFUSAL_S
+        if link := self._links.pop(key, None):
+            link.dismiss(Farewell.REFUSED)
+            asyncio.get_running_loop().call_soon(self._report_down, key)
+        self._redial(key)
+
+    async def close(self) -> None:
+        """Give queued messages a moment to leave, then hang up. The handler hears nothing more."""
+        self._closing = True
+        for server in self._servers:
+            server.close()
+        for key in self._wanted:
+            self._dialer.stop(key)
+        for link in list(self._callers):
+            link.close("we are shutting down")
+        await _linger(lambda: all(link.outbox.first_lane() is None for link in self._links.values()))
+        # The other side closes first. If we did, with input unread, TCP would discard our last output.
+        for link in self._links.values():
+            link.signal(Signal.CLOSE, Farewell.LEAVING)
+        await _linger(lambda: not self._links)
+        for link in list(self._links.values()):
+            link.close("we are shutting down")
+        if self._ticker:
+            self._ticker.cancel()
+        await asyncio.sleep(0)
+
+    def _wrap(self, link: Link) -> asyncio.BaseProtocol:
+        return self._shaper.wrap(link) if self._shaper else link
+
+    def _answer(self) -> asyncio.BaseProtocol:
+        if len(self._callers) >= MAX_HANDSHAKES:
+            # The oldest caller of the busiest host goes, and one that knows the run goes last.
+            hosts = Counter(caller.host for caller in self._callers)
+            victim = max(self._callers, key=lambda caller: (hosts[caller.host], not caller.greeting.knocked))
+            victim.close("too many handshakes are unfinished")
+        link = Link(self._hub)
+        self._callers[link] = None
+        return self._wrap(link)
+
+    def _greeted(self, link: Link) -> None:
+        key = link.key
+        self._callers.pop(link, None)
+        if self._shaper and not self._shaper.reaches(key):
+            link.close("the peer cannot be reached")
+            return
+        pace = self._frame_paces.setdefault(key, Pace(FRAMES_PER_S))
+        if pace.wait_s(FRAME_BURST_S) > 0 or self._refusal_s(key) or key == self._key or self._closing:
+            link.dismiss(Farewell.REFUSED)
+            return
+        if not link.dialled and self._is_duplicate(link):
+            link.dismiss(Farewell.DUPLICATE)
+            return
+        if stale := self._links.get(key):
+            stale.close("the peer has linked again")
+        if self._crowd.is_visitor(key):
+            self._crowd.make_room_for_visitor()
+        if self._refusal_s(key):  # The handler has just dropped it.
+            link.dismiss(Farewell.REFUSED)
+            return
+        pace.spend(_LINK_COST)
+        self._links[key] = link
+        link.start(pace)
+        link.set_wanted(key in self._wanted)
+        self._dialer.stop(key)
+        self._handler.link_up(key)
+
+    def _is_duplicate(self, caller: Link) -> bool:
+        """When two dials cross, both ends must keep the same one, before either carries a message."""
+        remote = caller.greeting.remote
+        if current := self._links.get(caller.key):
+            known = current.greeting.remote
+            return known.static == remote.static and known.serial > remote.serial
+        ours = self._dialer.attempt(caller.key)
+        return ours is not None and ours.greeting.remote.static == remote.static and self._key < caller.key
+
+    def _received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
+        if not self._closing:
+            self._handler.received(key, header, blob)
+
+    def _closed(self, link: Link) -> None:
+        self._callers.pop(link, None)
+        self._dialer.closed(link)
+        if self._links.get(link.key) is link:
+            del self._links[link.key]
+            self._redial(link.key, pause_s=random.uniform(0.02, 0.1))
+            self._report_down(link.key)
+
+    def _report_down(self, key: bytes) -> None:
+        if not self._closing:
+            self._handler.link_down(key)
+
+    def _redial(self, key: bytes, pause_s: float = 0.0) -> None:
+        self._dialer.stop(key)
+        if (address := self._wanted.get(key)) and key != self._key and not self._closing:
+            deference_s = _DEFERENCE_S if self._key > key and self._links else 0.0
+            self._dialer.start(key, address, pause_s + deference_s + self._refusal_s(key))
+
+    def _refusal_s(self, key: bytes) -> float:
+        return max(0.0, self._refused_until.get(key, 0.0) - time.monotonic())
+
+    def _keep_ticking(self) -> None:
+        if self._ticker is None:
+            self._ticker = asyncio.get_running_loop().call_later(TICK_S, self._tick)
+
+    def _tick(self) -> None:
+        self._ticker = None
+        self._keep_ticking()
+        for link in [*self._callers, *self._dialer.attempts(), *self._links.values()]:
+            link.tick()
+        self._refused_until = {key: end for key, end in self._refused_until.items() if self._refusal_s(key)}
+        for key in self._frame_paces.keys() - self._links.keys():
+            if self._frame_paces[key].wait_s(FRAME_BURST_S) < -FRAME_BURST_S / 2:
+                del self._frame_paces[key]
+
+
+async def _linger(done: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + _LINGER_S
+    while not done() and time.monotonic() < deadline:
+        await asyncio.sleep(0.005)

@@ -1,0 +1,53 @@
+"""A bound on the processor time of links that this peer did not ask for, however many they are."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable
+
+from swarmgrad.node.net.pacing import TIMER_S, Pace
+
+_BURST_S = 1.0
+
+
+class Turnstile:
+    """Lets a group of links have `share` of a processor between them, one record at a time and in turn."""
+
+    def __init__(self, share: float) -> None:
+        self._pace = Pace(share)
+        self._waiting: deque[Callable[[], None]] = deque()
+        self._has_turn = self._scheduled = False
+
+    def admits(self) -> bool:
+        has_turn, self._has_turn = self._has_turn, False
+        return has_turn or (not self._waiting and self._pace.wait_s(_BURST_S) <= 0)
+
+    def charge(self, seconds: float) -> None:
+        self._pace.spend(seconds)
+
+    def meter(self, work: Callable[[], None]) -> None:
+        start = time.thread_time()
+        try:
+            work()
+        finally:
+            self.charge(time.thread_time() - start)
+
+    def wait(self, resume: Callable[[], None]) -> None:
+        self._waiting.append(resume)
+        self._schedule()
+
+    def _schedule(self) -> None:
+        if self._waiting and not self._scheduled:
+            self._scheduled = True
+            asyncio.get_running_loop().call_later(max(self._pace.wait_s(_BURST_S), TIMER_S), self._give_turns)
+
+    def _give_turns(self) -> None:
+        try:
+            for _ in range(len(self._waiting)):
+                if self._pace.wait_s(_BURST_S) > 0:
+                    break
+                self._has_turn = True
+                self._waiting.popleft()()
+        finally:
+            self._has_turn = self._scheduled = False
+            self._schedule()

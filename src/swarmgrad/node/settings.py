@@ -1,0 +1,45 @@
+"""A volunteer's own choices, as settings.json holds them."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from swarmgrad.protocol.types.run import Address
+
+FORMAT = 1
+
+Network = Literal["machine", "private", "internet"]
+"""Where a run's members are: on one machine's loopback, in a private network, or anywhere."""
+
+
+class Contact(Struct, frozen=True):
+    key: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    address: Address
+
+
+class Pass(Struct, frozen=True):
+    """A one-time key, and the inviter's signature on it."""
+
+    seed: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    grant: bytes
+
+
+class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    format: int = FORMAT
+    listen: str = ""
+    """`host:port` to accept links on, or empty to only dial out."""
+    address: str = ""
+    """`host:port` at which others can reach this peer, or empty behind NAT."""
+    network: Network | None = None
+    """By default, the network of the first founder that can be dialled."""
+    contacts: tuple[Contact, ...] = ()
+    invitation: Pass | None = None
+    threads: Annotated[int, Meta(ge=1)] = 1
+    device: str = "cpu"
+    upload_mbit: Annotated[float, Meta(gt=0)] | None = None
+    disk_bytes: Annotated[int, Meta(ge=0)] = 4 << 30
+    """History beyond what the protocol needs is kept until the store is this large."""
+    archive: bool = False
+    evaluate: bool = True
+    stop_at: Annotated[int, Meta(ge=1)] | None = None
+    """By default, the run's last step."""

@@ -1,0 +1,1 @@
+"""Founding a run and joining one."""

@@ -1,0 +1,66 @@
+"""A newcomer's first call: getting the run file, which its digest proves, from any contact."""
+
+import asyncio
+import secrets
+from collections.abc import Sequence
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.errors import UserError
+from swarmgrad.node.net.transport import Transport
+from swarmgrad.node.settings import Contact
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Want
+
+MAX_RUN_BYTES = 16 << 20
+PATIENCE_SECONDS = 20.0
+
+
+class _Caller:
+    def __init__(self, run_id: bytes, contacts: Sequence[Contact]) -> None:
+        self._run_id, self._contacts = run_id, contacts
+        # A key of its own keeps this call from displacing the link of a peer that is running.
+        self.transport = Transport(Identity(secrets.token_bytes(32)), run_id, self)
+        self.answer: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
+        self.failures: dict[bytes, str] = {}
+
+    def link_up(self, key: bytes) -> None:
+        self.failures[key] = "a contact answers, but does not send the run file"
+        self.transport.send(key, encode(Want(self._run_id)))
+
+    def link_down(self, key: bytes) -> None:
+        pass
+
+    def dial_failed(self, key: bytes, reason: str) -> None:
+        self.failures[key] = reason
+        hopeless = all("wrong version" in self.failures.get(contact.key, "") for contact in self._contacts)
+        if hopeless and not self.answer.done():
+            self.answer.set_result(None)
+
+    def received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
+        if blob and blob.digest == self._run_id and not self.answer.done():
+            self.answer.set_result(bytes(blob.data))
+
+    def limits(self, key: bytes) -> tuple[int, int]:
+        return MAX_MESSAGE_BYTES, MAX_RUN_BYTES
+
+    def is_member(self, key: bytes) -> bool:
+        return True
+
+
+async def fetch_run(run_id: bytes, contacts: Sequence[Contact], seconds: float = PATIENCE_SECONDS) -> bytes:
+    caller = _Caller(run_id, contacts)
+    caller.transport.want({contact.key: contact.address for contact in contacts})
+    try:
+        await asyncio.wait([caller.answer], timeout=seconds)
+    finally:
+        await caller.transport.close()
+    if caller.answer.done() and (data := caller.answer.result()):
+        return data
+    reasons = list(caller.failures.values())
+    if outdated := [reason for reason in reasons if "wrong version" in reason]:
+        raise UserError(outdated[0])
+    raise UserError(
+        f"no contact in the invitation can be reached ({'; '.join(reasons) or 'nothing answers'}): "
+        "try again once one is running, or have a member renew it with `swarmgrad invite --renew`"
+    )

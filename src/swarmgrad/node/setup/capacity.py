@@ -1,0 +1,70 @@
+"""Whether a machine has room for a run. These are lower bounds: a task's activations come on top."""
+
+import shutil
+from contextlib import suppress
+from math import ceil
+from pathlib import Path
+
+import psutil
+
+from swarmgrad.errors import UserError
+from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
+from swarmgrad.protocol.types.run import Run
+from swarmgrad.tasks.shards import MAX_SHARD_BYTES
+
+WORKING_BYTES_PER_FLOAT = 16
+"""Beside the state: the next parameters, a gradient, an audit's, and the quantized slices in flight."""
+LOCAL_STEPS_BYTES_PER_FLOAT = 12
+
+
+def amount(size: float) -> str:
+    return f"{size / 1e9:.1f} GB" if size >= 1e9 else f"{ceil(size / 1e6)} MB"
+
+
+def _state_bytes(run: Run) -> int:
+    """The parameters, and four bytes of the optimizer's for each trainable one."""
+    return 4 * (run.calibration.floats + run.calibration.trainable)
+
+
+def memory_needed(run: Run) -> int:
+    working = WORKING_BYTES_PER_FLOAT + LOCAL_STEPS_BYTES_PER_FLOAT * (run.task.local_steps > 1)
+    return _state_bytes(run) + working * run.calibration.floats
+
+
+def history_needed(run: Run) -> int:
+    """The initial parameters, and the checkpoints and aggregates that pruning must spare."""
+    floats, interval = run.calibration.floats, run.rules.checkpoint_steps
+    steps = min(run.steps, LIMITATION_BLOCKS + 2 * interval)
+    checkpoints = min(run.steps // interval, steps // interval + 1)
+    return 4 * floats + checkpoints * _state_bytes(run) + steps * floats * run.precision.slice_bits // 8
+
+
+def store_budget(run: Run, disk_bytes: int) -> int:
+    """What history may take, so that it and the data shards, which get as much, fit in `disk_bytes`."""
+    return max(disk_bytes - len(run.task.shards) * MAX_SHARD_BYTES, disk_bytes // 2)
+
+
+def free_memory() -> int:
+    """A container or a systemd unit may allow less than the machine has."""
+    limits = [psutil.virtual_memory().available]
+    with suppress(OSError):
+        group = Path(Path("/proc/self/cgroup").read_text().rpartition(":")[2].strip().lstrip("/"))
+        for folder in (group, *group.parents):
+            with suppress(OSError, ValueError):
+                limits.append(int(("/sys/fs/cgroup" / folder / "memory.max").read_text()))
+    return min(limits)
+
+
+def check_room(run: Run, home: Path) -> None:
+    if (free := free_memory()) < (needed := memory_needed(run)):
+        raise UserError(
+            f"this run needs at least {amount(needed)} of memory and {amount(free)} is free: "
+            "close other programs, or use a larger machine"
+        )
+    existing = next(folder for folder in (home.resolve(), *home.resolve().parents) if folder.exists())
+    held = sum(path.stat().st_size for path in home.glob("packs/*.pack"))
+    if (free := shutil.disk_usage(existing).free + held) < (needed := history_needed(run)):
+        raise UserError(
+            f"this run needs at least {amount(needed)} of disk and {home} has room for {amount(free)}: "
+            "free some space, or choose another --home"
+        )

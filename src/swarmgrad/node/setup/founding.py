@@ -1,0 +1,90 @@
+"""Making a run: measure the task, and write the file that every peer will hold."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from msgspec.structs import asdict, replace
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import UserError
+from swarmgrad.node.compute import checkpoints
+from swarmgrad.node.home import Home
+from swarmgrad.node.setup import capacity
+from swarmgrad.node.storage.files import sync_directory
+from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.types.run import FORMAT, Member, Rules, Run, TaskSpec
+from swarmgrad.tasks.base import Machine
+from swarmgrad.tasks.calibrate import calibrate
+from swarmgrad.tasks.local_steps import require_smooth
+from swarmgrad.tasks.registry import least_floats, load_task
+from swarmgrad.tasks.twin import Twin
+
+
+@dataclass(frozen=True)
+class Charter:
+    """What the founder chooses."""
+
+    name: str
+    seed: int
+    steps: int
+    task: TaskSpec
+    optimizer: OptimizerSpec
+    precision: Precision = field(default_factory=Precision)
+    rules: Rules = field(default_factory=Rules)
+
+
+def check_choices(optimizer: Mapping[str, object], precision: Precision, rules: Rules) -> None:
+    """Raise ValueError at a value that has the right type, but that no run could hold or use."""
+    for title, table in ("optimizer", optimizer), ("rules", asdict(rules)):
+        for key, value in table.items():
+            if isinstance(value, int | float) and not abs(value) < 1 << 63:
+                raise ValueError(f"{title}.{key} is {value}: give a smaller number")
+    try:
+        Codec(1, 1, precision)
+    except (ValueError, OverflowError) as error:
+        raise ValueError(f"fix [precision]: {error}") from error
+
+
+def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[Run, list[Blob]]:
+    """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored."""
+    _check_memory(least_floats(charter.task))
+    spec = replace(charter.task, local_rate=charter.optimizer.learning_rate)
+    task = load_task(spec, Machine(Shelf(shards).path))
+    initial = task.initial()
+    _check_memory(len(initial))
+    twin = None if spec.name == "synthetic" else Twin(spec, shards)
+    calibration = calibrate(task, charter.seed, initial=initial, twin=twin)
+    if spec.local_steps > 1:
+        require_smooth(calibration)
+    if spec.shards:
+        # Until others have fetched them these are the only copies, and the run can never take other ones.
+        sync_directory(shards, (shards / shard.hex() for shard in spec.shards))
+    blobs = checkpoints.initial(initial)
+    run = Run(
+        FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, charter.optimizer,
+        charter.precision, charter.rules, blobs[0].digest, founders[0].key, tuple(founders),
+    )  # fmt: skip
+    return run, [] if task.bit_reproducible else blobs
+
+
+def _check_memory(floats: int) -> None:
+    """Linux would grant the memory, and kill this process or another once it is used."""
+    needed, free = floats * (4 + capacity.WORKING_BYTES_PER_FLOAT), capacity.free_memory()
+    if needed > free:
+        raise UserError(
+            f"this model needs at least {capacity.amount(needed)} of memory and {capacity.amount(free)} is "
+            "free: make it smaller, freeze part of it, or use a larger machine"
+        )
+
+
+def settle(home: Home, run: bytes, initial: Sequence[Blob] = ()) -> None:
+    """Give a new peer its run file and an empty ledger. A ledger that is missing later was therefore lost."""
+    store = Store(home.path)
+    if initial:
+        store.write_pack("initial", 0, initial)
+    store.close()
+    home.save_run(run)

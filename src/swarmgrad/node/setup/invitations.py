@@ -1,0 +1,98 @@
+"""The one string that a volunteer needs: which run, whom to call, and the right to a seat.
+
+    swarmgrad1-<base32 of: msgpack of an Invite | 5 bytes of its digest>
+
+Base32 has no punctuation for a shell or a chat's markup to act on, and survives a change of case.
+"""
+
+import base64
+import binascii
+import re
+import secrets
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.crypto.keys import Identity, Verifier
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.settings import Contact, Network, Pass
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.types.blocks import Digest, encode, parse
+from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.signing import Domain
+
+FORMAT = 1
+MAX_CONTACTS = 4
+_CHECKSUM_BYTES = 5
+_START = re.compile(r"swarmgrad(\d{1,4})-(.*)")
+
+
+class Invite(Struct, frozen=True, array_like=True):
+    run_id: Digest
+    network: Network
+    contacts: Annotated[tuple[tuple[Digest, str], ...], Meta(min_length=1, max_length=MAX_CONTACTS)]
+    """Keys with their addresses."""
+    secret: tuple[Digest, bytes] | None
+    """The fields of a `Pass`, which an open run does without."""
+
+    @property
+    def entry_pass(self) -> Pass | None:
+        return Pass(*self.secret) if self.secret else None
+
+    @property
+    def callees(self) -> tuple[Contact, ...]:
+        return tuple(Contact(key, address[:255]) for key, address in self.contacts)
+
+    def __str__(self) -> str:
+        body = encode(self)
+        return f"swarmgrad{FORMAT}-{base64.b32encode(body + _checksum(body)).decode().rstrip('=').lower()}"
+
+
+def _checksum(body: bytes) -> bytes:
+    return derive("invite", body)[:_CHECKSUM_BYTES]
+
+
+def read_invite(text: str) -> Invite:
+    """Line breaks, quoting marks and whatever else mail and chat add make no difference."""
+    found = _START.search(re.sub(r"[^a-z0-9-]", "", text.lower()))
+    if not found:
+        raise UserError(f"that is not an invitation, which starts with swarmgrad{FORMAT}-: copy all of it")
+    if int(found[1]) != FORMAT:
+        older = "upgrade swarmgrad" if int(found[1]) > FORMAT else "ask for a new one"
+        raise UserError(f"this invitation has version {found[1]} and this swarmgrad reads {FORMAT}: {older}")
+    letters = found[2].replace("-", "")
+    try:
+        data = base64.b32decode(letters + "=" * (-len(letters) % 8), casefold=True)
+        body = data[:-_CHECKSUM_BYTES]
+        if data[-_CHECKSUM_BYTES:] == _checksum(body):
+            return parse(msgspec.msgpack.Decoder(Invite), body)
+    except (binascii.Error, Invalid):
+        pass
+    raise UserError("this invitation is cut short or mistyped: copy all of it again")
+
+
+def new_secret(inviter: Identity, run_id: bytes) -> tuple[bytes, bytes]:
+    seed = secrets.token_bytes(32)
+    return seed, inviter.sign(Domain(run_id).grant(Identity(seed).key))
+
+
+def check_admission(invite: Invite, run: Run) -> None:
+    """What can be known without the ledger, which alone says whether a pass has been used."""
+    if given := invite.entry_pass:
+        message = Domain(invite.run_id).grant(Identity(given.seed).key)
+        if not Verifier().verify(run.inviter, message, given.grant):
+            raise UserError("the run's organizer did not sign this invitation: ask them for one")
+    elif run.rules.admission != "open":
+        raise UserError("this run admits peers by invitation only: ask its organizer for one")
+
+
+def choose_contacts(state: State, me: bytes, my_address: str) -> tuple[tuple[bytes, str], ...]:
+    """The members that are most likely to answer: those seen lately, and of them the longest-serving."""
+    ranked = sorted(range(len(state.members)), key=lambda peer: (peer in state.away, -state.seen[peer]))
+    members = [state.members[peer] for peer in ranked if peer not in state.banned]
+    others = [(member.key, member.address) for member in members if member.address and member.key != me]
+    # My own address may be newer than the ledger's, and I am the one contact that the volunteer knows.
+    mine = [(me, my_address)] if my_address else []
+    return (*mine, *others)[:MAX_CONTACTS]

@@ -1,0 +1,143 @@
+"""The TOML file in which an organizer describes a run."""
+
+import tomllib
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from difflib import get_close_matches
+from pathlib import Path
+from typing import Annotated, Any, Literal, TypeVar, get_args, get_origin
+
+import msgspec
+from msgspec import Meta, Struct, structs
+
+from swarmgrad.errors import UserError
+from swarmgrad.node.setup.founding import Charter, check_choices
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.types.run import Rules
+from swarmgrad.tasks.hf import HfOptions
+from swarmgrad.tasks.registry import LOCAL_STEPS, default_optimizer, prepare_task
+from swarmgrad.tasks.synthetic import SyntheticOptions
+from swarmgrad.tasks.text import TextOptions
+
+TEMPLATE = """\
+name = "our-model"
+steps = 1000
+
+[task]
+name = "text"  # a small transformer from scratch. To fine-tune: name = "hf", model = "distilbert/distilgpt2"
+# Text, JSON Lines or Parquet files, or folders of them, relative to this file.
+# With none, the text task reads Python's language reference.
+data = []
+context = 64  # the length of a window of text
+batch = 16  # windows for each peer and step
+# local_steps = 4  # if sending a gradient takes much longer than computing it
+
+[optimizer]  # what you leave out is chosen to suit the task
+# learning_rate = 3e-3
+# warmup_steps = 50
+
+[rules]
+admission = "invitation"  # or "open", with min_peers = 1: anyone may join, on probation
+min_peers = 2  # training waits until this many peers have joined, you included
+"""
+
+_TASK_OPTIONS: dict[str, type[Struct]] = {"text": TextOptions, "hf": HfOptions, "synthetic": SyntheticOptions}
+Table = TypeVar("Table", bound=Struct)
+
+
+class _Document(Struct, frozen=True):
+    name: Annotated[str, Meta(min_length=1, max_length=100)]
+    steps: Annotated[int, Meta(ge=1, le=1 << 40)]
+    task: dict[str, Any]
+    seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
+    optimizer: dict[str, Any] = {}
+    precision: dict[str, Any] = {}
+    rules: dict[str, Any] = {}
+
+
+class _TaskKeys(Struct, frozen=True):
+    name: str
+    data: list[str] | str = []
+
+
+@dataclass(frozen=True)
+class RunFile:
+    path: Path
+
+    def charter(self, shards: Path) -> Charter:
+        """Check every key first, and only then cut the data into `shards`, which can take long."""
+        document = self._table(self._read(), _Document, "")
+        rules = self._table(document.rules, Rules, "rules")
+        precision = self._table(document.precision, Precision, "precision")
+        self._table(document.optimizer, OptimizerSpec, "optimizer")
+        try:
+            check_choices(document.optimizer, precision, rules)
+        except ValueError as error:
+            raise UserError(f"{self.path}: {error}") from error
+        if rules.admission == "open" and rules.min_peers > 1:
+            # Only voters count, and a newcomer to an open run becomes one by passing audits during training.
+            raise UserError(f"{self.path}: an open run cannot wait for peers on probation: set min_peers = 1")
+        name, options, data = self._task(document.task)
+        spec = prepare_task(name, options, data, shards, document.seed)
+        chosen = structs.asdict(default_optimizer(spec, document.steps)) | document.optimizer
+        optimizer = self._table(chosen, OptimizerSpec, "optimizer")
+        return Charter(document.name, document.seed, document.steps, spec, optimizer, precision, rules)
+
+    def _read(self) -> dict[str, Any]:
+        try:
+            return tomllib.loads(self.path.read_text(encoding="utf-8-sig"))
+        except FileNotFoundError:
+            raise UserError(
+                f"there is no {self.path}: `swarmgrad init --example {self.path}` writes one"
+            ) from None
+        except IsADirectoryError:
+            raise UserError(f"{self.path} is a folder: name the run file, such as run.toml") from None
+        except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
+            raise UserError(f"{self.path} is not TOML in UTF-8 ({error}): fix it") from error
+
+    def _task(self, table: dict[str, Any]) -> tuple[str, dict[str, Any], list[Path]]:
+        own = _TaskKeys.__struct_fields__
+        if "name" not in table:
+            raise UserError(f'{self.path}: [task] has no name: add name = "text", "hf" or "module:factory"')
+        keys = self._table({key: table[key] for key in own if key in table}, _TaskKeys, "task")
+        # Other peers get the options as plain values, so the founder must too.
+        options = msgspec.to_builtins({key: value for key, value in table.items() if key not in own})
+        if kind := _TASK_OPTIONS.get(keys.name):
+            self._check_keys(options, (*own, LOCAL_STEPS, *kind.__struct_fields__), "task")
+        model = options.get("model")
+        if keys.name == "hf" and isinstance(model, str) and model and self._beside(model).is_dir():
+            options["model"] = str(self._beside(model))
+        data = [keys.data] if isinstance(keys.data, str) else keys.data
+        return keys.name, options, [self._beside(name) for name in data]
+
+    def _beside(self, name: str) -> Path:
+        return self.path.parent / Path(name).expanduser()
+
+    def _table(self, table: dict[str, Any], kind: type[Table], title: str) -> Table:
+        self._check_keys(table, kind.__struct_fields__, title)
+        prefix = f"{title}." if title else ""
+        for field in structs.fields(kind):
+            value = table.get(field.name, field.default)
+            if get_origin(field.type) is Literal and value not in get_args(field.type):
+                choices = " or ".join(map(repr, get_args(field.type)))
+                raise UserError(f"{self.path}: {prefix}{field.name} is {value!r}: choose {choices}")
+        try:
+            return msgspec.convert(table, kind)
+        except msgspec.ValidationError as error:
+            raise UserError(f"fix {self.path}: {error}".replace("`$.", f"`{prefix}")) from error
+
+    def _check_keys(self, table: Mapping[str, Any], known: Iterable[str], title: str) -> None:
+        known, place = list(known), f"under [{title}]" if title else "at the top"
+        for key in table:
+            if key not in known:
+                raise UserError(f"{self.path}: there is no key {key!r} {place}: {_advice(key, known)}")
+
+
+def _advice(key: str, known: list[str]) -> str:
+    places = {"at the top": _Document, "under [rules]": Rules, "under [optimizer]": OptimizerSpec}
+    for place, kind in places.items():
+        if key in kind.__struct_fields__:
+            return f"it belongs {place}"
+    if close := get_close_matches(key, known, 1):
+        return f"did you mean {close[0]!r}?"
+    return f"choose from {', '.join(known)}"

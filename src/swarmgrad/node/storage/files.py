@@ -1,0 +1,44 @@
+"""Files that survive a power cut, and folders that one process holds at a time."""
+
+import fcntl
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from swarmgrad.errors import UserError
+
+
+def write_durably(path: Path, data: bytes, mode: int = 0o644) -> None:
+    """After a power cut the file is either as it was or complete."""
+    partial = path.with_name(f".{path.name}.partial")
+    with open(partial, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    partial.replace(path)
+    sync_directory(path.parent)
+
+
+def sync_directory(directory: Path, files: Iterable[Path] = ()) -> None:
+    """Make the contents of `files` survive a power cut, and then the names in `directory`."""
+    for path in (*files, directory):
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+@contextmanager
+def lock_directory(directory: Path, complaint: str) -> Iterator[None]:
+    """Hold `directory` against other processes, or raise `complaint` if one holds it."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise UserError(complaint) from None
+        yield
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,281 @@
+"""The SQLite half of a peer's store: the ledger by height, and small records by name."""
+
+import errno
+import sqlite3
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.storage.files import sync_directory
+
+FORMAT = 1
+RECENT = 1024
+"""A start checks this many records. It checks the rest only if the ledger has shown damage."""
+
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE ledger (height INTEGER PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL);
+CREATE TABLE named (name BLOB PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL) WITHOUT ROWID;
+PRAGMA user_version = {FORMAT};
+COMMIT;
+"""
+_WRITER_SETTINGS = """
+PRAGMA synchronous = FULL;
+PRAGMA fullfsync = ON;
+PRAGMA journal_mode = WAL;
+PRAGMA wal_autocheckpoint = 256;
+PRAGMA journal_size_limit = 2097152;
+"""
+_NO_LOCKS = "vfs=unix-none"
+_SUSPECT = ".suspect"
+_CACHE_KIB = 256
+_LOG_HEADER_BYTES = 32
+_MAX_INTEGER = 2**63 - 1
+_ERRNO_OF = {
+    sqlite3.SQLITE_FULL: errno.ENOSPC,
+    sqlite3.SQLITE_IOERR: errno.EIO,
+    sqlite3.SQLITE_CANTOPEN: errno.EIO,
+    sqlite3.SQLITE_PROTOCOL: errno.EBUSY,
+    sqlite3.SQLITE_BUSY: errno.EBUSY,
+    sqlite3.SQLITE_READONLY: errno.EROFS,
+    sqlite3.SQLITE_PERM: errno.EACCES,
+}
+_RACES = sqlite3.SQLITE_READONLY_RECOVERY, sqlite3.SQLITE_READONLY_CANTINIT
+_RACE_TRIES, _RACE_PAUSE_SECONDS = 200, 0.005
+
+Result = TypeVar("Result")
+
+
+class Records:
+    """Raises `Invalid` for damage, and `OSError` for trouble that may pass, such as a full disk."""
+
+    def __init__(self, path: Path, readonly: bool) -> None:
+        self._path, self._readonly = path, readonly
+        self.suspect = True
+        self._write_lock, self._read_lock = threading.Lock(), threading.Lock()
+        if not readonly:
+            # A process that was killed before its fsync leaves a commit that SQLite reads and never syncs.
+            sync_directory(path.parent, filter(Path.exists, [_beside(path, "-wal")]))
+        with self._plain_errors():
+            self._connect()
+        try:
+            self.created = not readonly and self._prepare()
+            self._read(self._check)
+        except BaseException:
+            self.close()
+            raise
+
+    def append_many(self, first_height: int, records: Iterable[bytes]) -> None:
+        with self._writing() as database:
+            last = _height(database)
+            if not 1 <= first_height <= last + 1:
+                raise ValueError(f"record {first_height} cannot follow record {last}")
+            rows = (_row(height, record) for height, record in enumerate(records, first_height))
+            database.executemany("INSERT OR REPLACE INTO ledger VALUES (?, ?, ?)", rows)
+
+    def height(self) -> int:
+        return self._read(_height)
+
+    def records(self, start: int, limit: int) -> list[bytes]:
+        start = min(max(start, 1), _MAX_INTEGER)
+
+        def select(database: sqlite3.Connection) -> tuple[range, list[Any]]:
+            heights = range(start, min(start + max(limit, 0), _height(database) + 1))
+            query = "SELECT checksum, value FROM ledger WHERE height >= ? ORDER BY height LIMIT ?"
+            return heights, database.execute(query, (start, len(heights))).fetchall()
+
+        heights, rows = self._read(select)
+        if len(rows) != len(heights):
+            raise self._damage(f"{self._path} has lost records after {start}")
+        return [self._checked(height, *row) for height, row in zip(heights, rows, strict=True)]
+
+    def truncate(self, from_height: int) -> None:
+        with self._writing() as database:
+            database.execute("DELETE FROM ledger WHERE height >= ?", (from_height,))
+
+    def put(self, name: str, value: bytes) -> None:
+        with self._writing() as database:
+            database.execute("INSERT OR REPLACE INTO named VALUES (?, ?, ?)", _row(name.encode(), value))
+
+    def get(self, name: str) -> bytes | None:
+        key, query = name.encode(), "SELECT checksum, value FROM named WHERE name = ?"
+        rows = self._read(lambda database: database.execute(query, (key,)).fetchall())
+        return self._checked(key, *rows[0]) if rows else None
+
+    def close(self) -> None:
+        with self._write_lock, self._read_lock:
+            self._reader.close()
+            self._writer.close()
+
+    def _connect(self) -> None:
+        """Two connections, so that a read never waits for a write's fsync."""
+        options, self._unlocked = _untouching(self._path) if self._readonly else ("mode=rwc", [])
+        self._stamps = _stamps(self._unlocked)
+        self._writer, self._reader = (_connection(self._path, options) for _ in range(2))
+
+    def _prepare(self) -> bool:
+        """Lay the database out if it is empty. Returns whether it was."""
+        with self._plain_errors():
+            created = self._format(self._writer) == 0
+            self._writer.executescript(_WRITER_SETTINGS + (_SCHEMA if created else ""))
+        self.suspect = not self._looks_sound()
+        return created
+
+    def _format(self, database: sqlite3.Connection) -> int:
+        found: int = database.execute("PRAGMA user_version").fetchone()[0]
+        if found not in (0, FORMAT):
+            raise UserError(
+                f"{self._path} has format {found} and this swarmgrad reads {FORMAT}: "
+                "upgrade swarmgrad or choose another directory"
+            )
+        return found
+
+    def _check(self, database: sqlite3.Connection) -> None:
+        self._format(database)
+        # A row that has gone has no checksum to fail, so the small table of promises is always checked.
+        scope = "1" if self.suspect else "named"
+        if database.execute(f"PRAGMA quick_check({scope})").fetchall() != [("ok",)]:
+            raise Invalid(f"{self._path} is damaged")
+        database.execute("SELECT height, checksum, value FROM ledger LIMIT 1").fetchall()
+        # Damage to a name would make a saved vote look as if it had never been cast.
+        for row in database.execute("SELECT name, checksum, value FROM named").fetchall():
+            self._checked(*row)
+
+    def _looks_sound(self) -> bool:
+        """The mark is used up. If a crash cuts the full check short, the damage will leave another."""
+        mark = _beside(self._path, _SUSPECT)
+        with suppress(Invalid):
+            if not mark.exists() and (height := self.height()) > RECENT:
+                return bool(self.records(height + 1 - RECENT, RECENT))
+        mark.unlink(missing_ok=True)
+        return False
+
+    def _damage(self, description: str) -> Invalid:
+        if not self._readonly:
+            cast_suspicion(self._path)
+        return Invalid(description)
+
+    def _checked(self, key: object, checksum: object, value: object) -> bytes:
+        if isinstance(key, int | bytes) and isinstance(value, bytes) and _row(key, value)[1] == checksum:
+            return value
+        raise self._damage(f"record {key!r:.40} in {self._path} is damaged")
+
+    def _read(self, query: Callable[[sqlite3.Connection], Result]) -> Result:
+        """A reader without locks gets garbage once a peer has started and written, so it begins again."""
+        with self._read_lock:
+            while True:
+                try:
+                    with self._plain_errors(), self._reader:
+                        self._reader.execute("BEGIN")
+                        result = _outlasting_races(partial(query, self._reader))
+                    if self._is_current():
+                        return result
+                except (Invalid, OSError):
+                    if self._is_current():
+                        raise
+                with self._plain_errors():
+                    outdated = self._reader, self._writer
+                    self._connect()
+                    for connection in outdated:
+                        connection.close()
+
+    def _is_current(self) -> bool:
+        return _stamps(self._unlocked) == self._stamps
+
+    @contextmanager
+    def _writing(self) -> Iterator[sqlite3.Connection]:
+        with self._write_lock, self._plain_errors(), self._writer:
+            self._writer.execute("BEGIN IMMEDIATE")
+            yield self._writer
+
+    @contextmanager
+    def _plain_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.ProgrammingError:
+            raise
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            if primary_code in _ERRNO_OF:
+                raise OSError(_ERRNO_OF[primary_code], str(error), str(self._path)) from error
+            raise self._damage(f"{self._path} is damaged ({str(error)!r:.80})") from error
+
+
+def cast_suspicion(path: Path) -> None:
+    """Have the next start check the whole database."""
+    with suppress(OSError):
+        _beside(path, _SUSPECT).touch()
+
+
+def move_aside(path: Path) -> None:
+    """Keep a damaged database and its log under another name."""
+    number = 1
+    while _beside(path, f".damaged{number}").exists():
+        number += 1
+    # The database goes first. Left behind without its log, it could pass for a sound, older one.
+    for suffix in ("", "-wal", "-shm"):
+        if _beside(path, suffix).exists():
+            _beside(path, suffix).rename(_beside(path, f".damaged{number}{suffix}"))
+
+
+def _beside(path: Path, suffix: str) -> Path:
+    return path.with_name(path.name + suffix)
+
+
+def _untouching(path: Path) -> tuple[str, list[Path]]:
+    """A reader's options, and the files that SQLite then takes no lock on and expects never to change.
+
+    Even with `mode=ro`, SQLite creates and writes a log's index file unless told otherwise.
+    """
+    log = _beside(path, "-wal")
+    # A power cut can leave a log with only its header, on which a reader that may not write spins in vain.
+    if not log.exists() or log.stat().st_size == _LOG_HEADER_BYTES:
+        return "mode=ro&immutable=1", [path]
+    if _beside(path, "-shm").exists():
+        return "mode=ro&readonly_shm=1", []
+    return f"mode=ro&{_NO_LOCKS}", [path, log]
+
+
+def _stamps(paths: list[Path]) -> list[tuple[int, int]]:
+    with suppress(FileNotFoundError):
+        return [(status.st_mtime_ns, status.st_size) for status in map(Path.stat, paths)]
+    return []
+
+
+def _connection(path: Path, options: str) -> sqlite3.Connection:
+    uri = f"{path.resolve().as_uri()}?{options}"
+    connection = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+    try:
+        if _NO_LOCKS in options:
+            connection.execute("PRAGMA locking_mode = EXCLUSIVE")  # Keeps the log's index in memory.
+        _outlasting_races(partial(connection.execute, f"PRAGMA cache_size = -{_CACHE_KIB}"))
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+def _outlasting_races(read: Callable[[], Result]) -> Result:
+    """A reader that may not write the log's index is refused if it meets a writer's change half made."""
+    for _ in range(_RACE_TRIES):
+        try:
+            return read()
+        except sqlite3.OperationalError as error:
+            if getattr(error, "sqlite_errorcode", 0) not in _RACES:
+                raise
+        time.sleep(_RACE_PAUSE_SECONDS)
+    return read()
+
+
+def _height(database: sqlite3.Connection) -> int:
+    return database.execute("SELECT max(height) FROM ledger").fetchone()[0] or 0
+
+
+def _row(key: int | bytes, value: bytes) -> tuple[int | bytes, bytes, bytes]:
+    return key, derive("stored record", key, value), value

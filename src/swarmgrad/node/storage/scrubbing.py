@@ -1,0 +1,47 @@
+"""Looking for damage in a store, so that it heals. Nothing relies on this: every read checks its hash."""
+
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+
+from swarmgrad.errors import Invalid
+from swarmgrad.node.storage.store import Store
+
+SAMPLE_PACKS, SAMPLE_BYTES = 128, 32 << 20
+REST = 3
+"""How many times longer a patrol rests than it works."""
+PAGE = 256
+
+
+class Scrubber:
+    """A start checks only the newest packs, so that it takes no longer with a large store."""
+
+    def __init__(self, store: Store) -> None:
+        self._store, self._unchecked = store, deque(store.menders())
+
+    def sample(self) -> int:
+        """Returns how many packs were damaged. One is reason enough to check them all now."""
+        damaged, room = 0, SAMPLE_BYTES
+        for _ in range(SAMPLE_PACKS):
+            if not self._unchecked or (room := room - self._unchecked[0][0]) < 0:
+                break
+            damaged += self._unchecked.popleft()[1]()
+        while damaged and self._unchecked:
+            damaged += self._unchecked.popleft()[1]()
+        return damaged
+
+    def patrol(self, repaired: Callable[[], None]) -> None:
+        """Check the other packs and the ledger, slowly. The next start fetches a damaged block again."""
+        with suppress(OSError, Invalid):
+            while self._unchecked:
+                if _unhurried(self._unchecked.popleft()[1]):
+                    repaired()
+            for start in range(1, self._store.height() + 1, PAGE):
+                _unhurried(lambda: self._store.records(start, PAGE))  # noqa: B023
+
+
+def _unhurried(work: Callable[[], object]) -> object:
+    start, result = time.monotonic(), work()
+    time.sleep(REST * (time.monotonic() - start))
+    return result

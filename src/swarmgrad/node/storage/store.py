@@ -1,0 +1,134 @@
+"""Everything that a peer keeps on disk: records in SQLite, and tensors in pack files."""
+
+from collections.abc import Callable, Iterable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.storage.files import lock_directory, sync_directory
+from swarmgrad.node.storage.packs import Packs
+from swarmgrad.node.storage.records import Records, move_aside
+
+DATABASE = "ledger.sqlite"
+
+
+class Store:
+    """Blocking calls, safe from several threads.
+
+    A write that raises `OSError` leaves the store consistent and may be repeated. A damaged record
+    raises `Invalid`. A read-only store sees the packs that existed when it was opened.
+    """
+
+    suspect = True
+    """Every record is worth checking: the ledger is short, or has shown damage."""
+
+    def __init__(self, directory: Path, readonly: bool = False) -> None:
+        self._directory = directory
+        self._readonly = readonly
+        database, packs = directory / DATABASE, directory / "packs"
+        with ExitStack() as opened:
+            if readonly:
+                if not database.exists():
+                    raise UserError(f"{directory} holds no ledger: give the directory of a peer")
+                self._records = Records(database, readonly=True)
+            else:
+                _make_directory(packs)
+                # Two processes that shared a store would vote twice and sweep away each other's packs.
+                taken = f"another peer is using {directory}: stop it or choose another directory"
+                opened.enter_context(lock_directory(packs, taken))
+                self._records = _open_or_begin_again(database)
+            opened.callback(self._records.close)
+            self._packs = Packs(packs, readonly)
+            opened.callback(self._packs.delete_spares)
+            self._opened = opened.pop_all()
+        self.suspect, self.created = self._records.suspect, self._records.created
+        """The database was absent, or was damaged and has been moved aside: past votes are unknown."""
+
+    def append(self, height: int, record: bytes) -> None:
+        """Durable on return. Heights count from 1 without gaps, and writing one again replaces it."""
+        self.append_many(height, [record])
+
+    def append_many(self, first_height: int, records: Iterable[bytes]) -> None:
+        """All or nothing, under one fsync."""
+        self._require_writable()
+        self._records.append_many(first_height, records)
+
+    def height(self) -> int:
+        return self._records.height()
+
+    def records(self, start: int, limit: int) -> list[bytes]:
+        return self._records.records(start, limit)
+
+    def truncate(self, from_height: int) -> None:
+        self._require_writable()
+        self._records.truncate(from_height)
+
+    def put(self, name: str, value: bytes) -> None:
+        """Durable on return."""
+        self._require_writable()
+        self._records.put(name, value)
+
+    def get(self, name: str) -> bytes | None:
+        return self._records.get(name)
+
+    def write_pack(self, kind: str, number: int, blobs: Iterable[Blob]) -> None:
+        """After a power cut the pack is whole or absent, and if this returned, whole."""
+        self._require_writable()
+        self._packs.write(kind, number, blobs)
+
+    def read(self, digest: bytes) -> Blob | None:
+        """A verified copy from any pack, or None."""
+        return self._packs.read(digest)
+
+    def has(self, digest: bytes) -> bool:
+        """Whether a pack lists `digest`, other than copies that `read` has found damaged. No I/O."""
+        return self._packs.has(digest)
+
+    def packs(self, kind: str) -> list[tuple[int, int]]:
+        """Each number, ascending, with the bytes of all its packs."""
+        return self._packs.sizes(kind)
+
+    def pack_digests(self, kind: str, number: int) -> list[bytes]:
+        """Each digest once. Those of one pack are in the order written."""
+        return self._packs.digests(kind, number)
+
+    def delete_packs(self, kind: str, below: int) -> None:
+        self._require_writable()
+        self._packs.delete(kind, below)
+
+    def menders(self) -> list[tuple[int, Callable[[], bool]]]:
+        """For each pack, newest first: its size, and a call that drops its damaged blobs, if it has any."""
+        self._require_writable()
+        return self._packs.menders()
+
+    def size(self) -> int:
+        """Bytes on disk."""
+        total = self._packs.size()
+        for path in self._directory.glob(f"{DATABASE}*"):
+            with suppress(FileNotFoundError):
+                total += path.stat().st_size
+        return total
+
+    def close(self) -> None:
+        self._opened.close()
+
+    def _require_writable(self) -> None:
+        if self._readonly:
+            raise PermissionError(f"{self._directory} was opened for reading only")
+
+
+def _make_directory(directory: Path) -> None:
+    """Like `mkdir -p`, but the new names survive a power cut."""
+    if not directory.is_dir():
+        _make_directory(directory.parent)
+        directory.mkdir(exist_ok=True)
+        sync_directory(directory.parent)
+
+
+def _open_or_begin_again(database: Path) -> Records:
+    try:
+        return Records(database, readonly=False)
+    except Invalid:
+        move_aside(database)
+        return Records(database, readonly=False)

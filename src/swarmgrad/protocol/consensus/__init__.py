@@ -1,0 +1,1 @@
+"""Agreement on one block: Tendermint's rounds, votes and timeouts."""

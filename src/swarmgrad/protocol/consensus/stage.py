@@ -1,0 +1,179 @@
+"""What the parts that work on one height have in common."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from typing import Literal
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.effects import Expire
+from swarmgrad.protocol.jobs import ModelState
+from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.types.blocks import Block, Entry, Equivocation, Signed, encode
+from swarmgrad.protocol.types.messages import Message
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.types.statements import Input, Statement
+
+REMEMBERED_PER_SIGNER = 64
+
+Mark = Literal["gradient", "inputs", "tiles", "plan", "slice", "proposal", "prevote", "prepared", "precommit"]
+
+
+def expiry(height: int, *, planned: bool) -> int:
+    """A moment for `Send.expires` and `Expire`: a height before its plan, or after it."""
+    return 2 * height + planned
+
+
+class Stage:
+    def __init__(
+        self, ctx: Context, router: Router, model: ModelState, submit: Callable[[Entry], None]
+    ) -> None:
+        self.ctx, self.router, self.model, self._submit = ctx, router, model, submit
+        self.view = view = ctx.view
+        self.grid, self.height, self.step = view.grid, view.height, view.state.step + 1
+        self.row, self.column = self.grid.place[ctx.me]
+        self.codec = view.codec()
+        self.expiry = expiry(self.height, planned=True)
+        self.scope = ctx.forever.child()
+        self.started = ctx.now
+        self.marks: dict[str, float] = {}
+        """When each part of the step ended, in seconds from the start.
+
+        All are logged, and three also steer waits: "gradient" a round's timeout (`Cell.worked`), "inputs" the
+        waits for audits and messages, and "proposal" the estimate of how long agreement takes.
+        """
+        self.round = 0
+        self.overdue_round = -1
+        """The last round whose leader has kept me waiting."""
+        few = view.state.step == 0 and len(self.grid.voters) < view.run.rules.min_peers
+        finished = view.state.step >= ctx.options.stop_at
+        self.training = not (few or finished)
+        self.owes_redraw = self.training and view.state.redraws > 0 and view.state.idle_blocks > 0
+        """The last block stood in for a redraw. This layout has failed, and no lie here could be vetoed."""
+        rests = [view.leader(round) in view.state.resting for round in range(2)]
+        self.skips_leader = self.training and rests[0] and not rests[1]
+        """The first leader has been failing with its tiles, so we skip its round as gradients are made."""
+        self.settled = finished and view.settled
+        self._outbox: defaultdict[PeerId, list[tuple[Message, Blob | None, int]]] = defaultdict(list)
+        self._for_leader: dict[type[Statement], Signed] = {}
+        self._signed: dict[tuple[object, ...], tuple[Signed, Statement]] = {}
+        self._input_heads: dict[tuple[int, int], bytes] = {}
+        self._remembered: Counter[PeerId] = Counter()
+
+    @property
+    def leader(self) -> PeerId:
+        return self.view.leader(self.round)
+
+    @property
+    def deputy(self) -> PeerId:
+        """The next leader. Votes speak for themselves, so it can certify them for a leader that does not."""
+        return self.view.leader(self.round + 1)
+
+    @property
+    def setbacks(self) -> int:
+        """The rounds that have failed, apart from one that was skipped."""
+        return max(0, self.round - self.skips_leader)
+
+    @property
+    def elapsed(self) -> float:
+        return self.ctx.now - self.started
+
+    @property
+    def exchanging(self) -> float:
+        """The part of `elapsed` that went on messages, and so says how long another one may take."""
+        computing = FULL_EFFORT * self.ctx.pace.typical("gradient", 0)
+        return self.elapsed - min(computing, self.marks.get("inputs", 0))
+
+    @property
+    def doomed(self) -> bool:
+        """Only a new layout can help: one is owed, or too much of a column is known to be gone."""
+        return self.owes_redraw or (bool(self.ctx.down) and self.lacks_a_column(self.ctx.down))
+
+    def lacks_a_column(self, absent: set[PeerId]) -> bool:
+        """Whether some column has no majority left without these peers, so that no step can be audited."""
+        columns = self.grid.column_voters
+        return self.training and any(
+            2 * len(absent.intersection(column)) >= len(column)
+            for column in columns
+            if 2 * len(absent) >= len(column)
+        )
+
+    def model_matches(self, block: Block) -> bool:
+        return (block.state_hash, block.checkpoint) == (self.model.state_hash, self.model.checkpoint)
+
+    def admits(self, inputs: Iterable[Signed], column: int) -> bool:
+        """Whether these are inputs to a column at this step, each with its signer's announced effort.
+
+        Only the digest at an input's end is the signer's to choose, so it needs no decoding.
+        """
+        unusual, usual = self.view.state.efforts, self._input_head(column, FULL_EFFORT)
+        for given in inputs:
+            signer = given.signer
+            head = self._input_head(column, self.view.effort(signer)) if signer in unusual else usual
+            if given.body[:-32] != head:
+                return False
+        return True
+
+    def _input_head(self, column: int, effort: int) -> bytes:
+        if (column, effort) not in self._input_heads:
+            model = self.model.state_hash
+            blank = Input(self.height, self.step, column, self.grid.columns, effort, model, bytes(32))
+            self._input_heads[column, effort] = encode(blank)[:-32]
+        return self._input_heads[column, effort]
+
+    def mark(self, name: Mark) -> None:
+        """Only the first time counts, so a later round does not move a mark."""
+        self.marks.setdefault(name, self.elapsed)
+
+    def post(
+        self, to: Iterable[PeerId], message: Message, blob: Blob | None = None, *, lasting: bool = False
+    ) -> None:
+        """Send now, and again to any of these peers that reconnects within the height."""
+        peers, expires = list(to), expiry(self.height + lasting, planned=False)
+        self.ctx.send(peers, message, blob, expires=expires if blob else None)
+        for peer in peers:
+            self._outbox[peer].append((message, blob, expires))
+
+    def repost(self, peer: PeerId) -> None:
+        for message, blob, expires in self._outbox.get(peer, ()):
+            self.ctx.send([peer], message, blob, expires=expires)
+
+    def stop_uploading_tiles(self) -> None:
+        self.ctx.effects.append(Expire(self.expiry))
+
+    def tell_leader(self, statement: Statement) -> None:
+        """The latest statement of each type is repeated to a leader that is slow or new."""
+        signed = self._for_leader[type(statement)] = self.ctx.sign(statement)
+        self._report(signed, detour=False)
+
+    def retell_leader(self, *, detour: bool) -> None:
+        for signed in self._for_leader.values():
+            self._report(signed, detour=detour)
+
+    def _report(self, signed: Signed, *, detour: bool) -> None:
+        ctx, leader = self.ctx, self.leader
+        if self.training and not self.view.meshed and leader != ctx.me and leader not in ctx.links:
+            detour = detour or not any(map(ctx.has_spoken, self.grid.relays(ctx.me, leader)))
+        self.router.to(leader, signed, detour=detour)
+        if self.overdue_round == self.round and self.deputy != self.leader:
+            self.router.to(self.deputy, signed)
+
+    def verify(self, signed: Signed, statement: Statement) -> None:
+        """Check a signature, and report a second version of anything that may be signed only once."""
+        if statement.slot is None:
+            return self.view.check_signed(signed)
+        key = signed.signer, signed.nonce, type(statement), statement.slot
+        first = self._signed.get(key)
+        if first is None or first[0] != signed:
+            self.view.check_signed(signed)
+            if first and first[1] != statement:
+                self._submit(Equivocation(first[0], signed))
+            if first is None and self._remembered[signed.signer] < REMEMBERED_PER_SIGNER:
+                self._remembered[signed.signer] += 1
+                self._signed[key] = signed, statement
+        return None
+
+    def close(self) -> None:
+        self.scope.close()
+        self._outbox.clear()
+        self._signed.clear()

@@ -1,0 +1,1 @@
+"""Accusations, jury duty and the evidence behind them."""

@@ -1,0 +1,107 @@
+"""My part in accusations: making them, and the jury duty and exhibits that follow from anybody's."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid
+from swarmgrad.numeric.codec import Floats
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.disputes.exhibits import Exhibits
+from swarmgrad.protocol.disputes.juror import Juror, recomputation
+from swarmgrad.protocol.disputes.weighing import weigh
+from swarmgrad.protocol.jobs import SaveBlobs
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.rules import cases, evidence, ledger
+from swarmgrad.protocol.types.blocks import Finding, Signed
+from swarmgrad.protocol.types.statements import Accusation, Charge, Tile, read_as
+
+MAX_PENDING = 8
+
+
+class Court:
+    def __init__(self, ctx: Context, fetcher: Fetcher, on_change: Callable[[], None]) -> None:
+        self._ctx, self._on_change = ctx, on_change
+        self._pending: list[Signed] = []
+        self.exhibits = Exhibits(ctx, fetcher)
+        self.juror = Juror(ctx, self.exhibits, on_change, self._follow_up)
+
+    def examine(
+        self,
+        accusation: Accusation,
+        blobs: list[Blob],
+        if_innocent: Callable[[], None] | None = None,
+        gradient: Floats | None = None,
+    ) -> None:
+        """Check a would-be accusation, and make it only if I could not be wrong about it."""
+        ctx = self._ctx
+
+        def found(finding: Finding) -> None:
+            if finding is not Finding.INNOCENT:
+                ctx.note("suspect", peer=accusation.statement.signer, charge=accusation.charge.name.lower())
+                made = replace(accusation, gross=finding is Finding.GUILTY)
+                # Jurors will come for the exhibits, and a case without them counts against me.
+                for blob in blobs:
+                    ctx.hold(blob, ctx.view.height + 2)
+                ctx.forever.run(SaveBlobs("evidence", ctx.view.height, blobs), lambda _: self.file(made))
+            elif if_innocent:
+                if_innocent()
+
+        weigh(ctx.forever, ctx.view, accusation, blobs, gradient, found, evidence.ACCUSER_MARGIN)
+
+    def file(self, accusation: Accusation) -> None:
+        self.carry(self._ctx.sign(accusation))
+
+    def carry(self, signed: Signed) -> None:
+        """Offer an accusation to every leader until one takes it."""
+        self._pending = [*self._pending[1 - MAX_PENDING :], signed]
+        self._on_change()
+
+    def accusations(self) -> list[Signed]:
+        """Those that the next block could take. The rest wait, for instance until my open case ends."""
+        return [signed for signed in self._pending if self._admissible(signed)]
+
+    def _admissible(self, signed: Signed) -> bool:
+        try:
+            ledger.check_entry(self._ctx.view, signed)
+        except Invalid:
+            return False
+        return True
+
+    def review(self) -> None:
+        """Call after each commit, before its step is applied."""
+        self._pending = [signed for signed in self._pending if self._is_live(signed)]
+        self.exhibits.keep()
+        self.juror.review()
+
+    def _is_live(self, signed: Signed) -> bool:
+        state, made = self._ctx.view.state, read_as(signed, Accusation)
+        limit = cases.CHALLENGE_BLOCKS if made.charge is Charge.WITHHOLDING else cases.LIMITATION_BLOCKS
+        moot = signed.digest in state.cases or made.statement.signer in state.banned
+        return not moot and state.height - made.height < limit
+
+    def _follow_up(self, challenge: Accusation, bundle: Blob) -> None:
+        """The audit that the challenger could not make is now mine."""
+        self.reaudit(challenge.statement, None, bundle, challenge.suspect)
+
+    def reaudit(
+        self, signed: Signed, attestation: Signed | None, bundle: Blob, suspect: int | None = None
+    ) -> None:
+        """Check a tile that has passed its first audit, and then the gradient behind one of its inputs."""
+        ctx, tile = self._ctx, read_as(signed, Tile)
+
+        def check_gradient() -> None:
+            if suspect is not None:
+                part = evidence.split(bundle.data, len(tile.inputs))[suspect]
+                accusation = Accusation(tile.height, Charge.GRADIENT, tile.inputs[suspect])
+
+                def recomputed(gradient: Floats | None) -> None:
+                    if gradient is not None:
+                        self.examine(accusation, [Blob.of(part)], gradient=gradient)
+
+                ctx.forever.run(recomputation(accusation), recomputed)
+
+        self.examine(
+            Accusation(tile.height, Charge.TILE, signed, attestation=attestation), [bundle], check_gradient
+        )

@@ -1,0 +1,130 @@
+"""Getting the bytes behind a case from their holder to its jurors, and onto the disks that keep a ban."""
+
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.jobs import ReadBlobs, SaveBlobs
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.rules import cases, evidence, juries
+from swarmgrad.protocol.rules.state import Case, News
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Charge
+
+SMALL_EVIDENCE_BYTES = 1 << 20
+"""Every peer keeps a ban's exhibits up to this size. Larger ones stay with jurors and archives."""
+SHARING_JURORS = 6
+
+
+def _parties(case: Case) -> list[PeerId]:
+    """Who should have the exhibits: first the one that loses the case without them."""
+    return [case.accused[0]] if case.charge is Charge.WITHHOLDING else [case.accuser, case.accused[0]]
+
+
+class Exhibits:
+    def __init__(self, ctx: Context, fetcher: Fetcher) -> None:
+        self._ctx, self._fetcher = ctx, fetcher
+        self._recording: dict[Scope, Sequence[PeerId]] = {}
+        """Each with the jurors to dial for it."""
+        self._retrying: Scope | None = None
+
+    @property
+    def recording(self) -> bool:
+        """The exhibits of a new ban are still on their way to my disk."""
+        return any(scope.open and scope is not self._retrying for scope in self._recording)
+
+    def links(self) -> set[PeerId]:
+        """Either a holder or a juror may be unable to take calls, and jurors pass exhibits on."""
+        state, me, peers = self._ctx.view.state, self._ctx.me, set[PeerId]()
+        for case in state.cases.values():
+            jurors = juries.called(case)
+            for holder in _parties(case)[: 1 + juries.is_hung(state, case)]:
+                hidden = not state.members[holder].address
+                if me == holder:
+                    peers.update(juror for juror in jurors if hidden or not state.members[juror].address)
+                elif me in jurors:
+                    peers.update([holder, *(jurors[:SHARING_JURORS] if hidden else ())])
+        return peers.union(*(jurors for scope, jurors in self._recording.items() if scope.open))
+
+    def keep(self) -> None:
+        """An accused owner has its inputs only in memory, and the case may wait in line."""
+        ctx = self._ctx
+        for case in ctx.view.state.cases.values():
+            if ctx.me in (case.accuser, *case.accused):
+                for digest, _ in evidence.exhibits(ctx.view, cases.accusation_of(case)):
+                    if blob := ctx.held(digest):
+                        ctx.hold(blob, ctx.view.height + cases.CHALLENGE_BLOCKS)
+
+    def record(self, news: Iterable[News], ended: Callable[[Case, bool], None]) -> None:
+        """Collect the exhibits behind the last block's bans, for `swarmgrad verify`."""
+        ctx = self._ctx
+        for case in cases.behind_bans(news):
+            wanted = evidence.exhibits(ctx.view, cases.accusation_of(case))
+            # Beyond a mesh a slice has dozens of tiles, and a message for each would swamp a wave of bans.
+            few = ctx.view.meshed or len(wanted) == 1
+            if few and sum(size for _, size in wanted) <= SMALL_EVIDENCE_BYTES:
+                self._record(case, (), partial(ended, case))
+            elif self.archiving:
+                # None of my neighbours need have been a juror.
+                self._record(case, self._dialable(case), partial(ended, case))
+
+    def retry(self, case: Case, ended: Callable[[bool], None], relink: Callable[[], None]) -> None:
+        """One more attempt, for which a finished run does not wait."""
+        self._retrying = self._record(case, self._dialable(case), ended, relink)
+
+    def _dialable(self, case: Case) -> list[PeerId]:
+        return [juror for juror in juries.called(case) if self._ctx.view.state.members[juror].address]
+
+    @property
+    def archiving(self) -> bool:
+        return self._ctx.options.archive
+
+    def _record(
+        self,
+        case: Case,
+        dial: Sequence[PeerId],
+        ended: Callable[[bool], None],
+        relink: Callable[[], None] = lambda: None,
+    ) -> Scope:
+        """`ended` learns whether the exhibits are on my disk."""
+        ctx, scope = self._ctx, self._ctx.forever.child()
+
+        def widen() -> None:
+            self._recording[scope] = dial
+            relink()
+
+        def end(saved: bool) -> None:
+            scope.close()
+            ended(saved)
+
+        self._recording = {other: jurors for other, jurors in self._recording.items() if other.open}
+        self._recording[scope], patience = dial[:SHARING_JURORS], 8 * ctx.step_seconds + 10
+        if len(dial) > SHARING_JURORS:
+            # The first may be hostile or down, and a false accuser chooses which jurors it serves.
+            scope.after(patience / 4, widen)
+        scope.after(patience, partial(end, False))
+        self.collect(case, scope, lambda _: end(True), juries.called(case))
+        return scope
+
+    def collect(
+        self, case: Case, scope: Scope, then: Callable[[list[Blob]], None], sources: Sequence[PeerId] = ()
+    ) -> None:
+        wanted = evidence.exhibits(self._ctx.view, cases.accusation_of(case))
+
+        def fetched(blobs: list[Blob]) -> None:
+            if case.charge is Charge.WITHHOLDING:
+                then(blobs)
+            else:
+                scope.run(SaveBlobs("evidence", case.opened, blobs), lambda _: then(blobs))
+
+        def looked(found: list[Blob | None]) -> None:
+            pairs = zip(found, wanted, strict=True)
+            blobs = [blob for blob, (_, size) in pairs if blob and blob.size == size]
+            if len(blobs) == len(wanted):
+                # A liar may name any blob, such as a slice that will be pruned.
+                fetched(blobs)
+            else:
+                self._fetcher.get_all(wanted, scope, fetched, sources or _parties(case))
+
+        scope.run(ReadBlobs([digest for digest, _ in wanted]), looked)

@@ -1,0 +1,1 @@
+"""Getting statements and blobs to and from other peers."""

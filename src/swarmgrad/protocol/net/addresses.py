@@ -1,0 +1,61 @@
+"""Addresses that the ledger does not have yet. A paused swarm cannot record them, so they are gossiped."""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.run import Member, PeerId
+from swarmgrad.protocol.types.statements import Presence
+
+MOVES_PER_HEIGHT = 4
+"""Of one peer, for each height that it names and each that I am at. A move may go over every link."""
+
+
+class Addresses:
+    def __init__(self, ctx: Context) -> None:
+        self._ctx = ctx
+        self._moves: dict[PeerId, list[tuple[Signed, Presence]]] = {}
+        """Each peer's notices at its latest height. The last one counts."""
+        self._taken: Counter[PeerId] = Counter()
+        self._height = ctx.view.height
+
+    def member(self, peer: PeerId) -> Member:
+        member = self._ctx.view.state.members[peer]
+        return replace(member, address=self._moves[peer][-1][1].address) if peer in self._moves else member
+
+    def tell(self, peer: PeerId) -> None:
+        ctx = self._ctx
+        if ctx.me >= 0 and ctx.view.state.members[ctx.me].address != ctx.options.address:
+            ctx.send([peer], ctx.sign(Presence(ctx.view.height, ctx.options.address)))
+        for mover, moves in self._moves.items():
+            if mover != peer:
+                ctx.send([peer], moves[-1][0])
+
+    def hear(self, sender: PeerId, signed: Signed, presence: Presence, *, stalled: bool) -> bool:
+        """Returns whether it was news. A running swarm needs no gossip, as its next block brings the word."""
+        ctx, peer = self._ctx, signed.signer
+        known = [move for move in self._moves.get(peer, ()) if move[1].height >= presence.height]
+        stale = (
+            presence.height <= ctx.view.state.announced.get(peer, 0) or presence.height > ctx.view.height + 1
+        )
+        if stale or peer == ctx.me or MOVES_PER_HEIGHT in (len(known), self._taken[peer]):
+            return False
+        if any(move[0] == signed or move[1].height > presence.height for move in known):
+            return False
+        ctx.view.check_signed(signed)
+        moved = presence.address != self.member(peer).address
+        self._moves[peer] = [*known, (signed, presence)]
+        self._taken[peer] += moved
+        if moved and stalled:
+            ctx.send(sorted(ctx.links - {sender, peer}), signed)
+        return moved
+
+    def sweep(self) -> None:
+        announced = self._ctx.view.state.announced
+        if self._height != self._ctx.view.height:
+            self._taken, self._height = Counter(), self._ctx.view.height
+        self._moves = {
+            p: moves for p, moves in self._moves.items() if moves[-1][1].height > announced.get(p, 0)
+        }

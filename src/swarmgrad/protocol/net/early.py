@@ -1,0 +1,71 @@
+"""Messages that have come before I am ready for their height."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import NOBODY
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Message
+from swarmgrad.protocol.types.run import PeerId
+
+MAX_MESSAGES, MAX_BYTES = 256, MAX_MESSAGE_BYTES
+"""What I keep for one neighbour, besides blobs."""
+MAX_DISTANT_BYTES = MAX_BYTES // 16
+"""For any other member. A block that I have yet to see may have made it my neighbour."""
+
+
+class _Kept(NamedTuple):
+    height: int
+    message: Message
+    blob: Blob | None
+    size: int
+    account: PeerId
+
+
+def blob_room(view: View) -> int:
+    """What a neighbour may send me in two heights: an input, a bundle to audit, a tile and a slice."""
+    codec, row = view.codec(), max(map(len, view.grid.row_members))
+    return 2 * ((1 + row) * codec.size("input") + codec.size("tile") + codec.size("slice"))
+
+
+class Early:
+    def __init__(self) -> None:
+        self._queues: defaultdict[PeerId, list[_Kept]] = defaultdict(list)
+        self._blob_bytes: defaultdict[PeerId, int] = defaultdict(int)
+        """For each neighbour, and under `NOBODY` for all other members together."""
+
+    def keep(
+        self, view: View, sender: PeerId, height: int, message: Message, blob: Blob | None, *, near: bool
+    ) -> None:
+        queue, size, account = self._queues[sender], len(encode(message)), sender if near else NOBODY
+        room = MAX_BYTES if near else MAX_DISTANT_BYTES
+        if len(queue) >= MAX_MESSAGES or size + sum(kept.size for kept in queue) > room:
+            return
+        if blob:
+            if self._blob_bytes[account] + blob.size > blob_room(view) * (1 if near else 2):
+                return
+            self._blob_bytes[account] += blob.size
+        queue.append(_Kept(height, message, blob, size, account))
+
+    def forget(self, sender: PeerId) -> None:
+        for kept in self._queues.pop(sender, ()):
+            self._refund(kept)
+
+    def expire(self, below: int) -> None:
+        for queue in self._queues.values():
+            for kept in queue:
+                if kept.height < below:
+                    self._refund(kept)
+            queue[:] = [kept for kept in queue if kept.height >= below]
+
+    def _refund(self, kept: _Kept) -> None:
+        if kept.blob:
+            self._blob_bytes[kept.account] -= kept.blob.size
+
+    def take(self) -> Iterator[tuple[PeerId, Message, Blob | None]]:
+        queues, self._queues = self._queues, defaultdict(list)
+        self._blob_bytes.clear()
+        return ((sender, kept.message, kept.blob) for sender, queue in queues.items() for kept in queue)

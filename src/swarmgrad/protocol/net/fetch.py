@@ -1,0 +1,222 @@
+"""Pulling blobs by digest from whichever peers have them."""
+
+from collections import Counter, deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from math import inf
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.net.serving import READS_PER_PEER
+from swarmgrad.protocol.types.messages import Want
+from swarmgrad.protocol.types.run import PeerId
+
+PICKY_SWEEPS = 4
+"""Silent peers are asked in only one of so many sweeps."""
+ROUND_TRIP_BYTES = 1 << 18
+"""Added to each size, so that one estimate of seconds for a byte fits small blobs as well as large ones."""
+SLOW_SECONDS_PER_BYTE = 1e-6
+TELLING_BLOBS = 3
+"""Fewer say little of my link: one may be a tiny manifest, or come as fast or as slowly as a liar likes."""
+HEDGES, HEDGE_SECONDS = 2, 1.0
+
+
+@dataclass(eq=False)
+class _Pull:
+    digest: bytes
+    size: range
+    scope: Scope
+    then: Callable[[Blob], None]
+    preferred: Sequence[PeerId]
+    exclusive: bool
+    bulk: bool
+    givers: set[PeerId] | None
+    tried: set[PeerId] = field(default_factory=set)
+    source: PeerId | None = None
+    asked_at: float = 0
+    asked_after: int = 0
+    """The bulk bytes that had come by then."""
+    attempt: int = 0
+    due: float = 0
+    """When its timer fires."""
+    timeouts: int = 0
+    sweeps: int = 0
+
+
+class Fetcher:
+    """Asks one peer at a time, and turns to another at a refusal or a silence. A late answer still counts."""
+
+    def __init__(self, ctx: Context) -> None:
+        self._ctx = ctx
+        self._pulls: dict[bytes, list[_Pull]] = {}
+        self._bulk_bytes = self._bulk_blobs = 0
+        self.asked: set[PeerId] = set()
+        """These may send me blobs even if they are not members."""
+
+    def get(
+        self,
+        digest: bytes,
+        size: int | range,
+        scope: Scope,
+        then: Callable[[Blob], None],
+        preferred: Sequence[PeerId] = (),
+        *,
+        delay: float = 0,
+        exclusive: bool = False,
+        bulk: bool = False,
+        givers: set[PeerId] | None = None,
+    ) -> None:
+        """`delay` lets a blob that is probably on its way arrive. `exclusive` asks only `preferred`.
+
+        `bulk` pulls may fill my link, so each is overdue only once there has been time for them all.
+        Whoever answers is added to `givers`.
+        """
+        sizes = size if isinstance(size, range) else range(size, size + 1)
+        if (blob := self._ctx.held(digest)) and blob.size in sizes:
+            return then(blob)
+        pull = _Pull(digest, sizes, scope, then, preferred, exclusive, bulk, givers)
+        self._pulls.setdefault(digest, []).append(pull)
+        return self._retry(pull, delay)
+
+    def get_all(
+        self,
+        wanted: Sequence[tuple[bytes, int]],
+        scope: Scope,
+        then: Callable[[list[Blob]], None],
+        preferred: Sequence[PeerId],
+    ) -> None:
+        """For blobs that are kept together. Only one is searched for: whoever has that has the rest."""
+        sizes, givers = dict(wanted), set[PeerId]()
+        held = filter(None, map(self._ctx.held, sizes))
+        blobs = {blob.digest: blob for blob in held if blob.size == sizes[blob.digest]}
+        unasked = deque(digest for digest in sizes if digest not in blobs)
+
+        def go_on() -> None:
+            if len(blobs) == len(sizes):
+                then([blobs[digest] for digest, _ in wanted])
+            while unasked and len(sizes) - len(blobs) - len(unasked) < (READS_PER_PEER if givers else 1):
+                digest = unasked.popleft()
+                self.get(digest, sizes[digest], scope, collect, [*sorted(givers), *preferred], givers=givers)
+
+        def collect(blob: Blob) -> None:
+            blobs[blob.digest] = blob
+            go_on()
+
+        go_on()
+
+    def arrived(self, sender: PeerId, blob: Blob) -> None:
+        for pull in self._pulls.pop(blob.digest, ()):
+            pull.attempt = -1  # Cancels its timer.
+            self._bulk_bytes += blob.size * pull.bulk
+            self._bulk_blobs += pull.bulk
+            if pull.source == sender:
+                size = self._bulk_bytes - pull.asked_after if pull.bulk else blob.size
+                seconds_per_byte = (self._ctx.now - pull.asked_at) / (size + ROUND_TRIP_BYTES)
+                self._ctx.pace.record("bulk" if pull.bulk else "fetch", seconds_per_byte)
+                self._ctx.forgive("fetch", sender, struck=pull.timeouts > 0)
+            if pull.bulk:
+                self._hasten()
+            if pull.scope.open and blob.size in pull.size:
+                if pull.givers is not None:
+                    pull.givers.add(sender)
+                pull.then(blob)
+
+    def refused(self, sender: PeerId, digest: bytes | None = None) -> None:
+        """Without a digest, everything that was asked of the sender: its link is gone."""
+        groups = [self._pulls.get(digest, [])] if digest else list(self._pulls.values())
+        for pull in (pull for pulls in groups for pull in pulls if pull.source == sender):
+            self._retry(pull, 0)
+
+    def sweep(self) -> None:
+        live = {digest: [pull for pull in pulls if pull.scope.open] for digest, pulls in self._pulls.items()}
+        self._pulls = {digest: pulls for digest, pulls in live.items() if pulls}
+        self.asked &= self._ctx.links
+
+    def _hasten(self) -> None:
+        """A timeout that was set on a guess gives way to what I know now."""
+        for pull in self._bulk_under_way():
+            if self._ctx.now + (timeout := self._timeout(pull)) < pull.due:
+                self._retry(pull, timeout)
+
+    def _retry(self, pull: _Pull, delay: float) -> None:
+        pull.attempt += 1
+        attempt, pull.due = pull.attempt, self._ctx.now + delay
+
+        def fire() -> None:
+            if pull.attempt == attempt:
+                if pull.source is not None and delay:
+                    if pull.bulk and not self._is_overdue(pull):
+                        return self._retry(pull, delay)
+                    self._ctx.strike("fetch", pull.source)
+                    pull.timeouts += 1
+                self._ask(pull)
+            return None
+
+        pull.scope.after(delay, fire)
+
+    def _choose(self, pull: _Pull) -> PeerId | None:
+        """Asking a silent peer costs a timeout, so the responsive get a few sweeps first."""
+        ctx = self._ctx
+        choices = [peer for peer in pull.preferred if peer in ctx.links and peer not in pull.tried]
+        picky = not pull.exclusive and pull.sweeps % PICKY_SWEEPS != PICKY_SWEEPS - 1
+        if picky:
+            choices = [peer for peer in choices if self._is_responsive(peer) or self._is_untried(peer)]
+        if not choices and not pull.exclusive and len(pull.tried) < len(pull.preferred) + 4:
+            choices = sorted((ctx.member_links if picky else ctx.links) - pull.tried)
+            if picky and any(map(self._is_responsive, ctx.links)):
+                choices = [peer for peer in choices if self._is_responsive(peer)]
+        if picky:
+            choices = [peer for peer in choices if ctx.has_spoken(peer)] or choices
+        busy = Counter(other.source for pulls in self._pulls.values() for other in pulls if other.scope.open)
+        return min(ctx.random.sample(choices, min(3, len(choices))), key=busy.__getitem__, default=None)
+
+    def _is_responsive(self, peer: PeerId) -> bool:
+        return self._ctx.is_lively(peer) and not self._ctx.strikes["fetch", peer]
+
+    def _is_untried(self, peer: PeerId) -> bool:
+        """A peer outside my row and column, such as an accuser, has had no reason to send me anything."""
+        ctx, grid = self._ctx, self._ctx.view.grid
+        distant = ctx.seated and peer in grid.place and peer not in grid.neighbours(ctx.me)
+        return distant and peer not in ctx.view.quiet and not ctx.strikes["fetch", peer]
+
+    def _ask(self, pull: _Pull) -> None:
+        ctx = self._ctx
+        source = pull.source = self._choose(pull)
+        if source is None:
+            pull.tried.clear()
+            pull.sweeps += 1
+            return self._retry(pull, min(2.0, 0.02 * 2 ** min(pull.sweeps, 8)))
+        pull.tried.add(source)
+        pull.asked_at, pull.asked_after = ctx.now, self._bulk_bytes
+        self.asked.add(source)
+        ctx.send([source], Want(pull.digest))
+        return self._retry(pull, self._timeout(pull))
+
+    def _timeout(self, pull: _Pull) -> float:
+        patience = self._patience("bulk" if pull.bulk else "fetch", pull.size[-1])
+        return min(patience, HEDGE_SECONDS if self._is_hedged(pull) else inf) * 1.5 ** min(pull.timeouts, 6)
+
+    def _is_overdue(self, pull: _Pull) -> bool:
+        return self._is_hedged(pull) or self._ctx.now >= pull.asked_at + self.bulk_patience()
+
+    def _is_hedged(self, pull: _Pull) -> bool:
+        """No other blob is coming that would tell a silent source from a slow link, so I risk a duplicate."""
+        early = pull.bulk and pull.timeouts < HEDGES and self._bulk_blobs < TELLING_BLOBS
+        return early and self._bulk_under_way() == [pull]
+
+    def _bulk_under_way(self) -> list[_Pull]:
+        pulls = (pull for pulls in self._pulls.values() for pull in pulls)
+        return [pull for pull in pulls if pull.bulk and pull.scope.open and pull.source is not None]
+
+    def bulk_patience(self) -> float:
+        """Asking a second peer too soon would make a slow link carry everything twice."""
+        return self._patience("bulk", sum(pull.size[-1] for pull in self._bulk_under_way()))
+
+    def _patience(self, kind: str, size: int) -> float:
+        ctx, guess = self._ctx, SLOW_SECONDS_PER_BYTE
+        if kind == "fetch":
+            # A calm swarm fetches nothing, but a tile's inputs take longer to be attested than one to come.
+            attest = ctx.pace.typical("attest", inf)
+            guess = min(guess, attest / (ctx.view.codec().size("input") + ROUND_TRIP_BYTES))
+        seconds_per_byte = ctx.pace.typical(kind, guess, TELLING_BLOBS if kind == "bulk" else 1)
+        return 0.1 + 3 * seconds_per_byte * (size + ROUND_TRIP_BYTES)

@@ -1,0 +1,101 @@
+"""Giving others the blobs and blocks that they ask for, within limits that keep a step from paying for it."""
+
+from collections import Counter
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.effects import Urgency
+from swarmgrad.protocol.jobs import CHUNK_BYTES, ReadBlobs
+from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES
+from swarmgrad.protocol.types.messages import Give, Lack
+from swarmgrad.protocol.types.run import PeerId
+
+REPEATS = 3
+"""How often one peer may have the same blob from me within a minute."""
+READS_PER_PEER = 8
+URGENT_BLOBS = 2
+"""A neighbour spreads its requests, so a step rarely needs more from me. The rest wait for my own work."""
+
+
+class Server:
+    """Answers requests from memory or disk. Old data goes out behind the step's own traffic."""
+
+    def __init__(self, ctx: Context) -> None:
+        self._ctx = ctx
+        self._served: Counter[tuple[PeerId, bytes]] = Counter()
+        self._reading: Counter[PeerId] = Counter()
+        self._since = 0.0
+        self._spent: Counter[PeerId] = Counter()
+        self._urgent: Counter[PeerId] = Counter()
+        self._renewed = -1, 0.0
+        """The height and the time at which the rations were last renewed."""
+
+    def _is_rationed(self, peer: PeerId) -> bool:
+        """A peer that votes is not catching up, unless it has restarted since, which a newer link shows."""
+        view = self._ctx.view
+        if peer not in view.grid.voters or peer in view.quiet:
+            return False
+        # A vote shows in the block after its own.
+        return view.state.seen[peer] > self._ctx.linked.get(peer, 0) + 1
+
+    def _renew(self) -> None:
+        ctx = self._ctx
+        if self._renewed[0] != ctx.view.height or ctx.now > self._renewed[1] + ctx.step_seconds:
+            self._renewed = ctx.view.height, ctx.now
+            self._spent.clear()
+            self._urgent.clear()
+
+    def _has_ration(self, peer: PeerId) -> bool:
+        """A rationed peer needs no more of me than about one aggregate a step."""
+        self._renew()
+        view = self._ctx.view
+        aggregate = view.grid.columns * view.codec().size("slice")
+        return not self._is_rationed(peer) or self._spent[peer] < max(aggregate, CHUNK_BYTES)
+
+    def lane(self, peer: PeerId) -> Urgency:
+        """For one more blob of this step that a neighbour has asked for."""
+        self._renew()
+        self._urgent[peer] += 1
+        return "step" if self._urgent[peer] <= URGENT_BLOBS else "background"
+
+    def allow(self, peer: PeerId, what: bytes) -> bool:
+        if self._ctx.now - self._since > 60:
+            self._served.clear()
+            self._since = self._ctx.now
+        self._served[peer, what] += 1
+        return self._served[peer, what] <= REPEATS
+
+    def allow_page(self, peer: PeerId, start: int) -> bool:
+        """A page of the ledger counts like a blob of the largest size that it may have."""
+        allowed = self._has_ration(peer) and self.allow(peer, b"page" + start.to_bytes(8))
+        self._spent[peer] += allowed * MAX_BLOCK_BYTES
+        return allowed
+
+    def want(self, sender: PeerId, digest: bytes) -> None:
+        ctx = self._ctx
+
+        def answer(blob: Blob | None, *, fresh: bool) -> None:
+            if blob and self._has_ration(sender) and self.allow(sender, digest):
+                self._spent[sender] += blob.size
+                ctx.send([sender], Give(), blob, self.lane(sender) if fresh else "background")
+            else:
+                ctx.send([sender], Lack(digest))
+
+        def read(blobs: list[Blob | None]) -> None:
+            self._reading -= Counter([sender])
+            answer(blobs[0], fresh=False)
+
+        if (blob := ctx.held(digest)) or self._reading[sender] >= READS_PER_PEER:
+            answer(blob, fresh=self._is_neighbour(sender) and digest not in ctx.unhurried)
+        elif not self._has_ration(sender) or (
+            self._served[sender, digest] >= REPEATS and not self.allow(sender, digest)
+        ):
+            answer(None, fresh=False)
+        else:
+            self._reading[sender] += 1
+            ctx.forever.run(ReadBlobs([digest]), read)
+
+    def _is_neighbour(self, peer: PeerId) -> bool:
+        """Any member may dial me, but no step waits for what I send to the others."""
+        ctx, grid = self._ctx, self._ctx.view.grid
+        return peer in grid.place and (ctx.view.meshed or (ctx.seated and peer in grid.neighbours(ctx.me)))

@@ -1,0 +1,239 @@
+"""Ledger rules for accusations, verdicts and punishments."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.rules import evidence, juries
+from swarmgrad.protocol.rules.state import Case, News, State
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Equivocation, Finding, Signed, Verdict, require
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Recipe, Tile, read_as
+
+LIMITATION_BLOCKS = 32
+"""How long after a statement it may be accused. Peers keep at least this many steps of history."""
+CHALLENGE_BLOCKS = 4
+"""A tile's owner keeps its inputs this long, so a challenge must be in an earlier block."""
+TERM_BLOCKS, CHALLENGE_TERM_BLOCKS = 8, 4
+TERMS = 4
+"""A case gets so many panels. Blocks that only redraw the grid are not counted in a term."""
+OVERDUE_BLOCKS = 4
+"""A sound case takes one or two blocks, so a jury that has sat this long suggests a sham."""
+ALERT_BLOCKS = 8
+WARY_BLOCKS = 64
+WATCH_BLOCKS = 8192
+"""A cheat rarely comes alone, so peers audit more for this long after one is found."""
+MAX_VETOES = 6
+
+EQUIVOCATION = "two versions of one message"
+_NAMES = {Charge.GRADIENT: "wrong gradient", Charge.TILE: "wrong tile", Charge.SLICE: "wrong slice"}
+
+
+def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> list[News]:
+    """Open a case. One peer may face several, since otherwise its allies' sham cases would shield it."""
+    accuser, challenge = signed.signer, accusation.charge is Charge.WITHHOLDING
+    require(accuser in view.grid.voters and accuser not in state.banned, "this peer may not accuse")
+    # Going by the accusation's own height stops others from replaying it once the suspension is over.
+    term = state.suspensions.get("challenger" if challenge else "accuser", {}).get(accuser)
+    require(term is None or term.until <= min(accusation.height, state.height), "a suspended accuser")
+    same_kind = (case for case in state.cases.values() if (case.charge is Charge.WITHHOLDING) == challenge)
+    require(all(case.accuser != accuser for case in same_kind), "the accuser has an open case")
+
+    subject, target = evidence.subject_of(accusation), accusation.statement.signer
+    _check_recent(state, subject, CHALLENGE_BLOCKS - 1 if challenge else LIMITATION_BLOCKS)
+    require(target != accuser and target not in state.banned, "nobody to accuse")
+    require(not challenge or target not in state.suspended("owner"), "this owner is suspended already")
+    require(accusation.gross or not _punished(state, target, subject), "this statement has been punished")
+    view.check_signed(signed)
+    accused = evidence.check_form(view, accusation)
+
+    step = state.step if isinstance(subject, Recipe) else subject.step
+    # A charge of poison acts before its trial, if it comes from a peer that has never lost a case.
+    poison = accusation.gross and accusation.charge in (Charge.GRADIENT, Charge.TILE)
+    credible = poison and term is None
+    moot = accusation.charge is Charge.GRADIENT and target in view.benched
+    # Not `view.trusting`: a verdict earlier in this very block may have ended the trust.
+    heeded = credible and view.state.height >= state.wary_until and not moot
+    case = Case(
+        signed, accusation.charge, accusation.gross, accused, step, state.height,
+        credible=credible, heeded=heeded,
+    )  # fmt: skip
+    state.cases[signed.digest] = case
+    if challenge:
+        state.suspend(accuser, "challenger", doubling=False)
+        return []
+    if heeded:
+        # A step that is redone needs no new gradients, so this one block of audits is nearly free.
+        state.alert_until = max(state.alert_until, state.height + 1)
+    return [News("accused", target, _NAMES[accusation.charge], case)]
+
+
+def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> None:
+    """The accused chose these numbers, and they decide what a trial costs each juror."""
+    age = state.height - subject.height
+    require(0 <= age <= limit and age < len(state.recent_columns), "a statement too old to accuse")
+    # Or allies could accuse each other without end after the last step, and the run would never finish.
+    require(not state.idle_blocks or age > state.idle_blocks, "a statement from a time without training")
+    require(state.recent_columns[-1 - age] == subject.columns, "another grid")
+    if not isinstance(subject, Recipe):
+        require(subject.step > 0 and 0 <= state.step + 1 - subject.step <= age, "a step from another time")
+
+
+def _punished(state: State, peer: PeerId, subject: Input | Tile | Recipe) -> bool:
+    return subject.height <= state.judged.get(peer, 0)
+
+
+def justifies_veto(view: View, news: Iterable[News]) -> bool:
+    """Whether a block's new cases are grounds to drop the step at hand and redo it without the accused."""
+    opened = [item.case for item in news if item.event == "accused" and item.case]
+    # An audit often ends just after its step, and a steady liar is then in the step at hand as well.
+    oldest = {Charge.GRADIENT: view.state.step, Charge.TILE: view.state.step + 1}
+    fresh = any(case.heeded and case.step >= oldest[case.charge] for case in opened)
+    return fresh and view.state.vetoes < MAX_VETOES
+
+
+def _ban(state: State, peer: PeerId, reason: str, case: Case | None) -> list[News]:
+    if peer in state.banned:
+        return []
+    state.banned.add(peer)
+    return [News("banned", peer, reason, case)]
+
+
+def equivocate(view: View, state: State, proof: Equivocation) -> list[News]:
+    require(proof.first.signer not in state.banned, "banned already")
+    require(len(view.grid.voters - state.banned) > 1, "the last voter cannot be banned")
+    return _ban(state, evidence.check_equivocation(view, proof), EQUIVOCATION, None)
+
+
+def grounds_for_ban(charge: Charge, finding: Finding, *, gross: bool) -> str:
+    """Why a verdict bans the accused if guilty, and otherwise the accuser. Empty if it bans nobody."""
+    if charge is Charge.WITHHOLDING:
+        return ""
+    if finding is Finding.GUILTY:
+        return _NAMES[charge]
+    return "false accusation" if finding is Finding.INNOCENT and gross else ""
+
+
+def rule(view: View, state: State, verdict: Verdict) -> list[News]:
+    case = state.cases.get(verdict.case)
+    if case is None:
+        raise Invalid("a verdict without an open case")
+    signers = set(bitmap.unpack(verdict.certificate.signers))
+    require(verdict.final == bool(case.panels), "a verdict for another stage of the case")
+    require(
+        signers <= juries.judges(case) and juries.decides(case, signers), "a verdict without enough jurors"
+    )
+    view.check_bls(signers, view.domain.ballot(verdict.case, verdict.finding), verdict.certificate.signature)
+
+    if not verdict.final:
+        state.cases[verdict.case] = replace(case, hearing=verdict.finding, examiners=())
+        return []
+    del state.cases[verdict.case]
+    if case.charge is Charge.WITHHOLDING:
+        return []
+    if verdict.finding is not Finding.INNOCENT:
+        state.juror_debt -= case.sitting
+    grounds = grounds_for_ban(case.charge, verdict.finding, gross=case.gross)
+    if verdict.finding is Finding.GUILTY:
+        if case.charge is not Charge.SLICE:
+            # An old lie counts for less, or a line of trials would keep everybody auditing while it drains.
+            since = min(state.height, evidence.subject_of(accusation_of(case)).height + OVERDUE_BLOCKS)
+            state.alert_until = max(state.alert_until, since + ALERT_BLOCKS)
+            if not view.watching:
+                # A sham may have been meant to cover these lies. Once in a watch, vetoes get another chance.
+                state.wary_until = min(state.wary_until, view.state.height)
+            state.watch_until = state.height + WATCH_BLOCKS
+        return [news for peer in case.accused for news in _ban(state, peer, grounds, case)]
+    _doubt(state, case)
+    if verdict.finding is Finding.SLOPPY:
+        # Without a price for overstating, a pair of allies could veto every step with one imprecise input.
+        return _suspend_contributor(state, case) + (
+            _discredit(state, case, "it overstated") if case.gross else []
+        )
+    if grounds:
+        return _ban(state, case.accuser, grounds, case)
+    # A small gap may be the accuser's own rounding error, so claiming one never risks a ban.
+    return _discredit(state, case, "jurors did not find the gap")
+
+
+def _suspend_contributor(state: State, case: Case) -> list[News]:
+    peer = case.accused[0]
+    if _punished(state, peer, evidence.subject_of(accusation_of(case))):
+        return []
+    state.suspend(peer, "contributor")
+    # No tile takes its inputs until then. Trying them would let two allies keep a jury at work for nothing.
+    state.judged[peer] = state.suspensions["contributor"][peer].until
+    return [News("suspended", peer, "contributor: its gradient was imprecise", case)]
+
+
+def _discredit(state: State, case: Case, reason: str) -> list[News]:
+    state.suspend(case.accuser, "accuser")
+    return [News("suspended", case.accuser, f"accuser: {reason}", case)]
+
+
+def _doubt(state: State, case: Case) -> None:
+    """A heeded case has come to nothing, so for a while accusations wait for their trials."""
+    if case.heeded:
+        state.wary_until = state.height + WARY_BLOCKS
+
+
+def _expire(state: State, case: Case) -> list[News]:
+    if case.charge is not Charge.WITHHOLDING:
+        return _discredit(state, case, "its case expired")
+    # One outage counts once, however many challenges were open.
+    if case.accused[0] in state.suspended("owner"):
+        return []
+    state.suspend(case.accused[0], "owner")
+    return [News("suspended", case.accused[0], "owner: it did not answer a challenge", case)]
+
+
+def _is_settled(state: State, case: Case) -> bool:
+    """Another case has brought all that this one asks for."""
+    peer = case.accused[0]
+    lesser = not case.gross and peer in state.judged
+    return peer in state.banned or (
+        lesser and _punished(state, peer, evidence.subject_of(accusation_of(case)))
+    )
+
+
+def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[News]:
+    """Widen and redraw hung juries, expire what four could not decide, and start the trials that are due.
+
+    An `idle` block is made while the swarm does not train. It can be far quicker than a step, and so a case
+    that expires in one punishes nobody.
+    """
+    news: list[News] = []
+    state.idle_blocks = state.idle_blocks + 1 if idle else 0
+    voters = sorted(view.grid.voters - state.banned) if state.cases else []
+    for key, case in list(state.cases.items()):
+        if _is_settled(state, case):
+            del state.cases[key]
+        elif case.panels and not redraw:
+            aged = replace(case, age=case.age + 1)
+            if len(case.panels) == 1 and aged.age == OVERDUE_BLOCKS and not case.upheld:
+                _doubt(state, case)
+            if aged.age < (CHALLENGE_TERM_BLOCKS if case.charge is Charge.WITHHOLDING else TERM_BLOCKS):
+                widened = replace(aged, sitting=len(case.panels[-1]))
+                state.cases[key] = widened if juries.is_hung(state, aged) else aged
+            elif len(case.panels) < TERMS:
+                state.cases[key] = juries.with_new_panel(state, case, voters)
+            else:
+                del state.cases[key]
+                news += [] if idle else _expire(state, case)
+    juries.start_challenges(state, voters)
+    juries.start_trials(state, voters, idle=idle)
+    juries.call_examiners(state, voters)
+    return news
+
+
+def behind_bans(news: Iterable[News]) -> list[Case]:
+    """Each case once, although a wrong tile also bans its attester."""
+    banning = {item.case.accusation: item.case for item in news if item.event == "banned" and item.case}
+    return list(banning.values())
+
+
+def accusation_of(case: Case) -> Accusation:
+    return read_as(case.accusation, Accusation)

@@ -1,0 +1,32 @@
+"""The ledger's rule for how much of its batch each peer computes.
+
+Each size of a batch has its own true gradient. A peer that chose among them at every step could send the one
+that leans its way, and no audit would object. So a size is announced beforehand, and then lasts.
+"""
+
+from swarmgrad.protocol.rules.state import News, State
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Signed, require
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.types.statements import Effort
+
+LEVELS = (1, 2, 4, FULL_EFFORT)
+SETTLING_BLOCKS = 64
+"""A batch may shrink at any time, since its peer is missing steps. It grows only this long after a change."""
+FRESH_BLOCKS = 16
+
+
+def may_change(state: State, peer: PeerId, effort: int) -> bool:
+    current, since = state.effort_of(peer)
+    return effort < current or (effort > current and state.height >= since + SETTLING_BLOCKS)
+
+
+def announce(view: View, state: State, signed: Signed, wish: Effort) -> list[News]:
+    peer = signed.signer
+    require(peer in view.grid.place, "an effort from a peer without a seat")
+    oldest = max(state.effort_of(peer)[1], state.height - FRESH_BLOCKS)
+    require(oldest < wish.height <= state.height, "a stale effort")
+    require(wish.effort in LEVELS and may_change(state, peer, wish.effort), "an effort out of turn")
+    view.check_signed(signed)
+    state.efforts[peer] = wish.effort, state.height
+    return []

@@ -1,0 +1,161 @@
+"""Pure checkers for accusations. Auditors, jurors and `swarmgrad verify` all call the same ones."""
+
+from collections.abc import Sequence
+from math import inf, sqrt
+
+import numpy as np
+from numpy.typing import NDArray
+
+from swarmgrad.crypto.hashing import Blob, Buffer, digest
+from swarmgrad.errors import Invalid
+from swarmgrad.numeric.codec import Clipped
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Equivocation, Finding, Outcome, Signed, require
+from swarmgrad.protocol.types.run import Calibration, PeerId
+from swarmgrad.protocol.types.statements import (
+    Accusation,
+    Attestation,
+    Charge,
+    Claim,
+    Input,
+    Recipe,
+    Tile,
+    read,
+    read_as,
+    tile_seed,
+)
+
+GAP_FLOOR = 0.003
+"""A gradient shorter than this share of the first radius is judged as if it were that long."""
+ACCUSER_MARGIN = 3
+"""An honest peer accuses only on a gap this many times wider than a jury needs."""
+MAX_INPUT_BYTES = 160
+"""No encoding of an `Input` is longer. A tile with a longer one could outgrow the block that accuses it."""
+
+
+def outcome_of(clipped: Clipped) -> Outcome:
+    return Outcome(digest(clipped.data), clipped.spread, clipped.norm)
+
+
+def check_equivocation(view: View, proof: Equivocation) -> PeerId:
+    first, second = proof.first, proof.second
+    require((first.signer, first.nonce) == (second.signer, second.nonce), "not from the same process")
+    one, other = read(first), read(second)
+    same_place = type(one) is type(other) and (one.height, one.slot) == (other.height, other.slot)
+    require(same_place and one.slot is not None and one != other, "the statements do not conflict")
+    view.check_signed(first)
+    view.check_signed(second)
+    return first.signer
+
+
+def _recipe(accusation: Accusation) -> Recipe:
+    recipe, claim = accusation.recipe, read_as(accusation.statement, Claim)
+    if recipe is None or (recipe.digest, recipe.height) != (claim.result.recipe, claim.height):
+        raise Invalid("not the recipe that the accused signed")
+    require(len(recipe.tiles) == len(recipe.weights), "a recipe with the wrong number of weights")
+    return recipe
+
+
+def subject_of(accusation: Accusation) -> Input | Tile | Recipe:
+    """The computation in dispute."""
+    if accusation.charge is Charge.SLICE:
+        return _recipe(accusation)
+    if accusation.charge is Charge.GRADIENT:
+        return read_as(accusation.statement, Input)
+    return read_as(accusation.statement, Tile)
+
+
+def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
+    """The cheap checks, which bound what a trial can cost. Returns the accused."""
+    subject, signed = subject_of(accusation), accusation.statement
+    require(subject.column < subject.columns, "no such column")
+    require(accusation.gross or accusation.charge is Charge.GRADIENT, "exact arithmetic has no small gaps")
+    require(accusation.recipe is None or accusation.charge is Charge.SLICE, "a needless recipe")
+    if isinstance(subject, Tile):
+        require(accusation.suspect < len(subject.inputs) <= 3 * subject.columns + 3, "an impossible tile")
+        require(all(len(given.body) <= MAX_INPUT_BYTES for given in subject.inputs), "an oversized input")
+        # Otherwise the tile would be wrong today and right after a join, which would frame its accuser.
+        require(all(given.signer < len(view.state.members) for given in subject.inputs), "a stranger's input")
+    if isinstance(subject, Recipe):
+        require(len(subject.tiles) * subject.columns <= len(view.state.members), "an impossible slice")
+    view.check_signed(signed)
+    if accusation.attestation is None:
+        return (signed.signer,)
+    attested = read_as(accusation.attestation, Attestation).tile
+    require(
+        accusation.charge is Charge.TILE and attested == signed.digest, "an attestation of something else"
+    )
+    view.check_signed(accusation.attestation)
+    return signed.signer, accusation.attestation.signer
+
+
+def exhibits(view: View, accusation: Accusation) -> list[tuple[bytes, int]]:
+    """The digest and size of each blob that a juror needs."""
+    subject = subject_of(accusation)
+    codec = view.codec(subject.columns)
+    if isinstance(subject, Input):
+        return [(subject.digest, codec.size("input"))]
+    if isinstance(subject, Tile):
+        return [(subject.bundle, len(subject.inputs) * codec.size("input"))]
+    return [(tile, codec.size("tile")) for tile in subject.tiles]
+
+
+def split(bundle: Buffer, count: int) -> list[memoryview]:
+    size = len(bundle) // count
+    return [memoryview(bundle)[index * size : (index + 1) * size] for index in range(count)]
+
+
+def check_input(view: View, signed: Signed, tile: Tile) -> Input:
+    """That an input belongs in a tile."""
+    given = read_as(signed, Input)
+    wanted = tile.height, tile.step, tile.column, tile.columns, tile.state_hash
+    require(
+        (given.height, given.step, given.column, given.columns, given.state_hash) == wanted, "a stray input"
+    )
+    view.check_signed(signed)
+    return given
+
+
+def _tile_is_right(view: View, tile: Tile, bundle: Blob) -> bool:
+    parts = split(bundle.data, len(tile.inputs))
+    try:
+        inputs = [check_input(view, signed, tile) for signed in tile.inputs]
+    except Invalid:
+        return False
+    if any(given.digest != digest(part) for given, part in zip(inputs, parts, strict=True)):
+        return False
+    seed = tile_seed(tile.height, tile.row, tile.column)
+    return outcome_of(view.codec(tile.columns).tile(tile.column, parts, tile.radius, seed)) == tile.outcome
+
+
+def cook(view: View, recipe: Recipe, tiles: Sequence[Blob]) -> Clipped:
+    parts = [tile.data for tile in tiles]
+    return view.codec(recipe.columns).slice(
+        recipe.column, parts, recipe.weights, recipe.radius, recipe.digest
+    )
+
+
+def measure(
+    view: View, accusation: Accusation, blobs: Sequence[Blob], gradient: NDArray[np.float32] | None = None
+) -> float:
+    """How wrong the accused is: 0 or infinity for exact arithmetic, and the gap for a gradient.
+
+    `blobs` are the exhibits. For a gradient, `gradient` is that column of the checker's recomputation.
+    """
+    subject = subject_of(accusation)
+    if isinstance(subject, Tile):
+        return 0.0 if _tile_is_right(view, subject, blobs[0]) else inf
+    if isinstance(subject, Recipe):
+        claimed = read_as(accusation.statement, Claim).result.outcome
+        return 0.0 if outcome_of(cook(view, subject, blobs)) == claimed else inf
+    if gradient is None:
+        raise ValueError("a gradient can only be checked against a recomputation")
+    floor = GAP_FLOOR * view.run.calibration.radius / sqrt(subject.columns)
+    seed = view.run.batch_seed(subject.step, accusation.statement.signer)
+    return view.codec(subject.columns).gap(subject.column, gradient, blobs[0].data, seed, floor)
+
+
+def finding_for(gap: float, calibration: Calibration) -> Finding:
+    if gap > calibration.ban_gap:
+        return Finding.GUILTY
+    return Finding.SLOPPY if gap > calibration.suspend_gap else Finding.INNOCENT

@@ -1,0 +1,134 @@
+"""Who judges a case, and when. Each juror costs the swarm a gradient, so as few sit as a verdict needs."""
+
+from msgspec.structs import replace
+
+from swarmgrad.crypto import draws
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.rules.state import Case, State
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Charge
+
+JURY_SIZE, JURY_VOTES = 60, 36
+BENCH_SIZE, BENCH_VOTES = 32, 25
+"""The first jurors of a panel sit before the rest. So many of them are as safe as the whole jury's votes."""
+EXAMINERS, EXAMINER_VOTES = 3, 2
+URGENT_WIDENING_BLOCKS, WIDENING_BLOCKS = 2, 5
+VOTERS_PER_JUROR = 32
+"""Cases that nothing supports call one juror a block for so many voters, which bounds a storm's cost."""
+VOTERS_PER_TRIAL = 64
+"""One jury sits at a time for so many voters, so that few have two cases in hand."""
+
+
+def votes_needed(case: Case, panel: tuple[PeerId, ...]) -> int:
+    if case.charge is Charge.WITHHOLDING:
+        return (len(panel) + 1) // 2
+    # A panel smaller than a full jury is the whole swarm, in which more than a third cannot all be hostile.
+    return JURY_VOTES if len(panel) == JURY_SIZE else max(2, len(panel) // 3 + 1)
+
+
+def judges(case: Case) -> set[PeerId]:
+    """Those whose ballots count."""
+    return set().union(*case.panels) if case.panels else set(case.examiners)
+
+
+def called(case: Case) -> tuple[PeerId, ...]:
+    """Those who should set to work now."""
+    return case.panels[-1][: case.sitting] if case.panels else case.examiners
+
+
+def decides(case: Case, signers: set[PeerId]) -> bool:
+    if not case.panels:
+        return len(signers.intersection(case.examiners)) >= EXAMINER_VOTES
+    return any(
+        len(signers.intersection(panel)) >= votes_needed(case, panel)
+        or len(signers.intersection(panel[:BENCH_SIZE])) >= BENCH_VOTES
+        for panel in case.panels
+    )
+
+
+def is_urgent(state: State, case: Case) -> bool:
+    """The swarm acts on this accusation alone, so it must soon learn whether that is right."""
+    return case.heeded and case.hearing is None and state.height >= state.wary_until
+
+
+def is_hung(state: State, case: Case) -> bool:
+    """Those who were called first have had their time."""
+    patience = URGENT_WIDENING_BLOCKS if is_urgent(state, case) else WIDENING_BLOCKS
+    return len(case.panels) > 1 or (bool(case.panels) and case.age >= patience)
+
+
+def _is_new(state: State, case: Case) -> bool:
+    return state.height < case.opened + WIDENING_BLOCKS
+
+
+def _needs_hearing(state: State, case: Case) -> bool:
+    """A jury would outlast the accused's brief benching. Examiners are quicker, and can prolong it."""
+    return case.benches and _is_new(state, case) and case.accused[0] not in state.suspended("contributor")
+
+
+def _draw(state: State, case: Case, voters: list[PeerId], count: int, purpose: str) -> tuple[PeerId, ...]:
+    # A leader knows its beacon early, so the seed holds nothing that its allies could try many values of.
+    return tuple(draws.sample(voters, count, derive(purpose, state.beacon, case.accuser)))
+
+
+def _examiners(state: State, case: Case, voters: list[PeerId]) -> tuple[PeerId, ...]:
+    others = [peer for peer in voters if peer not in (case.accuser, *case.accused)]
+    return _draw(state, case, others or voters, EXAMINERS, "examiners")
+
+
+def with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
+    challenge = case.charge is Charge.WITHHOLDING
+    panel = _examiners(state, case, voters) if challenge else _draw(state, case, voters, JURY_SIZE, "jury")
+    # A small swarm's first jurors have the same share to spare as a large one's.
+    first = min(BENCH_SIZE, votes_needed(case, panel) * BENCH_SIZE // BENCH_VOTES + 1)
+    sitting = len(panel) if case.panels else min(first, len(panel))
+    return replace(case, panels=(*case.panels, panel), sitting=sitting, age=0, examiners=())
+
+
+def start_challenges(state: State, voters: list[PeerId]) -> None:
+    waiting = [
+        key for key, case in state.cases.items() if case.charge is Charge.WITHHOLDING and not case.panels
+    ]
+    for key in waiting[: max(2, len(voters) // VOTERS_PER_TRIAL)]:
+        state.cases[key] = with_new_panel(state, state.cases[key], voters)
+
+
+def start_trials(state: State, voters: list[PeerId], *, idle: bool) -> None:
+    """Start the oldest cases of each line. Those that examiners uphold never wait behind the others."""
+    trials = {key: case for key, case in state.cases.items() if case.charge is not Charge.WITHHOLDING}
+    waiting = {key: case for key, case in trials.items() if not case.panels}
+    sitting = [case for case in trials.values() if case.panels and not is_hung(state, case)]
+
+    def start(key: bytes) -> None:
+        # A conviction closes the other cases against the same peer, so they wait for it.
+        if all(case.accused[0] != waiting[key].accused[0] for case in sitting):
+            case = state.cases[key] = with_new_panel(state, waiting.pop(key), voters)
+            sitting.append(case)
+            state.juror_debt += case.sitting
+
+    allowance = max(1, len(voters) // VOTERS_PER_JUROR)
+    state.juror_debt = max(0, state.juror_debt - allowance)
+    for key in [key for key, case in waiting.items() if is_urgent(state, case)]:
+        if not any(case.panels and is_urgent(state, case) for case in state.cases.values()):
+            start(key)
+    for key in sorted(waiting, key=lambda key: not waiting[key].upheld):
+        if len(sitting) >= max(1, len(voters) // VOTERS_PER_TRIAL):
+            break
+        case = waiting[key]
+        if case.upheld or idle or (state.juror_debt < allowance and not _needs_hearing(state, case)):
+            start(key)
+
+
+def call_examiners(state: State, voters: list[PeerId]) -> None:
+    """For each case that must wait, unless they have upheld the same charge against the same peer."""
+    trials = {key: case for key, case in state.cases.items() if case.charge is not Charge.WITHHOLDING}
+    upheld = {case.matter for case in trials.values() if case.upheld}
+    in_hand = {(c.matter, c.credible) for c in trials.values() if called(c) and _is_new(state, c)}
+    for key, case in trials.items():
+        # A like case holds this one back, but may be an ally's sham. So it must be new, and as credible.
+        held = _is_new(state, case) and in_hand & {(case.matter, True), (case.matter, case.credible)}
+        if case.matter in upheld:
+            state.cases[key] = replace(case, examiners=())
+        elif not held and not called(case) and case.hearing is None:
+            state.cases[key] = replace(case, examiners=_examiners(state, case, voters))
+            in_hand.add((case.matter, case.credible))

@@ -1,0 +1,220 @@
+"""Which blocks are valid, and the view that follows from each."""
+
+from collections.abc import Iterable
+from math import sqrt
+
+from swarmgrad.crypto.hashing import derive, digest
+from swarmgrad.crypto.keys import Verifier
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.rules import cases, efforts, membership
+from swarmgrad.protocol.rules.grid import draw_layout
+from swarmgrad.protocol.rules.state import News, State
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import (
+    MAX_BLOCK_BYTES,
+    MAX_ENTRIES,
+    Application,
+    Block,
+    Commit,
+    Entry,
+    Equivocation,
+    Phase,
+    Verdict,
+    Work,
+    decode_block,
+    encode,
+    require,
+)
+from swarmgrad.protocol.types.run import PeerId, Run
+from swarmgrad.protocol.types.signing import Domain
+from swarmgrad.protocol.types.statements import Accusation, AuditNote, Effort, Presence, read, read_as
+
+REDRAW_ROUND = 2
+"""Two leaders must have failed before one may give up on a layout."""
+RADIUS_DRIFT = 1.25
+SPREADS_PER_RADIUS = 2.0
+NORMS_PER_RADIUS = 2.5
+"""Keeps the projection, at half the radius, from shrinking gradients that have little noise."""
+
+
+def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
+    founders = [PeerId(peer) for peer in range(len(run.founders))]
+    beacon = derive("genesis", run_id)
+    dialable = {peer for peer in founders if run.founders[peer].address}
+    state = State(
+        tip=run_id,
+        beacon=beacon,
+        radius=run.calibration.radius,
+        checkpoint=(0, run.checkpoint),
+        members=list(run.founders),
+        seen=[0] * len(founders),
+        layout=draw_layout(founders, dialable, (), beacon, squeeze=0),
+    )
+    return View(run, Domain(run_id), verifier, state)
+
+
+def checkpoint_is_due(run: Run, step: int) -> bool:
+    return step > 0 and step % run.rules.checkpoint_steps == 0
+
+
+def _draft(view: View) -> State:
+    state = view.state.draft()
+    state.height += 1
+    state.recent_columns = [*state.recent_columns[-cases.LIMITATION_BLOCKS :], view.grid.columns]
+    return state
+
+
+def _enter(view: View, state: State, entry: Entry) -> list[News]:
+    """Apply one entry to a draft, or raise Invalid and leave the draft as it was."""
+    if isinstance(entry, Verdict):
+        return cases.rule(view, state, entry)
+    if isinstance(entry, Equivocation):
+        return cases.equivocate(view, state, entry)
+    if isinstance(entry, Application):
+        return membership.admit(view, state, entry)
+    statement = read(entry)
+    if isinstance(statement, Accusation):
+        return cases.accuse(view, state, entry, statement)
+    if isinstance(statement, Presence):
+        return membership.announce(view, state, entry, statement)
+    if isinstance(statement, Effort):
+        return efforts.announce(view, state, entry, statement)
+    raise Invalid("a statement that is not an entry")
+
+
+def check_entry(view: View, entry: Entry) -> None:
+    _enter(view, _draft(view), entry)
+
+
+def priority(view: View, entry: Entry) -> tuple[int, int]:
+    """Presences cost nothing and could fill every block. So they wait, and frequent ones wait longest."""
+    if isinstance(entry, Verdict | Equivocation):
+        return 0, 0
+    if isinstance(entry, Application):
+        return 2, 0
+    if isinstance(read(entry), Presence | Effort):
+        return 2, view.state.announced.get(entry.signer, 0)
+    return 1, len(entry.body)
+
+
+def select_entries(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry, ...], list[News]]:
+    """As many candidates as fit in the next block together, and what they would do."""
+    state, room = _draft(view), MAX_BLOCK_BYTES // 2
+    chosen: list[Entry] = []
+    news: list[News] = []
+    for entry in sorted(candidates, key=lambda entry: priority(view, entry)):
+        if len(chosen) < MAX_ENTRIES and (size := len(encode(entry))) <= room:
+            try:
+                news += _enter(view, state, entry)
+            except Invalid:
+                continue
+            chosen.append(entry)
+            room -= size
+    return tuple(chosen), news
+
+
+def select_for_redraw(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry, ...], bool]:
+    """The entries for a block that gives up on a step, and whether it is to redraw the grid.
+
+    Members cannot change in a redraw, yet steps may be waiting for them. So they get a block between two.
+    """
+    entries, _ = select_entries(view, candidates)
+    others = [entry for entry in entries if not membership.changes_members(view.state, entry)]
+    if len(others) == len(entries):
+        return entries, True
+    if view.redrawn:
+        return entries, False
+    return select_entries(view, others)[0], True
+
+
+def _check_parent(view: View, block: Block, *, vouched: bool) -> None:
+    """The parent's certificate tells who was alive. Its quorum is that of its own height."""
+    certificate, state = block.parent_certificate, view.state
+    require(block.parent == state.tip and (certificate is None) == (state.height == 0), "the wrong parent")
+    if certificate and not vouched and (Phase.COMMIT, state.tip, certificate) not in view.parent_proofs:
+        signers = bitmap.unpack(certificate.signers)
+        require(
+            len(signers) >= state.quorum and signers[-1] < len(state.members), "a thin parent certificate"
+        )
+        message = view.domain.vote(state.height, certificate.round, Phase.COMMIT, state.tip)
+        view.check_bls(signers, message, certificate.signature)
+
+
+def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: bool) -> list[News]:
+    grid, calibration = view.grid, view.run.calibration
+    require(work.radius == view.radius and len(work.slices) == grid.columns, "a step for another grid")
+    require(len(grid.voters) >= view.run.rules.min_peers or state.step > 0, "too few peers to begin")
+    for result in work.slices:
+        require(
+            bitmap.count(result.contributors) >= view.min_contributors, "a slice with too few contributors"
+        )
+        require(int.from_bytes(result.rows, "little") >> grid.rows == 0, "a tile from no row")
+    require(
+        len({audit.signer for audit in work.audits}) == len(work.audits) >= view.min_audits, "too few audits"
+    )
+    audits = work.audits
+    notes = [read_as(a, AuditNote) for a in audits] if vouched else view.check_audits(audits, block.round)
+    targets = {note.target for note in notes}
+
+    wanted = max(max(SPREADS_PER_RADIUS * s.spread, NORMS_PER_RADIUS * s.outcome.norm) for s in work.slices)
+    radius = min(max(wanted * sqrt(grid.columns), state.radius / RADIUS_DRIFT), state.radius * RADIUS_DRIFT)
+    state.radius = min(max(radius, calibration.radius_floor), calibration.radius_cap)
+    state.step, state.redraws, state.vetoes = state.step + 1, 0, 0
+    membership.note_deliveries(view, state, work)
+    return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
+
+
+def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
+    """Check a block, apart from its certificates and its state hash, and return the view after it.
+
+    A block is `vouched` for once a quorum has committed it. Honest voters have then checked its beacon, its
+    parent's certificate and its audit tickets, which are most of the cost of catching up.
+    """
+    tip = digest(data)
+    if known := view.successors.get(tip):
+        return known
+    block, state = decode_block(data), _draft(view)
+    require(block.height == view.height and block.hashed_step == state.step, "a block out of order")
+    require(
+        (block.checkpoint is not None) == checkpoint_is_due(view.run, state.step), "a misplaced checkpoint"
+    )
+    require(not block.redraw or (block.work is None and block.round >= REDRAW_ROUND), "a premature redraw")
+    _check_parent(view, block, vouched=vouched)
+    if not vouched:
+        view.check_bls(
+            [view.leader(block.round)], view.domain.beacon(block.height, state.beacon), block.beacon
+        )
+
+    state.tip, state.beacon, state.hashed_step, state.quorum = (
+        tip,
+        digest(block.beacon),
+        state.step,
+        view.quorum,
+    )
+    if block.checkpoint:
+        state.checkpoint = state.step, block.checkpoint
+    if block.parent_certificate:
+        membership.note_signers(state, block.parent_certificate.signers)
+    news = [news for entry in block.entries for news in _enter(view, state, entry)]
+    veto = not block.work and cases.justifies_veto(view, news)
+    state.vetoes += veto
+    if block.work:
+        news += _do_work(view, state, block, block.work, vouched=vouched)
+    news += cases.summon(view, state, redraw=block.redraw, idle=not (block.work or block.redraw or veto))
+    news += membership.reseat(view, state, block)
+    after = View(view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.proven)
+    view.successors[tip] = after
+    return after
+
+
+def accept(view: View, commit: Commit, *, vouched: bool = False) -> tuple[Block, View]:
+    """Check a committed block with its proofs of agreement and of audit."""
+    subject = digest(commit.block)
+    view.check_certificate(Phase.COMMIT, subject, commit.certificate)
+    block = decode_block(commit.block)
+    if block.work:
+        view.check_certificate(Phase.AUDITED, subject, commit.audit)
+    else:
+        require(commit.audit is None, "an audit of nothing")
+    return block, extend(view, commit.block, vouched=vouched)

@@ -1,0 +1,148 @@
+"""All that the committed blocks imply. Every peer derives the same state from the same ledger."""
+
+import copy
+from typing import Literal, Self
+
+from msgspec import Struct
+
+from swarmgrad.protocol.rules.grid import Layout
+from swarmgrad.protocol.types.blocks import Finding, Signed
+from swarmgrad.protocol.types.run import FULL_EFFORT, Member, PeerId
+from swarmgrad.protocol.types.statements import Charge
+
+Role = Literal["contributor", "owner", "accuser", "challenger"]
+FIRST_SUSPENSION_BLOCKS = 16
+
+
+class Case(Struct, frozen=True):
+    accusation: Signed
+    charge: Charge
+    gross: bool
+    accused: tuple[PeerId, ...]
+    step: int
+    """The step whose starting parameters a juror needs, or a later one."""
+    opened: int
+    panels: tuple[tuple[PeerId, ...], ...] = ()
+    """Every jury drawn so far. The case waits in line while there is none."""
+    sitting: int = 0
+    """How many of the last jury have been called."""
+    age: int = 0
+    """In blocks, of the last jury."""
+    examiners: tuple[PeerId, ...] = ()
+    """They look at a case that waits, until they have made their finding."""
+    hearing: Finding | None = None
+    """That finding. It decides how soon the jury sits, and punishes nobody."""
+    credible: bool = False
+    """A gross charge of poison, by an accuser with a clean record."""
+    heeded: bool = False
+    """It acts in full before its trial: it is credible, and was made while accusers were trusted."""
+
+    @property
+    def accuser(self) -> PeerId:
+        return self.accusation.signer
+
+    @property
+    def matter(self) -> tuple[PeerId, Charge]:
+        """Cases on one matter would cost the same peer the same role."""
+        return self.accused[0], self.charge
+
+    @property
+    def benches(self) -> bool:
+        """On the accuser's word alone, it keeps the accused's gradients out for a while."""
+        return self.charge is Charge.GRADIENT and self.credible and self.hearing is None
+
+    @property
+    def upheld(self) -> bool:
+        return self.hearing in (Finding.SLOPPY, Finding.GUILTY)
+
+
+class Suspension(Struct, frozen=True):
+    until: int
+    count: int
+
+
+class Roster(Struct, frozen=True):
+    """Who will sit in the next layout, fixed before the beacon that deals them is known."""
+
+    voters: tuple[PeerId, ...]
+    dialable: tuple[PeerId, ...]
+    probationers: tuple[PeerId, ...]
+    deal_at: int
+
+
+class News(Struct, frozen=True):
+    """Something that a block did to a member."""
+
+    event: Literal["accused", "banned", "suspended", "joined", "left", "evicted", "readmitted", "promoted"]
+    peer: PeerId
+    reason: str = ""
+    case: Case | None = None
+
+
+class State(Struct, kw_only=True):
+    height: int = 0
+    tip: bytes
+    beacon: bytes
+    quorum: int = 0
+    """The size of a quorum at `height`."""
+    step: int = 0
+    radius: float
+    hashed_step: int = -1
+    checkpoint: tuple[int, bytes]
+    """The latest step with a published checkpoint, and the digest of its manifest."""
+
+    members: list[Member]
+    seen: list[int]
+    announced: dict[PeerId, int] = {}
+    away: set[PeerId] = set()
+    probation: dict[PeerId, int] = {}
+    """How many more audits each probationer must pass."""
+    invitations: set[bytes] = set()
+    efforts: dict[PeerId, tuple[int, int]] = {}
+
+    layout: Layout
+    layout_since: int = 0
+    roster: Roster | None = None
+    next_layout: Layout | None = None
+    next_layout_at: int = 0
+    redraws: int = 0
+    """Forced redraws since the last step."""
+    recent_columns: list[int] = []
+    missed: dict[PeerId, int] = {}
+    """Steps in a row at which each owner delivered no tile."""
+    resting: dict[PeerId, int] = {}
+
+    banned: set[PeerId] = set()
+    suspensions: dict[Role, dict[PeerId, Suspension]] = {}
+    cases: dict[bytes, Case] = {}
+    judged: dict[PeerId, int] = {}
+    """For each peer, the height up to which small gaps in its inputs can cost it nothing more."""
+    juror_debt: int = 0
+    """Jurors called beyond the allowance. Those who find against the accused are taken off again."""
+    alert_until: int = 0
+    watch_until: int = 0
+    wary_until: int = 0
+    vetoes: int = 0
+    idle_blocks: int = 0
+    """How many blocks in a row have been made while the swarm did not train."""
+
+    def draft(self) -> Self:
+        """A copy that the next block may change."""
+        twin = copy.copy(self)
+        for name in self.__struct_fields__:
+            if isinstance(value := getattr(self, name), list | dict | set):
+                setattr(twin, name, value.copy())
+        return twin
+
+    def effort_of(self, peer: PeerId) -> tuple[int, int]:
+        """The eighths of a batch that a peer computes, and the block that last changed that."""
+        return self.efforts.get(peer, (FULL_EFFORT, 0))
+
+    def suspended(self, role: Role) -> set[PeerId]:
+        return {peer for peer, term in self.suspensions.get(role, {}).items() if term.until > self.height}
+
+    def suspend(self, peer: PeerId, role: Role, *, doubling: bool = True) -> None:
+        terms = self.suspensions.get(role, {})
+        count = terms[peer].count + 1 if doubling and peer in terms else 1
+        until = self.height + (FIRST_SUSPENSION_BLOCKS << min(count - 1, 30))
+        self.suspensions[role] = terms | {peer: Suspension(until, count)}

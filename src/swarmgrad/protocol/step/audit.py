@@ -1,0 +1,139 @@
+"""One peer's gradient, recomputed while the exchange runs and compared with its inputs in the tiles."""
+
+from collections.abc import Callable
+from functools import partial
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid
+from swarmgrad.numeric.codec import Floats
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.context import Scope
+from swarmgrad.protocol.disputes.court import Court
+from swarmgrad.protocol.jobs import Recompute
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.step.column import HeldTile
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Accusation, Charge
+
+SECONDING_CHANCE = 0.25
+"""How often I challenge an owner who faces a challenge already. If all did, a few owners would tie up every
+challenger for the others' sake. If none did, an ally's sham challenge would be a shield."""
+
+
+class Audit:
+    def __init__(
+        self,
+        stage: Stage,
+        court: Court,
+        fetcher: Fetcher,
+        scope: Scope,
+        target: PeerId,
+        passed: Callable[[], None],
+        *,
+        wide: bool,
+    ) -> None:
+        """A `wide` audit can check any column. `passed` runs once the input to my own is found right."""
+        self._stage, self._court, self._fetcher = stage, court, fetcher
+        self._scope, self._passed = scope, passed
+        self.target, self.wide = target, wide
+        self.found: list[HeldTile] = []
+        """The tiles of my own column in which I have found the target."""
+        self._attempt: Scope | None = None
+        self._gradient: dict[int, Floats] | None = None
+        """By column."""
+        self._awaited: list[int] = []
+        """The columns whose inputs I have asked for and not yet received."""
+        self._ended = False
+        self._inputs: list[tuple[int, Signed, Blob]] = []
+        """Received and not yet compared, each with its column."""
+        self._withheld: dict[bytes, Accusation] = {}
+        """The challenge to make for each blob that I have asked for, should it never come."""
+
+    def recompute(self) -> None:
+        def recomputed(gradient: Floats | None) -> None:
+            if gradient is not None:
+                self._gradient = dict(enumerate(gradient)) if self.wide else {stage.column: gradient}
+            self._compare()
+
+        stage = self._stage
+        if self._attempt is None:
+            self._attempt = self._scope.child()
+            subject = stage.step, self.target, stage.view.effort(self.target), stage.model.state_hash
+            column = None if self.wide else stage.column
+            self._attempt.run(Recompute(*subject, column, stage.grid.columns), recomputed)
+
+    def postpone(self) -> None:
+        """Drop a recomputation that has not ended. An input that turns up will start it again."""
+        if self._attempt and self._gradient is None and not (self._inputs or self._withheld):
+            self._attempt.close()
+            self._attempt = None
+
+    def inspect(self, held: HeldTile, attestation: Signed | None, *, thorough: bool) -> None:
+        """Check the target's input to a tile and, if `thorough`, the tile as well."""
+        stage, tile = self._stage, held.tile
+        index = [given.signer for given in tile.inputs].index(self.target)
+        if tile.column == stage.column:
+            self.found.append(held)
+
+        holders = [signed.signer for signed in (held.signed, attestation) if signed]
+
+        def demand(name: bytes, inputs: int, then: Callable[[Blob], None]) -> None:
+            def obtained(blob: Blob) -> None:
+                self._withheld.pop(name, None)
+                then(blob)
+
+            self._withheld[name] = Accusation(stage.height, Charge.WITHHOLDING, held.signed, suspect=index)
+            size = inputs * stage.codec.size("input")
+            self._fetcher.get(name, size, self._scope, obtained, holders, exclusive=True)
+
+        def second_audit() -> None:
+            demand(tile.bundle, len(tile.inputs), partial(self._court.reaudit, held.signed, attestation))
+
+        def compare(blob: Blob) -> None:
+            self._awaited.remove(tile.column)
+            self._inputs.append((tile.column, tile.inputs[index], blob))
+            self.recompute()
+            self._compare()
+            if thorough:
+                second_audit()
+
+        try:
+            given = evidence.check_input(stage.view, tile.inputs[index], tile)
+        except Invalid:
+            # The owner has listed an input that nobody signed, and its bundle will prove the tile wrong.
+            return second_audit()
+        self.recompute()
+        self._awaited.append(tile.column)
+        return demand(given.digest, 1, compare)
+
+    def _compare(self) -> None:
+        while self._gradient is not None and self._inputs:
+            column, signed, blob = self._inputs.pop()
+            self._court.examine(
+                Accusation(self._stage.height, Charge.GRADIENT, signed),
+                [blob],
+                self._passed if column == self._stage.column else None,
+                self._gradient[column],
+            )
+            if not (self.wide or self._inputs):
+                self._attempt = self._gradient = None
+        if self._ended and self._gradient:
+            # Copies, since a view would keep the whole gradient in memory.
+            self._gradient = {column: self._gradient[column].copy() for column in self._awaited}
+
+    def end(self) -> None:
+        """No more tiles will turn up, so keep only the columns whose inputs are still to come."""
+        self._ended = True
+        self._compare()
+
+    def challenge(self) -> None:
+        """An owner that has kept its inputs from me must show them to others. I may have one such case."""
+        if not self._withheld:
+            return
+        ctx, challenge = self._stage.ctx, next(iter(self._withheld.values()))
+        open_ones = (case for case in ctx.view.state.cases.values() if case.charge is Charge.WITHHOLDING)
+        faced = any(challenge.statement.signer in case.accused for case in open_ones)
+        if not faced or ctx.random.random() < SECONDING_CHANCE:
+            self._court.file(challenge)

@@ -1,0 +1,254 @@
+"""Whether I audit a gradient, and whose. Nobody learns the target until its tile is attested."""
+
+from collections.abc import Iterable
+
+from swarmgrad.crypto import draws
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.disputes.court import Court
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.rules import juries
+from swarmgrad.protocol.rules.view import COVERT_SHARE, SAFE_DUTY, View, ticket_lot
+from swarmgrad.protocol.step.audit import Audit
+from swarmgrad.protocol.step.column import Column, HeldTile
+from swarmgrad.protocol.step.contributor import Contributor
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.messages import WantHeader
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, AuditNote, Plan, Tile
+
+IDLE_SHARE, WATCHFUL_IDLE_SHARE = 0.3, 0.6
+"""So many peers with an idle processor audit, drawn or not. Nobody waits for the undrawn."""
+BUSY_SHARE = 0.6
+"""A machine that is busier than this has no idle processor, however short my own gradient is."""
+FRUGAL_VOTERS, FRUGAL_SHARE = 100, 0.13
+"""In a calm swarm of this size, audits stay under an eighth of all the gradients computed."""
+MIN_THRIFTY_VOTERS = 32
+"""A smaller swarm draws a large share, so it gives up gradients only where they are nearly all of a step."""
+MAX_WIDE_SHARE = 0.125
+SMALL_MODEL_FLOATS = 2_000_000
+"""Holding a second gradient of this size costs nothing that matters."""
+
+
+def _senders(tiles: Iterable[HeldTile]) -> set[PeerId]:
+    return {given.signer for held in tiles for given in held.tile.inputs}
+
+
+def _idle_share(view: View) -> float:
+    voters = len(view.grid.voters)
+    if any(juries.is_urgent(view.state, case) for case in view.state.cases.values()):
+        return 1.0
+    if view.watching:
+        return WATCHFUL_IDLE_SHARE
+    # A sham case switches vetoes off, which is worth doing only if lies are to follow.
+    frugal = voters >= FRUGAL_VOTERS and view.trusting
+    return FRUGAL_SHARE - len(view.on_duty) / voters if frugal else IDLE_SHARE
+
+
+class Auditor:
+    """It outlives its height by one block, so that a hasty commit does not cancel an audit."""
+
+    def __init__(
+        self, stage: Stage, column: Column, contributor: Contributor, court: Court, fetcher: Fetcher
+    ) -> None:
+        self._stage, self._column, self._court, self._fetcher = stage, column, court, fetcher
+        ctx, view = stage.ctx, stage.view
+        self._scope = ctx.forever.child()
+        self._ticket = ctx.options.identity.bls_sign(view.ticket_message)
+        self._lot = ticket_lot(self._ticket)
+        self._secret = derive("audit", ctx.options.secret, stage.height)
+        self._audits: list[Audit] = []
+        self._followed: set[object] = set()
+        """The recipes, and the planned tiles of each audit, that I have looked into."""
+        self._wanted: dict[bytes, list[Audit]] = {}
+        """Planned tiles of other columns that may hold a target's input, by fingerprint."""
+
+        self._slow = slow = view.effort(ctx.me) < FULL_EFFORT
+        large = len(stage.grid.voters) >= MIN_THRIFTY_VOTERS
+        few_drawn = large and (view.alert or view.audit_share(0) < 0.5)
+        self.pressed = contributor.compute_bound if few_drawn else contributor.dominant
+        """A step has time for only one gradient of mine."""
+        self._thrifty = slow or (self.pressed and not view.alert)
+        """One gradient more than my share would hold up this step, or make me late for the next."""
+        self._hurried = self.pressed and view.redoing
+        """Everybody audits, but a second gradient of mine would run over into the next step."""
+        self._idle = ctx.busy < BUSY_SHARE and not (slow or contributor.compute_bound)
+        self._volunteering = self._idle and self._lot < _idle_share(view)
+        # Where one is on duty, the swarm is too small to have a hostile member.
+        covert = len(view.on_duty) > 1 and self._lot < COVERT_SHARE and self._drawn
+        first_in_line = (ctx.me in view.on_duty or covert) if view.meshed else self._drawn
+        self.replaces_gradient = self._thrifty and first_in_line and not slow and len(stage.grid.voters) > 3
+        """I audit instead of contributing."""
+        self._needed = first_in_line and not slow
+        self.judging = False
+        """A trial has taken the time that I had for an audit."""
+
+    @property
+    def _drawn(self) -> bool:
+        stage, me = self._stage, self._stage.ctx.me
+        return me in stage.grid.voters and stage.view.is_drawn(me, self._ticket, stage.setbacks)
+
+    @property
+    def may_overrun(self) -> bool:
+        """I may compute more than one gradient. A failed round may have lacked nothing but audits."""
+        return not self._thrifty or self._stage.setbacks > (1 if self._slow else 0)
+
+    @property
+    def active(self) -> bool:
+        view = self._stage.view
+        dispensable = self._hurried or self._stage.ctx.me not in view.on_duty
+        if self.judging and not self._stage.setbacks and dispensable:
+            return False
+        spared = len(view.on_duty) >= SAFE_DUTY and not (view.alert or self._stage.setbacks)
+        return self._volunteering or self._needed or (self.may_overrun and self._drawn and not spared)
+
+    @property
+    def _wide(self) -> bool:
+        """Whether I check every slice of my first target, which takes memory for its whole gradient."""
+        stage, view = self._stage, self._stage.view
+        roomy = self.replaces_gradient or view.watching or stage.codec.floats <= SMALL_MODEL_FLOATS
+        if view.meshed:
+            # With hardly any volunteers, a column without an auditor on duty would be known to be safe.
+            alone = len(view.on_duty) >= SAFE_DUTY and not self._idle
+            return self._needed and (roomy or alone or len(stage.grid.voters) >= FRUGAL_VOTERS)
+        return roomy and self._lot < min(view.audit_share(0) / 3, MAX_WIDE_SHARE)
+
+    def review(self) -> None:
+        """Call at the start, and whenever tiles arrive or the round changes."""
+        if not self.active:
+            return
+        column = self._column
+        ready = [column.tiles[fingerprint] for fingerprint in column.ready.values()]
+        if not self._audits:
+            self._open()
+        if not any(audit.found for audit in self._audits):
+            present = _senders(ready) if column.reported else set()
+            hopeful = self._audits and self._audits[-1].target in present
+            again = self.may_overrun and (self._stage.setbacks or not self._hurried)
+            if again and not hopeful and (target := self._choose(present)) is not None:
+                self._begin(target)
+            for audit in self._audits[-1:]:
+                self._inspect(audit, ready)
+        for recipe, _ in filter(None, column.results.values()):
+            if recipe not in self._followed:
+                self._followed.add(recipe)
+                self._follow_recipe(recipe.tiles)
+
+    def _open(self) -> None:
+        """Choose before any input is in, so that the gradient is ready when the tiles are."""
+        stage, wide = self._stage, self._wide
+        # Beyond a mesh, I have links to all the owners of my own row only.
+        reachable = stage.grid.row_members[stage.row] if wide and not stage.view.meshed else stage.grid.place
+        peers = set(reachable) - stage.view.benched
+        unlikely = stage.ctx.down | (
+            stage.view.on_duty | stage.view.quiet if self.replaces_gradient else set()
+        )
+        target = self._choose(peers)
+        if target is not None and target in unlikely:
+            # It must not be safe for that peer to contribute after all, so it is audited if it does.
+            self._begin(target, wide=wide, eager=False)
+            target = self._choose(peers - unlikely)
+        if target is not None:
+            self._begin(target, wide=wide)
+
+    def _choose(self, peers: set[PeerId]) -> PeerId | None:
+        stage, me = self._stage, self._stage.ctx.me
+        choices = sorted(peers if stage.view.allows_self_audit and peers == {me} else peers - {me})
+        secret = derive("target", self._secret, len(self._audits))
+        newcomers = [peer for peer in choices if peer not in stage.grid.voters]
+        if newcomers and draws.below(2, derive("newcomer", secret)):
+            choices = newcomers
+        return choices[draws.below(len(choices), secret)] if choices else None
+
+    def _begin(self, target: PeerId, *, wide: bool = False, eager: bool = True) -> Audit:
+        """An earlier target whose input has not turned up gives way, until it does."""
+        stage = self._stage
+
+        def passed() -> None:
+            if stage.scope.open and self._drawn:
+                stage.tell_leader(AuditNote(stage.height, self._ticket, target))
+
+        for audit in self._audits:
+            if not audit.found:
+                audit.postpone()
+        audit = Audit(stage, self._court, self._fetcher, self._scope, target, passed, wide=wide)
+        self._audits.append(audit)
+        if eager:
+            audit.recompute()
+        return audit
+
+    def _inspect(self, audit: Audit, tiles: Iterable[HeldTile]) -> None:
+        if held := next((held for held in tiles if audit.target in _senders([held])), None):
+            audit.inspect(held, self._column.attestation_of(held), thorough=self._is_thorough(held.tile))
+
+    def _is_thorough(self, tile: Tile) -> bool:
+        """Besides my own column, one that is secret: everybody knows where those on duty sit."""
+        stage = self._stage
+        columns = stage.column, draws.below(stage.grid.columns, derive("second column", self._secret))
+        drawn = draws.fraction(derive("second", self._secret)) < self._second_audit_share
+        return drawn and tile.column in columns
+
+    @property
+    def _second_audit_share(self) -> float:
+        """How often I also recompute the tile, in case its first auditor was friendly."""
+        view = self._stage.view
+        if view.alert:
+            return 0.25
+        if self._needed:
+            return 0.75 if view.watching else 0.5
+        # Those on duty may check only their own columns, and then the rest is up to volunteers.
+        if self._lot < view.audit_share(0) or (len(view.on_duty) >= SAFE_DUTY and not view.watching):
+            return 0.25
+        return 0.1 if view.watching else 0
+
+    def _follow_recipe(self, digests: tuple[bytes, ...]) -> None:
+        """An owner could dodge me with a late tile, or show me one version and have another planned."""
+        column, seen = self._column, [held for audit in self._audits for held in audit.found]
+        planned = {
+            fingerprint: held
+            for fingerprint, held in column.tiles.items()
+            if held.tile.outcome.digest in digests and held not in seen
+        }
+        swapped = [held for name, held in planned.items() if column.ready.get(held.tile.row) != name]
+        if self._audits and self._audits[0].target in _senders(planned.values()):
+            self._inspect(self._audits[0], planned.values())
+        elif (target := self._choose(_senders(swapped))) is not None:
+            self._inspect(self._begin(target), planned.values())
+
+    def on_plan(self, plan: Plan) -> None:
+        """Only now may other columns learn my target: until the plan, it could still lie to them unseen."""
+        stage, ctx = self._stage, self._stage.ctx
+        for audit in (audit for audit in self._audits if audit.wide):
+            row = stage.grid.place[audit.target][0]
+            for column, tiles in enumerate(plan.columns):
+                fingerprint = dict(tiles).get(stage.grid.tile_of(row, column))
+                if column != stage.column and fingerprint and (audit, fingerprint) not in self._followed:
+                    self._followed.add((audit, fingerprint))
+                    self._wanted.setdefault(fingerprint, []).append(audit)
+                    # Not the owner alone, which may be the target's ally.
+                    holders = sorted(
+                        ctx.links.intersection(stage.grid.column_members[column]) - stage.view.quiet
+                    )
+                    asked = ctx.random.sample(holders, min(2, len(holders)))
+                    ctx.send(asked, WantHeader(stage.height, fingerprint))
+
+    def on_header(self, signed: Signed, tile: Tile) -> None:
+        """Another column's tile, without its bytes."""
+        stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
+        if fingerprint in self._wanted and self._column.well_formed(signed, tile):
+            stage.view.check_signed(signed)
+            held = HeldTile(signed, tile)
+            for audit in self._wanted.pop(fingerprint):
+                if audit.target in _senders([held]):
+                    audit.inspect(held, None, thorough=self._is_thorough(tile))
+
+    def end(self) -> None:
+        """Call when the height is over."""
+        for audit in self._audits:
+            audit.end()
+
+    def retire(self) -> None:
+        """Call a block after `end`. Inputs that have still not come are being withheld."""
+        self._scope.after(4 * self._stage.ctx.step_seconds, self._scope.close)
+        for audit in self._audits:
+            audit.challenge()

@@ -1,0 +1,298 @@
+"""A column member's duty: audit a tile if drawn, hold the column's tiles, and recompute the planned slice."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from statistics import median_low
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.disputes.court import Court
+from swarmgrad.protocol.effects import Urgency
+from swarmgrad.protocol.jobs import Clipping, ClipSlice
+from swarmgrad.protocol.rules.evidence import split
+from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Signed, SliceResult, require
+from swarmgrad.protocol.types.messages import Offer, Push, WantTile
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import (
+    FINGERPRINT_BYTES,
+    Accusation,
+    Attestation,
+    Charge,
+    Claim,
+    Holdings,
+    Input,
+    Recipe,
+    Tile,
+    TileList,
+    plan_digest,
+    read_as,
+)
+
+TILE_SLACK = 0.6
+SMALL_SLICE_BYTES = 32 << 10
+"""A smaller slice arrives as soon as an offer of it would."""
+VERSIONS = 3
+"""How many different tiles I keep for one row, besides a planned one."""
+
+
+@dataclass
+class HeldTile:
+    signed: Signed
+    tile: Tile
+
+
+class Column:
+    def __init__(self, stage: Stage, court: Court, on_change: Callable[[], None]) -> None:
+        self._stage, self._court, self._on_change = stage, court, on_change
+        grid = stage.grid
+        self.tiles: dict[bytes, HeldTile] = {}
+        self._attestations: dict[tuple[int, bytes], Signed] = {}
+        """By row and whole digest, so that no auditor can take the place of another's word."""
+        self.ready: dict[int, bytes] = {}
+        """For each row, the fingerprint of the first attested tile."""
+        self.reported = False
+        self.results: dict[bytes, tuple[Recipe, SliceResult] | None] = {}
+        """By plan digest. None while the slice is being computed."""
+        self._attested: dict[bytes, HeldTile] = {}
+        self._versions: Counter[tuple[str, int]] = Counter()
+        self._plan: TileList | None = None
+        self._report_due = False
+        self._lost: set[int] = set()
+        """Rows whose tiles nobody waits for."""
+        owners = {grid.owner(row, stage.column) for row in range(grid.rows)}
+        self.gather = Gather(
+            stage.ctx, stage.scope, "tile", sorted(owners), TILE_SLACK, self._report_if_useful
+        )
+
+    def well_formed(self, signed: Signed, tile: Tile) -> bool:
+        """Whether a tile, of whichever column, belongs to this step."""
+        stage, grid = self._stage, self._stage.grid
+        wanted = stage.height, stage.step, grid.columns, stage.view.radius, stage.model.state_hash
+        if (tile.height, tile.step, tile.columns, tile.radius, tile.state_hash) != wanted:
+            return False
+        on_grid = tile.column < grid.columns and tile.row in grid.tiles[tile.column]
+        if not on_grid or signed.signer != grid.owner(tile.row, tile.column):
+            return False
+        senders = {given.signer for given in tile.inputs}
+        allowed = grid.senders(tile.row, tile.column) - stage.view.benched
+        return (
+            len(senders) == len(tile.inputs) and senders <= allowed and stage.admits(tile.inputs, tile.column)
+        )
+
+    def _has_room(self, kind: str, row: int, fingerprint: bytes) -> bool:
+        self._versions[kind, row] += 1
+        return self._versions[kind, row] <= VERSIONS or (row, fingerprint) in (self._plan or ())
+
+    def on_inspect(self, signed: Signed, bundle: Blob) -> None:
+        stage, ctx, tile = self._stage, self._stage.ctx, read_as(signed, Tile)
+        mine = tile.column == stage.column and self.well_formed(signed, tile)
+        if not mine or ctx.me not in self._auditors(tile.row):
+            return
+        stage.verify(signed, tile)
+        require(bundle.digest == tile.bundle, "not the bundle of this tile")
+        require(bundle.size == len(tile.inputs) * stage.codec.size("input"), "a bundle of the wrong size")
+
+        def attest() -> None:
+            # Auditors ask me as well, so an owner can neither hide these inputs nor lose them in a crash.
+            for given, part in zip(tile.inputs, split(bundle.data, len(tile.inputs)), strict=True):
+                ctx.hold(Blob(read_as(given, Input).digest, part), stage.height)
+            if len(tile.inputs) > 1:
+                ctx.hold(bundle, stage.height)
+                ctx.unhurried.add(bundle.digest)
+            stage.post([signed.signer], ctx.sign(Attestation(stage.height, tile.row, signed.digest)))
+
+        if self._has_room("inspect", tile.row, b""):
+            self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)
+
+    def _auditors(self, row: int) -> list[PeerId]:
+        return self._stage.grid.tile_auditors(row, self._stage.column, self._stage.view.state.beacon)
+
+    def on_tile(self, signed: Signed, tile: Tile, blob: Blob) -> None:
+        stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
+        if fingerprint in self.tiles or tile.column != stage.column or not self.well_formed(signed, tile):
+            return
+        stage.verify(signed, tile)
+        fits = blob.digest == tile.outcome.digest and blob.size == stage.codec.size("tile")
+        if fits and self._has_room("tile", tile.row, fingerprint):
+            stage.ctx.hold(blob, stage.height)
+            self.tiles[fingerprint] = HeldTile(signed, tile)
+            self._complete(fingerprint)
+
+    def on_attestation(self, sender: PeerId, signed: Signed, attestation: Attestation) -> None:
+        stage, row, fingerprint = self._stage, attestation.row, attestation.tile[:FINGERPRINT_BYTES]
+        key = row, attestation.tile
+        if key in self._attestations or row >= stage.grid.rows or signed.signer not in self._auditors(row):
+            return
+        stage.verify(signed, attestation)
+        # Counted by who brings it, or an auditor could use up the room for the one that the owner passes on.
+        if self._has_room(f"attestation from {sender}", row, fingerprint):
+            self._attestations[key] = signed
+            self._complete(fingerprint)
+
+    def close(self) -> None:
+        """A height's parts refer to each other, so these would wait long for the garbage collector."""
+        for held in self.tiles, self._attested, self.ready:
+            held.clear()
+
+    def attestation_of(self, held: HeldTile) -> Signed | None:
+        return self._attestations.get((held.tile.row, held.signed.digest))
+
+    def _complete(self, fingerprint: bytes) -> None:
+        stage, held = self._stage, self.tiles.get(fingerprint)
+        if held is None or fingerprint in self._attested or not self.attestation_of(held):
+            return
+        self._attested[fingerprint] = held
+        self.ready.setdefault(held.tile.row, fingerprint)
+        self._account_for(held.signed.signer)
+        if self._plan is not None:
+            self._compute(self._plan)
+        elif self.reported and not self._report_due:
+            self._report_due = True
+            stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, self.report)
+        elif self.gather.closed and not self.reported:
+            self._report_if_useful()
+        self._on_change()
+
+    def _account_for(self, owner: PeerId) -> None:
+        rows = self._stage.grid.tiles_owned(owner)
+        if all(row in self.ready or row in self._lost for row in rows):
+            self.gather.arrive(owner) if any(row in self.ready for row in rows) else self.excuse(owner)
+
+    def excuse(self, owner: PeerId) -> None:
+        """No tile will come from this owner."""
+        self.gather.excuse(owner)
+        if self.gather.exhausted and not self.reported:
+            self.report()
+
+    def write_off(self) -> None:
+        """Stop waiting for each tile whose senders, or possible auditors, are all gone."""
+        stage, ctx, grid = self._stage, self._stage.ctx, self._stage.grid
+        gone = ctx.down.union(filter(ctx.is_silent, grid.column_voters[stage.column]))
+        for row in grid.tiles[stage.column] if gone else ():
+            if grid.senders(row, stage.column) <= gone or gone.issuperset(self._auditors(row)):
+                self._lost.add(row)
+                self._account_for(grid.owner(row, stage.column))
+
+    @property
+    def _has_contributors(self) -> bool:
+        inputs = sum(len(self.tiles[name].tile.inputs) for name in self.ready.values())
+        return inputs >= self._stage.view.min_contributors
+
+    @property
+    def moving_on(self) -> bool:
+        """Most of the tiles are here, or half of them are and would do for a step."""
+        surplus = 2 * len(self.ready) - len(self._stage.grid.tiles[self._stage.column])
+        return surplus > 0 or (surplus == 0 and self._has_contributors)
+
+    def _report_if_useful(self) -> None:
+        """A leader gives up on too few contributors or rows, so with no more I wait for the other tiles."""
+        stage = self._stage
+        covered = stage.grid.rows_covered(self.ready, stage.column)
+        enough = self._has_contributors and 3 * covered > stage.grid.rows
+        if enough or covered >= MOST * stage.grid.rows or self.gather.exhausted:
+            self.report()
+
+    def report(self) -> None:
+        """After a plan, only a new round makes a report worth sending."""
+        self._report_due = False
+        if self._plan is None or not self.reported:
+            self.reported = True
+            self._stage.mark("tiles")
+            self._refresh_report()
+            self._on_change()
+
+    def enter_round(self) -> None:
+        """An owner's last rows may have no live sender. Behind NAT I cannot know, until a round fails."""
+        stage = self._stage
+        if self.reported:
+            self._refresh_report()
+        elif stage.setbacks and self.ready:
+            delivering = {stage.grid.owner(row, stage.column) for row in self.ready}
+            if self.gather.outstanding <= delivering:
+                self._report_if_useful()
+
+    def _refresh_report(self) -> None:
+        self._stage.tell_leader(Holdings(self._stage.height, tuple(sorted(self.ready.items()))))
+
+    def on_plan(self, plan: TileList) -> None:
+        stage, ctx = self._stage, self._stage.ctx
+        rows = [row for row, _ in plan]
+        if plan == self._plan or not rows or rows != sorted(set(rows)) or rows[-1] >= stage.grid.rows:
+            return
+        self._plan, self.reported = plan, True
+        if not set(rows).intersection(stage.grid.rows_owned(ctx.me)):
+            stage.stop_uploading_tiles()
+        self._compute(plan)
+        self._pull(plan, attempt=0)
+
+    def _pull(self, plan: TileList, attempt: int) -> None:
+        """Ask the column for planned tiles that I lack, at first only for those that are not on their way."""
+        stage, ctx = self._stage, self._stage.ctx
+        lacking = [fingerprint for _, fingerprint in plan if fingerprint not in self._attested]
+        if plan != self._plan or not lacking:
+            return
+        peers = [peer for peer in stage.grid.column_members[stage.column] if ctx.is_lively(peer)]
+        coming = {digest[:FINGERPRINT_BYTES] for _, digest in self._attestations}
+        for fingerprint in lacking:
+            if peers and (attempt or fingerprint not in coming):
+                ctx.send([ctx.random.choice(peers)], WantTile(stage.height, fingerprint))
+        stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, lambda: self._pull(plan, attempt + 1))
+
+    def serve(self, peer: PeerId, fingerprint: bytes, lane: Urgency) -> None:
+        ctx = self._stage.ctx
+        if (held := self._attested.get(fingerprint)) and (attestation := self.attestation_of(held)):
+            ctx.send([peer], attestation)
+            ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), lane, self._stage.expiry)
+
+    def _compute(self, plan: TileList) -> None:
+        stage, ctx, key = self._stage, self._stage.ctx, plan_digest(plan)
+        if key in self.results:
+            return
+        held = [self._attested.get(fingerprint) for _, fingerprint in plan]
+        tiles = [
+            item.tile for item, (row, _) in zip(held, plan, strict=True) if item and item.tile.row == row
+        ]
+        if len(tiles) < len(plan):
+            return
+        self.results[key] = None
+        digests = tuple(tile.outcome.digest for tile in tiles)
+        weights = tuple(len(tile.inputs) for tile in tiles)
+        recipe = Recipe(stage.height, stage.column, stage.grid.columns, stage.view.radius, digests, weights)
+
+        def claim(clipping: Clipping) -> None:
+            blob, outcome = clipping.blob, clipping.outcome
+            rows = bitmap.pack(tile.row for tile in tiles)
+            contributors = bitmap.pack(given.signer for tile in tiles for given in tile.inputs)
+            # A tile of one input has no spread of its own, but then the tiles' spread is the inputs'.
+            spread = max(median_low(tile.outcome.spread for tile in tiles), outcome.spread)
+            result = SliceResult(rows, contributors, recipe.digest, outcome, spread)
+            self.results[key] = recipe, result
+            ctx.hold(blob, stage.height)
+            stage.mark("slice")
+            stage.tell_leader(Claim(stage.height, key, result))
+            audience = [p for row in stage.grid.rows_owned(ctx.me) for p in stage.grid.row_members[row]]
+            audience = [peer for peer in audience if stage.grid.place[peer][1] != stage.column]
+            if blob.size > SMALL_SLICE_BYTES:
+                stage.post(audience, Offer(stage.height, stage.column, blob.digest))
+            stage.post(audience, Push(stage.height, stage.column), blob, lasting=True)
+            self._on_change()
+
+        stage.scope.run(ClipSlice(stage.view, recipe, self._blobs(recipe)), claim)
+
+    def _blobs(self, recipe: Recipe) -> list[Blob]:
+        return [blob for digest in recipe.tiles if (blob := self._stage.ctx.held(digest))]
+
+    def confirms(self, result: SliceResult) -> bool:
+        return any(mine and mine[1] == result for mine in self.results.values())
+
+    def on_claim(self, signed: Signed, claim: Claim) -> None:
+        """A claim that differs from mine on the same recipe is a provable lie."""
+        mine = self.results.get(claim.plan)
+        if mine and mine[1].recipe == claim.result.recipe and mine[1].outcome != claim.result.outcome:
+            self._stage.verify(signed, claim)
+            if self._has_room("claim", signed.signer, b""):
+                accusation = Accusation(self._stage.height, Charge.SLICE, signed, recipe=mine[0])
+                self._court.examine(accusation, self._blobs(mine[0]))

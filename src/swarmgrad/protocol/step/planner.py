@@ -1,0 +1,136 @@
+"""The leader's reading of the columns' reports: which tiles to plan, and which slices to propose."""
+
+from collections import Counter, defaultdict
+
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.rules.grid import majority
+from swarmgrad.protocol.step.gather import MOST
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Signed, SliceResult
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Claim, Holdings, TileList
+
+MIN_ROW_SHARE = 0.45
+
+
+class Planner:
+    def __init__(self, stage: Stage) -> None:
+        self._stage = stage
+        columns = range(stage.grid.columns)
+        self._holdings: dict[PeerId, frozenset[tuple[int, bytes]]] = {}
+        self._holders: list[Counter[tuple[int, bytes]]] = [Counter() for _ in columns]
+        self._reports = [0 for _ in columns]
+        self._claims: dict[PeerId, tuple[Signed, Claim]] = {}
+        self._backers: list[defaultdict[Claim, set[PeerId]]] = [defaultdict(set) for _ in columns]
+        self._settled: list[dict[bytes, SliceResult]] = [{} for _ in columns]
+        self._stuck = 0
+        """The column that last stood in the way of a plan."""
+
+    def _needed(self, column: int) -> int:
+        return majority(len(self._stage.grid.column_voters[column]))
+
+    def on_holdings(self, signed: Signed, holdings: Holdings) -> None:
+        stage, peer = self._stage, signed.signer
+        tiles = frozenset(holdings.tiles)
+        known = self._holdings.get(peer)
+        if len(tiles) > stage.grid.rows or (known is not None and len(tiles) <= len(known)):
+            return
+        stage.verify(signed, holdings)
+        column = stage.grid.place[peer][1]
+        self._holdings[peer] = tiles
+        self._reports[column] += known is None
+        self._holders[column].subtract(known or ())
+        self._holders[column].update(tiles)
+
+    def _tiles(self, column: int) -> TileList:
+        """Those that most of the column's reports name, and more than a third of the whole column."""
+        voters = len(self._stage.grid.column_voters[column])
+        needed = max(majority(self._reports[column]), voters // 3 + 1)
+        return tuple(
+            sorted(dict(tile for tile, held in self._holders[column].items() if held >= needed).items())
+        )
+
+    def plan(self) -> tuple[TileList, ...] | None:
+        """Each member reports only after its own wait for stragglers, so the leader adds none."""
+        stage, grid = self._stage, self._stage.grid
+        if len(self._holdings) < stage.view.quorum or not self._viable(self._stuck):
+            return None
+        for column in range(grid.columns):
+            if not self._viable(column):
+                self._stuck = column
+                return None
+        return tuple(self._tiles(column) for column in range(grid.columns))
+
+    def _viable(self, column: int) -> bool:
+        grid = self._stage.grid
+        covered = grid.rows_covered(dict(self._tiles(column)), column)
+        # Once a round has failed, no more tiles are likely, and a third may have enough contributors.
+        failed = self._stage.setbacks > 0
+        enough_rows = 3 * covered > grid.rows if failed else covered >= MIN_ROW_SHARE * grid.rows
+        return enough_rows and self._reports[column] >= self._needed(column)
+
+    def on_claim(self, signed: Signed, claim: Claim) -> None:
+        stage, peer = self._stage, signed.signer
+        known = self._claims.get(peer)
+        if known and known[1] == claim:
+            return
+        stage.verify(signed, claim)
+        column = stage.grid.place[peer][1]
+        backers = self._backers[column]
+        if known and known[1] in backers:
+            backers[known[1]].discard(peer)
+            if not backers[known[1]]:
+                del backers[known[1]]
+        self._claims[peer] = signed, claim
+        backers[claim].add(peer)
+        if len(backers[claim]) >= self._needed(column):
+            self._settled[column][claim.plan] = claim.result
+        if len(backers) > 1 and (agreed := self._settled[column].get(claim.plan)):
+            self._refer_dissent(column, Claim(claim.height, claim.plan, agreed))
+
+    def _refer_dissent(self, column: int, agreed: Claim) -> None:
+        """I lack the column's tiles, so a member that holds them gets the chance to accuse."""
+        stage, backers = self._stage, self._backers[column]
+        witnesses = sorted(
+            peer for peer in backers[agreed] if peer in stage.ctx.links or peer == stage.ctx.me
+        )
+        for claim in [claim for claim in backers if claim.plan == agreed.plan and claim != agreed]:
+            for peer in backers.pop(claim):
+                witness = (
+                    stage.ctx.random.choice(witnesses) if witnesses else stage.grid.owner(stage.row, column)
+                )
+                stage.ctx.send([witness], self._claims[peer][0])
+
+    def _has_heard_all(self, column: int) -> bool:
+        """A member that holds too few tiles reports only once no more are likely."""
+        stage = self._stage
+        return all(p in self._holdings or p in stage.ctx.down for p in stage.grid.column_voters[column])
+
+    @property
+    def is_bare(self) -> bool:
+        """Some column will not get the tiles for a plan, even if each that any member holds reaches all."""
+        grid, column = self._stage.grid, self._stuck
+        if not self._has_heard_all(column):
+            return False
+        return 3 * grid.rows_covered({row for row, _ in +self._holders[column]}, column) <= grid.rows
+
+    def is_thin(self, keys: list[bytes]) -> bool:
+        """A slice has too few contributors, and few tiles can still come. Tiles are made only once."""
+        stage, grid = self._stage, self._stage.grid
+        return any(
+            (result := settled.get(key))
+            and bitmap.count(result.contributors) < stage.view.min_contributors
+            and (
+                grid.rows_covered(bitmap.unpack(result.rows), column) >= MOST * grid.rows
+                or self._has_heard_all(column)
+            )
+            for column, (settled, key) in enumerate(zip(self._settled, keys, strict=True))
+        )
+
+    def slices(self, keys: list[bytes]) -> tuple[SliceResult, ...] | None:
+        """Each column's result, once a majority of each agrees. `keys` are the plan's digests."""
+        results = [settled[key] for settled, key in zip(self._settled, keys, strict=True) if key in settled]
+        enough = len(results) == len(keys) and all(
+            bitmap.count(result.contributors) >= self._stage.view.min_contributors for result in results
+        )
+        return tuple(results) if enough else None

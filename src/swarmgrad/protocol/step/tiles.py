@@ -1,0 +1,104 @@
+"""An owner's duty: clip one or two rows' inputs into a tile, have it audited, and hand it to the column."""
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
+from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS
+from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.messages import Inspect
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Attestation, Input, Tile
+
+INPUT_SLACK = 1.0
+SMALL_TILE_BYTES = 16 << 10
+"""A smaller tile waits for its attestation, so that both go out in one packet."""
+
+
+class TileOwner:
+    def __init__(self, stage: Stage, row: int) -> None:
+        self._stage, self._row = stage, row
+        ctx = stage.ctx
+        self._senders = stage.grid.senders(row, stage.column) - stage.view.benched
+        self._inputs: dict[PeerId, tuple[Signed, Blob]] = {}
+        self.gather = Gather(ctx, stage.scope, "input", sorted(self._senders), INPUT_SLACK, self._clip)
+        self._auditors = stage.grid.tile_auditors(row, stage.column, stage.view.state.beacon)
+        self._asked: dict[PeerId, float] = {}
+        self._tile: Signed | None = None
+        self._unsent: Blob | None = None
+        self._attested = False
+
+    def on_input(self, signed: Signed, given: Input, blob: Blob) -> None:
+        stage = self._stage
+        fits = given.digest == blob.digest and blob.size == stage.codec.size("input")
+        if signed.signer not in self._senders or not (fits and stage.admits([signed], stage.column)):
+            return
+        stage.verify(signed, given)
+        if not self.gather.closed:
+            self._inputs.setdefault(signed.signer, (signed, blob))
+        self.gather.arrive(signed.signer)
+
+    def _clip(self) -> None:
+        stage, ctx = self._stage, self._stage.ctx
+        stage.mark("inputs")
+        inputs = [self._inputs.pop(peer) for peer in sorted(self._inputs)]
+        statements = tuple(signed for signed, _ in inputs)
+
+        def publish(result: Clipping) -> None:
+            bundle = result.parts[0]
+            if len(inputs) > 1:
+                ctx.unhurried.add(bundle.digest)
+            for part in result.parts:
+                ctx.hold(part, stage.height + CHALLENGE_BLOCKS)
+            tile = Tile(
+                stage.height, stage.step, self._row, stage.column, stage.grid.columns, stage.view.radius,
+                stage.model.state_hash, statements, bundle.digest, result.outcome,
+            )  # fmt: skip
+            signed = ctx.sign(tile)
+            if ctx.options.archive:
+                # Mine is the only archived copy, so it is on disk before a step can use the tile.
+                stage.scope.run(Archive(stage.step, signed, bundle), lambda _: self._send(signed, result))
+            else:
+                self._send(signed, result)
+
+        stage.scope.run(ClipTile(stage.view, self._row, stage.column, [blob for _, blob in inputs]), publish)
+
+    def _send(self, tile: Signed, result: Clipping) -> None:
+        stage, self._tile = self._stage, tile
+        self._ask_auditor(tile, result.parts[0])
+        if result.blob.size > SMALL_TILE_BYTES:
+            stage.post(stage.grid.column_members[stage.column], tile, result.blob)
+        else:
+            self._unsent = result.blob
+
+    def _ask_auditor(self, tile: Signed, bundle: Blob) -> None:
+        stage, ctx = self._stage, self._stage.ctx
+        untried = [peer for peer in self._auditors if peer not in self._asked]
+        if self._attested or not untried:
+            return
+        for late in self._asked:
+            ctx.strike("attest", late)
+        auditor = min(untried, key=self._unreliability)
+        self._asked[auditor] = ctx.now
+        stage.post([auditor], Inspect(stage.height, tile), bundle)
+        patience = JITTER_SECONDS + 2 * ctx.pace.typical("attest", stage.exchanging)
+        stage.scope.after(patience, lambda: self._ask_auditor(tile, bundle))
+
+    def _unreliability(self, peer: PeerId) -> tuple[bool, int]:
+        ctx = self._stage.ctx
+        return not ctx.is_lively(peer), ctx.strikes["attest", peer] + ctx.strikes["tile", peer]
+
+    def on_attestation(self, signed: Signed, attestation: Attestation) -> None:
+        """The owner passes it on, since an auditor behind NAT has no link to much of the column."""
+        stage, ctx = self._stage, self._stage.ctx
+        if self._tile and attestation.tile == self._tile.digest and signed.signer in self._asked:
+            stage.verify(signed, attestation)
+            ctx.forgive("attest", signed.signer, struck=len(self._asked) > 1)
+            if not self._attested:
+                self._attested = True
+                ctx.pace.record("attest", ctx.now - self._asked[signed.signer])
+                members = stage.grid.column_members[stage.column]
+                # To myself as well: the auditor may have used up its own room in my column with false ones.
+                stage.post(members, signed)
+                if self._unsent:
+                    stage.post(members, self._tile, self._unsent)

@@ -1,0 +1,1 @@
+"""Saving blocks and aggregates, catching up, and recovering after a restart."""

@@ -1,0 +1,39 @@
+"""Fetching the aggregates that an archive passed over when it caught up by a checkpoint."""
+
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.jobs import FindGaps
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.sync.vault import Vault
+from swarmgrad.protocol.types.blocks import Work
+
+PAGE_BLOCKS = 256
+
+
+class Backfill:
+    """One step at a time and newest first. Others prune the oldest, so I wait at the first that none has."""
+
+    def __init__(self, ctx: Context, fetcher: Fetcher) -> None:
+        self._ctx, self._vault, self._scope = ctx, Vault(ctx, fetcher), ctx.forever.child()
+        self._through = 0
+        self._unsearched = 0
+        """The highest block that I have yet to look at."""
+        self._gaps: list[tuple[int, Work]] = []
+
+    def begin(self, through: int) -> None:
+        """Look at all steps up to this one. Every start loads a checkpoint, so a crash loses no gap."""
+        self._scope.close()
+        self._scope = self._ctx.forever.child()
+        self._through, self._unsearched = through, self._ctx.view.state.height
+        self._found([])
+
+    def _found(self, gaps: list[tuple[int, Work]]) -> None:
+        self._gaps = [(step, work) for step, work in gaps if step <= self._through]
+        self._go_on()
+
+    def _go_on(self) -> None:
+        self._vault.forget(lambda *_: True)
+        if self._gaps:
+            self._vault.secure(*self._gaps.pop(), self._go_on)
+        elif last := self._unsearched:
+            self._unsearched = max(0, last - PAGE_BLOCKS)
+            self._scope.run(FindGaps(range(self._unsearched + 1, last + 1)), self._found)

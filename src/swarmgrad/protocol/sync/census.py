@@ -1,0 +1,55 @@
+"""Where the other voters stand. Neighbours say so on their links, and the rest are polled through relays."""
+
+from collections.abc import Callable, Iterable
+from statistics import median
+
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.rules.grid import most_hostile
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.messages import Poll, Routed, Standing, Status
+from swarmgrad.protocol.types.run import PeerId
+
+POLLS_PER_LINK = 10
+"""Fits within what a relay passes on for me in one heartbeat."""
+
+
+class Census:
+    """Every answer dates from after my start: links are new, and a polled peer signs my start-up nonce."""
+
+    def __init__(self, ctx: Context, router: Router, status: Callable[[], Status]) -> None:
+        self._ctx, self._router, self._status = ctx, router, status
+        self.latest: dict[PeerId, Status] = {}
+        self._muted: dict[PeerId, Status] = {}
+
+    def hear(self, peer: PeerId, status: Status) -> None:
+        if peer >= 0:
+            self.latest[peer] = status
+            if status.muted_through >= 0:
+                self._muted[peer] = status
+
+    def poll(self, peers: Iterable[PeerId], *, detour: bool) -> None:
+        ctx, distant = self._ctx, sorted(set(peers) - self._ctx.links)
+        signed = ctx.sign(Poll(ctx.view.height))
+        for peer in ctx.random.sample(distant, min(len(distant), POLLS_PER_LINK * len(ctx.links))):
+            self._router.to(peer, signed, detour=detour or ctx.view.meshed)
+
+    def answer(self, sender: PeerId, poll: Signed) -> None:
+        """The answer starts back the way that the poll came, which is known to work."""
+        ctx, status = self._ctx, self._status()
+        signed = ctx.sign(Standing(status.height, poll.nonce, status))
+        ctx.send([sender], signed if sender == poll.signer else Routed(poll.signer, signed, detour=True))
+
+    def adopt_pace(self) -> None:
+        """Until I have timed a step, the median of the voters' figures is a better guess than the default."""
+        ctx = self._ctx
+        told = [said.step_seconds for peer, said in self.latest.items() if peer in ctx.view.grid.voters]
+        mostly_honest = len(told) > max(1, 2 * most_hostile(len(ctx.view.grid.voters)))
+        if mostly_honest and not ctx.pace.typical("step", 0) and (seconds := median(told)) > 0:
+            ctx.pace.record("step", seconds)
+
+    def sitting_out(self, round: int) -> set[PeerId]:
+        """The voters that have said that they will not vote in this round of my height."""
+        height = self._ctx.view.height
+        self._muted = {peer: said for peer, said in self._muted.items() if said.height >= height}
+        return {p for p, said in self._muted.items() if said.muted_through >= round and said.height == height}

@@ -1,0 +1,71 @@
+"""My copy of the ledger: checking and saving blocks, and telling the log what they did."""
+
+from collections.abc import Callable, Sequence
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.jobs import SaveCommits
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.types.blocks import Block, Commit
+from swarmgrad.protocol.types.run import PeerId
+
+MAX_UNSAVED_BLOCKS = 256
+"""With a full disk I stop following the ledger here, so that memory stays bounded."""
+
+
+class Chain:
+    def __init__(
+        self,
+        ctx: Context,
+        last: Commit | None,
+        on_block: Callable[[Block], dict[str, float]],
+        on_saved: Callable[[State, Commit], None],
+    ) -> None:
+        """`on_block` runs once the view has moved past the block, and returns my timings for it."""
+        self._ctx, self._on_block, self._on_saved = ctx, on_block, on_saved
+        self.last = last
+        self._saved_height = ctx.view.state.height
+        self._find_myself(0)
+
+    @property
+    def durable(self) -> bool:
+        return self._saved_height == self._ctx.view.state.height
+
+    def extend(self, commits: Sequence[Commit]) -> bool:
+        """Accept commits up to the first that is not valid. Returns whether there were any."""
+        ctx, accepted = self._ctx, []
+        for commit in commits[: self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height]:
+            known = len(ctx.view.state.members)
+            try:
+                block, ctx.view = ledger.accept(ctx.view, commit, vouched=True)
+            except Invalid:
+                break
+            accepted.append(commit)
+            self.last = commit
+            self._find_myself(known)
+            self._report(block, commit.certificate.round, self._on_block(block))
+        state = ctx.view.state
+
+        def saved(_: None) -> None:
+            self._saved_height = state.height
+            self._on_saved(state, accepted[-1])
+
+        if accepted:
+            ctx.forever.run(SaveCommits(accepted, ctx.view), saved)
+        return bool(accepted)
+
+    def _report(self, block: Block, round: int, marks: dict[str, float]) -> None:
+        ctx, place = self._ctx, {"height": block.height, "step": block.step}
+        ctx.note("committed", **place, round=round, marks=marks)
+        for news in ctx.view.news:
+            jury = len(news.case.panels[-1]) if news.case and news.case.panels else 0
+            ctx.note(news.event, peer=news.peer, reason=news.reason, **place, jury=jury)
+
+    def _find_myself(self, start: int) -> None:
+        ctx, members = self._ctx, self._ctx.view.state.members
+        if ctx.me == NOBODY:
+            mine = (
+                peer for peer in range(start, len(members)) if members[peer].key == ctx.options.identity.key
+            )
+            ctx.me = PeerId(next(mine, NOBODY))

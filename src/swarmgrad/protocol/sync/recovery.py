@@ -1,0 +1,213 @@
+"""What a peer must learn after a start before it may take part, and before it may vote."""
+
+from collections.abc import Callable, Collection
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.rules import membership
+from swarmgrad.protocol.rules.grid import majority, most_hostile, quorum
+from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
+from swarmgrad.protocol.rules.view import Forged
+from swarmgrad.protocol.sync.census import Census
+from swarmgrad.protocol.types.blocks import Phase
+from swarmgrad.protocol.types.messages import Status
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Certified
+
+ROUNDS_WITHOUT_ME = 3
+"""After a known loss, this many more leaders get the chance to do without my vote."""
+PATIENCE_SECONDS = 2.0
+"""How long I hold out for a quorum of witnesses, before I settle for the fewest that are safe."""
+FIRST_POLL_SECONDS, LAST_POLL_SECONDS = 0.05, 1.0
+LARGE_SAMPLE = 24
+
+
+def fewest_witnesses(voters: int) -> int:
+    """So many include an honest holder of any saved step, and an honest member of any quorum."""
+    hostile = most_hostile(voters)
+    return voters + 1 - min(majority(voters - hostile), quorum(voters) - hostile)
+
+
+class Recovery:
+    """No disk can show that it is not an old copy, so every start asks the swarm where it stands.
+
+    A past life of mine may have voted up to one height past the answers. If my disk is lost or behind, I
+    sit out those heights. Where the others cannot do without me, I vote only behind a fence: a round that
+    enough of them have left, so that their locks, which I adopt, cover whatever I have forgotten.
+    """
+
+    def __init__(
+        self,
+        ctx: Context,
+        census: Census,
+        greet: Callable[[list[PeerId]], None],
+        on_change: Callable[[], None],
+        *,
+        blank: bool,
+    ) -> None:
+        """`greet` sends my status to neighbours, and asks for theirs."""
+        self._ctx, self._census, self._greet, self._on_change = ctx, census, greet, on_change
+        self._lost_disk = blank
+        self._boot_height = ctx.view.height
+        self._first: dict[PeerId, Status] = {}
+        self._forged: set[Certified] = set()
+        self._doubt = 0
+        self._fence: int | None = None
+        self._missing: set[PeerId] = set()
+        self._asking_since: float | None = None
+        self._polling = False
+        self.done = False
+        self.muted_through = -1
+
+    @property
+    def blank(self) -> bool:
+        return self._lost_disk and not self.done
+
+    @property
+    def forgetful(self) -> bool:
+        """My lock at this height may be lower than one that I have acted on."""
+        return self._lost_disk and self._fence is not None
+
+    @property
+    def doubt(self) -> int:
+        """For `Promises.doubt`, so that a second crash does not hide the loss."""
+        return self._doubt if self._lost_disk else 0
+
+    @property
+    def complaint(self) -> str:
+        if not self._missing and not (self.blank and self._asking_since is not None):
+            return ""
+        if self._lost_disk:
+            return "my ledger was lost, and too few peers that kept theirs have answered to vote safely"
+        return f"{len(self._missing)} voters have not yet told me which step they have saved"
+
+    def hear(self, peer: PeerId, status: Status) -> None:
+        """A peer's first word is enough: whatever it has committed since, I have had no part in.
+
+        It may take that word back, though, if it crashed before it had saved the block that it spoke of.
+        """
+        self._census.hear(peer, status)
+        if not self.done and peer >= 0:
+            known = self._first.setdefault(peer, status)
+            retracted = known.height > max(status.height, self._ctx.view.height)
+            if retracted or (known.blank and not status.blank):
+                self._first[peer] = status
+
+    def try_finish(self, neighbours: set[PeerId], own: Status) -> bool:
+        """Finish once enough voters are known not to have been ahead of where I am now."""
+        view = self._ctx.view
+        level = {peer: said for peer, said in self._first.items() if said.height <= view.height}
+        voters = view.grid.voters
+        if (
+            view.state.height == 0
+            and not self._lost_disk
+            and len(neighbours) >= LARGE_SAMPLE
+            and not view.meshed
+        ):
+            # Nothing has been saved that I know of, and a thousand founders need not all poll each other.
+            voters &= neighbours | {self._ctx.me}
+        sound = [peer for peer, said in level.items() if not said.blank]
+        # If the others have committed this block, the voters that it seats may have gone on without them.
+        coming = membership.coming_voters(view, redraw=self._may_be_redrawn([own, *level.values()], sound))
+        if self._enough(voters, level, sound, coming):
+            reached = max((said.height for peer, said in level.items() if peer in voters), default=0)
+            # These voters cannot speak for heights before their layout.
+            reached = max(reached, view.state.layout_since)
+            self._doubt = reached + 1 if self._lost_disk or self._boot_height < reached else 0
+            self.done = True
+        return self.done
+
+    def _may_be_redrawn(self, statuses: list[Status], sound: Collection[PeerId]) -> bool:
+        """A quorum locks a block before it commits, so enough witnesses would know of a redraw."""
+        view = self._ctx.view
+        if self._witnesses(view.grid.voters, sound) < fewest_witnesses(len(view.grid.voters)):
+            return True
+        for proof in (proof for status in statuses for proof in status.proofs):
+            if proof.phase is Phase.EMPTY and proof.round >= REDRAW_ROUND and proof not in self._forged:
+                try:
+                    view.check_certified(proof)
+                    return True
+                except Forged:
+                    self._forged.add(proof)
+                except Invalid:
+                    continue
+        return False
+
+    def _witnesses(self, voters: frozenset[PeerId], sound: Collection[PeerId]) -> int:
+        me = self._ctx.me
+        return len(voters.intersection(sound) - {me}) + (me in voters and not self._lost_disk)
+
+    def _enough(
+        self,
+        voters: frozenset[PeerId],
+        heard: Collection[PeerId],
+        sound: Collection[PeerId],
+        coming: Collection[frozenset[PeerId]] = (),
+    ) -> bool:
+        """Whether to go by the answers of `heard`, of which `sound` have their disks. If not, I ask on."""
+        ctx = self._ctx
+        if self._asking_since is None:
+            self._asking_since = ctx.now
+        patient = ctx.now < self._asking_since + PATIENCE_SECONDS
+
+        def covered(group: frozenset[PeerId]) -> bool:
+            count, missing = len(group), len(group.difference(heard, [ctx.me]))
+            witnesses = self._witnesses(group, sound)
+            needed = quorum(count) if patient else fewest_witnesses(count)
+            # Voters that may never be seated are held to the least that is safe.
+            answered = group is not voters or count - missing >= quorum(count)
+            return (witnesses > 0 and not missing) or (witnesses >= needed and answered)
+
+        lacking = [group for group in (voters, *coming) if not covered(group)]
+        if not lacking:
+            self._missing, self._asking_since = set(), None
+            return True
+        self._missing = set().union(*lacking).difference(sound, [ctx.me])
+        if not self._polling:
+            self._polling = True
+            ctx.forever.after(0, lambda: self._poll(FIRST_POLL_SECONDS))
+        return False
+
+    def _poll(self, delay: float) -> None:
+        ctx, again = self._ctx, delay > FIRST_POLL_SECONDS
+        self._polling = bool(self._missing)
+        if self._polling:
+            # In a mesh, a link is usually about to come up and make the poll needless.
+            if again or not ctx.view.meshed:
+                self._census.poll(self._missing, detour=again)
+            if again or self.done:
+                self._greet(sorted(self._missing & ctx.links))
+            ctx.forever.after(delay, lambda: self._poll(min(2 * delay, LAST_POLL_SECONDS)))
+            self._on_change()
+
+    def proofs(self) -> list[Certified]:
+        """The rounds and locks that others hold at my height."""
+        height, statuses = self._ctx.view.height, [*self._first.values(), *self._census.latest.values()]
+        self._first.clear()
+        return [proof for status in statuses for proof in status.proofs if proof.height == height]
+
+    def begin(self, round: int) -> None:
+        """Call with the round that `proofs` led to. No forgotten lock is later, and no vote by over one."""
+        ctx = self._ctx
+        if ctx.view.height <= self._doubt and ctx.me in ctx.view.grid.voters:
+            self._fence = round
+            self._mute(round + (ROUNDS_WITHOUT_ME if self._lost_disk else 1))
+
+    def end(self) -> None:
+        """The height is over."""
+        self._fence, self.muted_through, self._missing, self._asking_since = None, -1, set(), None
+
+    def may_vote(self, round: int) -> bool:
+        view, fence = self._ctx.view, self._fence
+        if fence is not None and round > fence:
+            level = {p: said for p, said in self._census.latest.items() if said.height == view.height}
+            past = [peer for peer, said in level.items() if said.round > fence]
+            if self._enough(view.grid.voters, past, [p for p in past if level[p].saved_round > fence]):
+                self._fence = None
+                self._mute(round)
+        return self._fence is None and round > self.muted_through
+
+    def _mute(self, round: int) -> None:
+        if round > self.muted_through:
+            self.muted_through = round
+            self._greet(sorted(self._ctx.links))

@@ -1,0 +1,218 @@
+"""Keeping my copy of the model at the ledger's last step, from aggregates or from a checkpoint."""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+from itertools import islice
+
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.jobs import Apply, ModelState, Restore, Tidy
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
+from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.sync.backfill import Backfill
+from swarmgrad.protocol.sync.download import Download
+from swarmgrad.protocol.sync.vault import Vault
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Block, Work
+
+STEPS_AHEAD = 4
+STALLED_SECONDS = 5
+
+
+class Replica:
+    """Others keep only so much history, and owe a downloader nothing. So aggregates come before pieces.
+
+    While I hold every aggregate since a checkpoint, no piece of it is wasted: if the rest has been pruned,
+    the host carries what I have forward to a newer one.
+    """
+
+    def __init__(
+        self,
+        ctx: Context,
+        fetcher: Fetcher,
+        vault: Vault,
+        tail: Iterable[Block],
+        on_current: Callable[[], None],
+    ) -> None:
+        """`tail` holds the saved blocks since the first step of the last published checkpoint."""
+        self._ctx, self._fetcher, self._vault, self._on_current = ctx, fetcher, vault, on_current
+        self._backfill = Backfill(ctx, fetcher)
+        self.model: ModelState | None = None
+        self._works: dict[int, Work] = {}
+        self._published: dict[int, ModelState] = {}
+        self._saved = ctx.view.state
+        self._scope = ctx.forever.child()
+        self._busy = False
+        self._tidying = False
+        """The host is writing pieces that are views of the model, so no step may be applied."""
+        self._download: Download | None = None
+        self._held, self._held_at = 0, ctx.now
+        """I have every aggregate that I need up to this step, and have waited for the next since then."""
+        self._reached = 0
+        """How far `_held` had come when it was last set back."""
+        self._rebuilt = -1
+        for block in tail:
+            self.learn(block)
+        self._load(self._saved.checkpoint)
+        # My disk probably has what my ledger names. Loading and applying will tell, so nothing is read twice.
+        self._held = self._saved.step
+
+    @property
+    def current(self) -> ModelState | None:
+        return self.model if self.model and self.model.step == self._ctx.view.state.step else None
+
+    @property
+    def nearly_current(self) -> bool:
+        return self.model is not None and self.model.step + STEPS_AHEAD >= self._ctx.view.state.step
+
+    def learn(self, block: Block) -> None:
+        self._published[block.hashed_step] = ModelState(block.hashed_step, block.state_hash, block.checkpoint)
+        if work := block.work:
+            self._works[block.step] = work
+            self._vault.forget(lambda step, digests: step == block.step and digests != work.digests)
+
+    def saved(self, state: State) -> None:
+        """The ledger is durable up to this state."""
+        if self._held >= self._saved.step:
+            self._held_at = self._ctx.now
+        self._saved = state
+        self.advance()
+
+    def rebuild(self) -> bool:
+        """Compute my model again from the checkpoint, unless I have done so for this step."""
+        if self.model is None or self.model.step == self._rebuilt:
+            return False
+        self._rebuilt = self.model.step
+        self._ctx.note("rebuilding", step=self.model.step)
+        self._load(self._saved.checkpoint)
+        self.advance()
+        return True
+
+    def advance(self) -> None:
+        if self.model and self._published.get(self.model.step, self.model) != self.model:
+            self._ctx.note("diverged", step=self.model.step)
+            self.model = None
+        if self.model is None and self._download is None:
+            self._load(self._saved.checkpoint)
+        self._count_held()
+        if not self._busy and (checkpoint := self._better_checkpoint()):
+            self._load(checkpoint)
+        self._collect()
+        free = not self._busy and not self._tidying
+        if download := self._download:
+            if free and download.idle and self._held >= download.step:
+                self._restore(download)
+            elif self._held + STEPS_AHEAD >= self._saved.step:
+                download.pump()
+        elif self.model and free and self.model.step < self._held:
+            self._apply_held(self.model.step + 1)
+        elif self.current:
+            self._on_current()
+
+    def _holds(self, step: int) -> bool:
+        return step <= self._saved.step and self._vault.saved(step, self._works[step])
+
+    def _count_held(self) -> None:
+        while self._holds(self._held + 1):
+            self._held, self._held_at = self._held + 1, self._ctx.now
+
+    def _collect(self) -> None:
+        lacking = (step for step in range(self._held + 1, self._saved.step + 1) if not self._holds(step))
+        for step in list(islice(lacking, STEPS_AHEAD)):
+            self._vault.secure(step, self._works[step], self.advance)
+
+    def _better_checkpoint(self) -> tuple[int, bytes] | None:
+        """Work in hand is given up only if it is stuck, or hopelessly far behind."""
+        ctx, state, download, run = self._ctx, self._saved, self._download, self._ctx.view.run
+        if state.checkpoint[0] <= (download.step if download else self._held):
+            return None
+        patience = max(STALLED_SECONDS, 2 * ctx.step_seconds, 2 * self._fetcher.bulk_patience())
+        if stripes.first_step(run, state.checkpoint[0]) > self._held:
+            behind = state.step - max(self._held, self._reached)
+            far = behind > max(LIMITATION_BLOCKS, run.rules.checkpoint_steps)
+            if far or ctx.now - self._held_at > patience:
+                return state.checkpoint
+        if download and download.stuck_for(patience):
+            steps = range(min(self._held, state.checkpoint[0]), download.step, -1)
+            return next(((step, name) for step in steps if (name := self._published[step].checkpoint)), None)
+        return None
+
+    def _load(self, checkpoint: tuple[int, bytes]) -> None:
+        ctx, first = self._ctx, stripes.first_step(self._ctx.view.run, checkpoint[0])
+        self._scope.close()
+        self._scope = ctx.forever.child()
+        self.model, self._busy = None, False
+        self._download = Download(ctx, self._fetcher, self._scope, checkpoint, self.advance)
+        self._held, self._held_at = first, ctx.now
+        self._forget_before(first)
+        self._vault.forget(lambda old, _: old <= first)
+        self._count_held()
+
+    def _restore(self, download: Download) -> None:
+        ctx, step = self._ctx, download.step
+
+        def restored(result: ModelState | list[bytes]) -> None:
+            self._busy = False
+            if isinstance(result, ModelState):
+                self.model, self._download = result, None
+                ctx.note("loaded", step=step)
+                if step and ctx.options.archive:
+                    self._backfill.begin(step)
+                return self.advance()
+            self._distrust(stripes.first_step(ctx.view.run, step), step)
+            if result:
+                download.want(result)
+                ctx.note("downloading", step=step, pieces=len(result))
+                self._tidy(step)
+            return self.advance()
+
+        self._busy = True
+        self._scope.run(Restore(step, download.manifest), restored)
+
+    def _distrust(self, after: int, through: int) -> None:
+        """One of these aggregates may be missing or damaged, so they are looked for again."""
+        self._reached = max(self._reached, self._held)
+        self._held, self._held_at = after, self._ctx.now
+        self._vault.forget(lambda old, _: old <= through)
+
+    def _forget_before(self, step: int) -> None:
+        self._works = {old: kept for old, kept in self._works.items() if old > step}
+        self._published = {old: kept for old, kept in self._published.items() if old >= step}
+
+    def _apply_held(self, first: int) -> None:
+        """Queue several steps at once, so that catching up does not wait for my busy loop between them."""
+        ctx, scope, self._busy = self._ctx, self._scope.child(), True
+        for step in range(first, self._held + 1):
+            work, last = self._works[step], step == self._held or bool(stripes.due(ctx.view.run, step))
+            job = Apply(step, work, [ctx.held(digest) for digest in work.digests])
+            scope.run(job, partial(self._applied, scope, job, last))
+            if last:
+                break
+
+    def _applied(self, scope: Scope, job: Apply, last: bool, model: ModelState | None) -> None:
+        ctx, step, work = self._ctx, job.step, job.work
+        self._busy = not last and model is not None
+        if model is None:
+            scope.close()
+            self._distrust(step - 1, step)
+            return self.advance()
+        self.model = model
+        used = sum(bitmap.count(result.contributors) for result in work.slices) / len(work.slices)
+        ctx.note("applied", step=step, state_hash=model.state_hash.hex(), gradients=used, radius=work.radius)
+        self._vault.forget(lambda old, _: old <= step)
+        self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
+        if stripes.due(ctx.view.run, step):
+            self._tidy(step)
+        return self.advance()
+
+    def _tidy(self, step: int) -> None:
+        def done(_: None) -> None:
+            self._tidying = False
+            self.advance()
+
+        disputed = [case.step - 1 for case in self._saved.cases.values()]
+        self._tidying = True
+        self._ctx.forever.run(
+            Tidy(min([step - LIMITATION_BLOCKS, self._saved.checkpoint[0], *disputed])), done
+        )

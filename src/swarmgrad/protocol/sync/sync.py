@@ -1,0 +1,156 @@
+"""Comparing notes with neighbours, and fetching the blocks that I have missed."""
+
+from collections import Counter
+from collections.abc import Callable, Collection
+from statistics import median_low
+from typing import Literal
+
+from msgspec.structs import replace
+
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.effects import Urgency
+from swarmgrad.protocol.jobs import ReadCommits
+from swarmgrad.protocol.types.blocks import Commit
+from swarmgrad.protocol.types.messages import Commits, Status
+from swarmgrad.protocol.types.run import PeerId
+
+RETRY_SECONDS = 0.5
+REPLIES_PER_BEAT = 40
+NEAR_BLOCKS = 4
+
+
+class Sync:
+    def __init__(self, ctx: Context, status: Callable[[], Status]) -> None:
+        self._ctx, self._status = ctx, status
+        self._saved_height = ctx.view.state.height
+        self._last_saved: Commit | None = None
+        self._ahead: dict[PeerId, int] = {}
+        self._callers: set[PeerId] = set()
+        """Those that are ahead, they say, and that I did not choose. They may be any number of liars."""
+        self._waiting: PeerId | None = None
+        self._asked_at = 0.0
+        self._timer = ctx.forever.child()
+        self._reading: set[PeerId] = set()
+        self._replies: Counter[tuple[PeerId, PeerId]] = Counter()
+        self._heights: dict[PeerId, int] = {}
+        self._followers: dict[PeerId, int] = {}
+        """Who waits for which block that I have not saved yet."""
+        self._served: dict[PeerId, int] = {}
+        """The height up to which I have sent each member blocks."""
+
+    def say(
+        self,
+        mode: Literal["hello", "tell", "ask", "follow"],
+        peers: list[PeerId],
+        urgency: Urgency = "control",
+    ) -> None:
+        self._ctx.send(peers, replace(self._status(), mode=mode), urgency=urgency)
+
+    def saved(self, height: int, commit: Commit) -> None:
+        self._saved_height, self._last_saved = height, commit
+        followers, self._followers = self._followers, {}
+        for peer, start in sorted(followers.items()):
+            self.send_commits(peer, start)
+
+    def forget(self, peer: PeerId) -> None:
+        self._followers.pop(peer, None)
+        self._heights.pop(peer, None)
+        self._served.pop(peer, None)
+        self._ahead.pop(peer, None)
+        if peer == self._waiting:
+            self._pursue()
+
+    def is_ahead(self, peer: PeerId) -> bool:
+        return self._ahead.get(peer, 0) > self._ctx.view.height
+
+    def is_abreast(self, chosen: Collection[PeerId]) -> bool:
+        """Most of these, when they last said, were not far ahead. Callers may be any number of liars."""
+        heights = [height for peer, height in self._heights.items() if peer in chosen]
+        return bool(heights) and median_low(heights) <= self._ctx.view.height + NEAR_BLOCKS
+
+    def hear(self, peer: PeerId, height: int, *, chosen: bool) -> None:
+        self._heights[peer] = height
+        if height > self._ctx.view.height:
+            self.notice(peer, height, chosen=chosen)
+
+    def refill(self) -> None:
+        self._replies.clear()
+
+    def may_reply(self, sender: PeerId, author: PeerId | None = None) -> bool:
+        """What a neighbour relays for an `author` counts against neither its own requests nor others'."""
+        account = sender, sender if author is None else author
+        self._replies[account] += 1
+        return self._replies[account] <= REPLIES_PER_BEAT
+
+    def notice(self, peer: PeerId, height: int, *, chosen: bool) -> None:
+        """A peer claims to be at a later height. A false claim costs me one request to it."""
+        self._ahead[peer] = height
+        (self._callers.discard if chosen else self._callers.add)(peer)
+        if self._waiting is None or (self._waiting in self._callers and self._is_promising(peer)):
+            self._pursue()
+
+    def _pursue(self) -> None:
+        ctx = self._ctx
+        self._timer.close()
+        self._ahead = {p: height for p, height in self._ahead.items() if self.is_ahead(p) and p in ctx.links}
+        self._callers &= self._ahead.keys()
+        self._waiting, sources = None, sorted(self._ahead)
+        if any(map(self._is_promising, sources)):
+            sources = [peer for peer in sources if peer not in self._callers]
+        if sources:
+            peer = min(ctx.random.sample(sources, min(3, len(sources))), key=self._strikes)
+            self._waiting = peer
+            self.say("ask", [peer])
+            self._timer = ctx.forever.child()
+            usual = ctx.pace.typical("sync", RETRY_SECONDS)
+            self._asked_at = ctx.now
+            self._timer.after(
+                max(2 * usual, min(RETRY_SECONDS, ctx.step_seconds)), lambda: self._abandon(peer)
+            )
+
+    def _is_promising(self, peer: PeerId) -> bool:
+        return peer not in self._callers and not self._strikes(peer)
+
+    def _strikes(self, peer: PeerId) -> int:
+        return self._ctx.strikes["sync", peer]
+
+    def _abandon(self, peer: PeerId) -> None:
+        if self.is_ahead(peer):
+            self._ctx.strikes["sync", peer] += 1
+        self._ahead.pop(peer, None)
+        self._pursue()
+
+    def answered(self, peer: PeerId) -> None:
+        if peer == self._waiting:
+            self._ctx.pace.record("sync", self._ctx.now - self._asked_at)
+            self._ctx.strikes.pop(("sync", peer), None)
+            self._pursue()
+
+    def _send(self, peer: PeerId, start: int, commits: list[Commit]) -> Urgency:
+        """A short request draws a long answer, so only a member's first for the last blocks is urgent."""
+        ctx = self._ctx
+        urgent = peer >= 0 and start >= max(ctx.view.height - NEAR_BLOCKS, self._served.get(peer, 0))
+        urgency: Urgency = "control" if urgent else "background"
+        if urgent:
+            self._served[peer] = start + len(commits)
+        if commits:
+            ctx.send([peer], Commits(start, tuple(commits)), urgency=urgency)
+        return urgency
+
+    def send_commits(self, peer: PeerId, start: int) -> None:
+        """Now, or once I have saved the first. Newcomers that it seats could go on without its voters."""
+        ctx = self._ctx
+
+        def send(commits: list[Commit]) -> None:
+            self._reading.discard(peer)
+            urgency = self._send(peer, start, commits)
+            if start + len(commits) <= self._saved_height:
+                self.say("tell", [peer], urgency)
+
+        if start > self._saved_height:
+            self._followers[peer] = start
+        elif start == self._saved_height and self._last_saved:
+            send([self._last_saved])
+        elif peer not in self._reading:
+            self._reading.add(peer)
+            ctx.forever.run(ReadCommits(max(start, 1)), send)

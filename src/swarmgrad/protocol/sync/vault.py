@@ -1,0 +1,72 @@
+"""Getting a step's whole aggregate onto my disk, for a vote or for catching up."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.jobs import ReadBlobs, SaveBlobs
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.types.blocks import Work
+from swarmgrad.protocol.types.run import PeerId
+
+Hint = Callable[[int, bytes], tuple[list[PeerId], float]]
+"""For a column and its slice's digest: who is likely to have it, and how long to wait before asking."""
+
+
+@dataclass
+class _Deposit:
+    scope: Scope
+    blobs: dict[bytes, Blob] = field(default_factory=dict)
+    waiting: dict[Callable[[], None], None] = field(default_factory=dict)
+    """Ordered, and without repeats."""
+    saved: bool = False
+
+
+class Vault:
+    def __init__(self, ctx: Context, fetcher: Fetcher) -> None:
+        self._ctx, self._fetcher = ctx, fetcher
+        self._deposits: dict[tuple[int, tuple[bytes, ...]], _Deposit] = {}
+
+    def saved(self, step: int, work: Work) -> bool:
+        deposit = self._deposits.get((step, work.digests))
+        return deposit is not None and deposit.saved
+
+    def secure(self, step: int, work: Work, then: Callable[[], None], hint: Hint | None = None) -> None:
+        """Call `then` once every slice is durable. Without a hint, my own disk is the first place to look."""
+        key, ctx = (step, work.digests), self._ctx
+        if known := self._deposits.get(key):
+            return then() if known.saved else known.waiting.update({then: None})
+        deposit = self._deposits[key] = _Deposit(ctx.forever.child(), waiting={then: None})
+        columns = {digest: column for column, digest in enumerate(work.digests)}
+
+        def finish(_: None) -> None:
+            deposit.saved = True
+            deposit.blobs.clear()
+            waiting, deposit.waiting = deposit.waiting, {}
+            for waiter in waiting:
+                waiter()
+
+        def collect(blob: Blob) -> None:
+            deposit.blobs[blob.digest] = blob
+            if step >= ctx.view.state.step:
+                ctx.hold(blob, ctx.view.height + 1)
+            if len(deposit.blobs) == len(columns):
+                deposit.scope.run(SaveBlobs("aggregate", step, list(deposit.blobs.values())), finish)
+
+        def fetch(stored: Sequence[Blob | None]) -> None:
+            deposit.blobs = {blob.digest: blob for blob in stored if blob}
+            if len(deposit.blobs) == len(columns):
+                return finish(None)
+            size = ctx.view.codec(len(work.slices)).size("slice")
+            behind = step <= ctx.view.state.step
+            for digest in [digest for digest in columns if digest not in deposit.blobs]:
+                sources, delay = hint(columns[digest], digest) if hint and not ctx.held(digest) else ([], 0)
+                self._fetcher.get(digest, size, deposit.scope, collect, sources, delay=delay, bulk=behind)
+            return None
+
+        return fetch([]) if hint else deposit.scope.run(ReadBlobs(list(columns)), fetch)
+
+    def forget(self, unwanted: Callable[[int, tuple[bytes, ...]], bool]) -> None:
+        for key in [key for key in self._deposits if unwanted(*key)]:
+            self._deposits.pop(key).scope.close()

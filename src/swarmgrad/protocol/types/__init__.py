@@ -1,0 +1,1 @@
+"""What is fixed, stored, signed and sent."""

@@ -1,0 +1,193 @@
+"""What the ledger stores. Encodings are not canonical, so blocks and statements are hashed as received."""
+
+from enum import IntEnum
+from functools import lru_cache
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.run import Member, PeerId
+
+T = TypeVar("T")
+
+MAX_COLUMNS = 1024
+MAX_ENTRIES = 128
+MAX_BLOCK_BYTES = 1 << 20
+
+Count = Annotated[int, Meta(ge=0, le=1 << 48)]
+Length = Annotated[float, Meta(ge=0, le=1e300)]
+Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
+Bitmap = Annotated[bytes, Meta(max_length=1 << 14)]
+Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
+BlsSignature = Annotated[bytes, Meta(min_length=48, max_length=48)]
+BlockBytes = Annotated[bytes, Meta(max_length=MAX_BLOCK_BYTES)]
+
+encode = msgspec.msgpack.encode
+
+
+def parse(decoder: msgspec.msgpack.Decoder[T], data: bytes) -> T:
+    try:
+        return decoder.decode(data)
+    except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
+        raise Invalid(f"malformed: {error}") from error
+
+
+def require(condition: Any, reason: str) -> None:
+    if not condition:
+        raise Invalid(reason)
+
+
+class Record(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
+    pass
+
+
+class Signed(Record, tag="signed", frozen=True):
+    """A member's statement. The signature also covers the run's id."""
+
+    signer: Annotated[PeerId, Meta(ge=0)]
+    nonce: Annotated[bytes, Meta(min_length=8, max_length=8)]
+    """Drawn at start-up. A peer restored from an old disk may contradict itself, but under another nonce."""
+    body: bytes
+    signature: Signature
+
+    @property
+    def digest(self) -> bytes:
+        return digest(b"statement" + self.signer.to_bytes(8) + self.nonce + self.body)
+
+
+class Phase(IntEnum):
+    AUDITED = 0
+    """A prevote for a new step: I hold the aggregate on disk, and I recomputed my column's slice."""
+    REPEATED = 1
+    """A prevote for a step that is proposed again: I hold the aggregate on disk."""
+    EMPTY = 2
+    """A prevote for a block without a step."""
+    COMMIT = 3
+    WISH = 4
+    """I would like to leave this round. It binds the signer to nothing."""
+
+
+class Certificate(Record, frozen=True):
+    round: Count
+    signers: Bitmap
+    signature: BlsSignature
+
+
+class Outcome(Record, frozen=True):
+    """The result of one run of the clipping rule."""
+
+    digest: Digest
+    spread: Length
+    norm: Length
+
+
+class SliceResult(Record, frozen=True):
+    rows: Bitmap
+    contributors: Bitmap
+    recipe: Digest
+    outcome: Outcome
+    spread: Length
+    """How far a typical contributor's input lies from the others."""
+
+
+class Work(Record, frozen=True):
+    """One training step."""
+
+    radius: Length
+    """The published clipping radius for each slice."""
+    slices: Annotated[tuple[SliceResult, ...], Meta(min_length=1, max_length=MAX_COLUMNS)]
+    audits: Annotated[tuple[Signed, ...], Meta(max_length=8)]
+
+    @property
+    def digests(self) -> tuple[bytes, ...]:
+        return tuple(result.outcome.digest for result in self.slices)
+
+    def share_of(self, peer: PeerId) -> float:
+        """The share of the slices that used this peer's gradient."""
+        return sum(bitmap.contains(result.contributors, peer) for result in self.slices) / len(self.slices)
+
+
+class Finding(IntEnum):
+    INNOCENT = 0
+    SLOPPY = 1
+    GUILTY = 2
+
+
+class Verdict(Record, tag="verdict", frozen=True):
+    case: Digest
+    finding: Finding
+    certificate: Certificate
+    final: bool = True
+    """It is a jury's, and not that of the examiners of a waiting case."""
+
+
+class Equivocation(Record, tag="equivocation", frozen=True):
+    first: Signed
+    second: Signed
+
+
+class Invitation(Record, frozen=True):
+    """A one-time key that the run's inviter has signed, and that key's signature on the newcomer's."""
+
+    key: Digest
+    grant: Signature
+    use: Signature
+
+
+class Application(Record, tag="application", frozen=True):
+    member: Member
+    signature: Signature
+    invitation: Invitation | None
+
+
+Entry = Signed | Verdict | Equivocation | Application
+"""A signed entry is an accusation, a presence or an effort."""
+
+
+class Block(Record, frozen=True):
+    height: Count
+    round: Count
+    """The round in which it was first proposed."""
+    parent: Digest
+    parent_certificate: Certificate | None
+    beacon: BlsSignature
+    step: Count
+    """The number of steps that are committed once this block is."""
+    state_hash: Digest
+    """Of the parameters before this block."""
+    checkpoint: Digest | None
+    """Of the whole state before this block, where a checkpoint is due."""
+    work: Work | None
+    redraw: bool
+    entries: Annotated[tuple[Entry, ...], Meta(max_length=MAX_ENTRIES)]
+
+    @property
+    def hashed_step(self) -> int:
+        """The step whose result `state_hash` describes."""
+        return self.step - (self.work is not None)
+
+
+class Commit(Record, frozen=True):
+    """A block with its proofs: one record of the ledger."""
+
+    block: BlockBytes
+    audit: Certificate | None
+    certificate: Certificate
+
+
+_BLOCK = msgspec.msgpack.Decoder(Block)
+_COMMIT = msgspec.msgpack.Decoder(Commit)
+
+
+@lru_cache(maxsize=2)
+def decode_block(data: bytes) -> Block:
+    """A block is read as a proposal, by the ledger and as a commit. All of them share one copy."""
+    return parse(_BLOCK, data)
+
+
+def decode_commit(data: bytes) -> Commit:
+    return parse(_COMMIT, data)

@@ -1,0 +1,160 @@
+"""What travels between two linked peers. A message may carry one blob."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from swarmgrad.protocol.types.blocks import (
+    MAX_BLOCK_BYTES,
+    BlockBytes,
+    Commit,
+    Count,
+    Digest,
+    Entry,
+    Length,
+    Record,
+    Signed,
+    parse,
+)
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import AnyStatement, Certified, Fingerprint, Statement
+
+MAX_MESSAGE_BYTES = 2 * MAX_BLOCK_BYTES + (1 << 16)
+MAX_COMMITS = 64
+
+
+class Routed(Record, tag="routed", frozen=True):
+    """Please pass this statement on."""
+
+    to: PeerId
+    signed: Signed
+    detour: bool = False
+
+
+class Bounce(Record, tag="bounce", frozen=True):
+    """I have lost my link to the peer that you asked me to reach."""
+
+    peer: PeerId
+
+
+class Abstain(Record, tag="abstain", frozen=True):
+    """Do not wait for my input."""
+
+    height: Count
+    tiles: bool = False
+    """Nor will anybody else in the rows that I own, so do not wait for my tiles."""
+
+
+class Inspect(Record, tag="inspect", frozen=True):
+    """Please audit my tile. The blob is its bundle of inputs."""
+
+    height: Count
+    tile: Signed
+
+
+class Offer(Record, tag="offer", frozen=True):
+    """My column's slice is on its way."""
+
+    height: Count
+    column: Count
+    digest: Digest
+
+
+class Push(Record, tag="push", frozen=True):
+    """The blob is the slice that I offered."""
+
+    height: Count
+    column: Count
+
+
+class WantTile(Record, tag="want-tile", frozen=True):
+    height: Count
+    fingerprint: Fingerprint
+
+
+class WantHeader(Record, tag="want-header", frozen=True):
+    """From an auditor in another column: the signed tile, without its bytes."""
+
+    height: Count
+    fingerprint: Fingerprint
+
+
+class Want(Record, tag="want", frozen=True):
+    digest: Digest
+
+
+class Give(Record, tag="give", frozen=True):
+    """The blob is one that you wanted."""
+
+
+class Lack(Record, tag="lack", frozen=True):
+    digest: Digest
+
+
+class Submit(Record, tag="submit", frozen=True):
+    """From a peer without a seat: please get this into the ledger."""
+
+    entry: Entry
+
+
+class Status(Record, tag="status", frozen=True):
+    """Where I stand. `hello` asks for your status, `ask` for what I lack, `follow` for the next block too."""
+
+    mode: Literal["hello", "tell", "ask", "follow"]
+    height: Count
+    round: Count = 0
+    plan_round: int = -1
+    has_proposal: bool = False
+    proofs: Annotated[tuple[Certified, ...], Meta(max_length=2)] = ()
+    """The certificates behind my round and my lock."""
+    lacks_block: bool = False
+    blank: bool = False
+    """I lost my disk and have not recovered, so do not count on what I say."""
+    saved_round: int = -1
+    """I will never vote in an earlier round, and `proofs` covers every lock that I have acted on."""
+    muted_through: int = -1
+    """I will not vote up to this round."""
+    step_seconds: Length = 0.0
+    """How long steps have lately taken, for a peer that has timed none yet."""
+
+
+class Poll(Statement, frozen=True):
+    """To a voter that I have no link to: where do you stand?"""
+
+
+class Standing(Statement, frozen=True):
+    asker: Annotated[bytes, Meta(max_length=8)]
+    """The nonce of the process that polled me."""
+    status: Status
+
+
+class Locked(Record, tag="locked", frozen=True):
+    """The block that your lock names."""
+
+    height: Count
+    block: BlockBytes
+
+
+class Commits(Record, tag="commits", frozen=True):
+    start: Count
+    commits: Annotated[tuple[Commit, ...], Meta(max_length=MAX_COMMITS)]
+
+
+Message = (
+    Signed | Certified | Routed | Bounce | Abstain | Inspect | Offer | Push | WantTile | Want | Give | Lack
+    | WantHeader | Submit | Status | Locked | Commits
+)  # fmt: skip
+_MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+_SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | Standing] = msgspec.msgpack.Decoder(
+    AnyStatement | Poll | Standing
+)
+
+
+def decode_message(data: bytes) -> Message:
+    return parse(_MESSAGE, data)
+
+
+def read_sent(signed: Signed) -> AnyStatement | Poll | Standing:
+    """Like `statements.read`, with the statements that only travel and are never evidence."""
+    return parse(_SENT, signed.body)

@@ -1,0 +1,56 @@
+"""The exact bytes behind every signature. Each names the run and its purpose."""
+
+from dataclasses import dataclass
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.protocol.types.blocks import Application, Finding, Invitation, Phase, Signed, encode
+from swarmgrad.protocol.types.run import Member, PeerId
+from swarmgrad.protocol.types.statements import Statement
+
+NO_SUBJECT = bytes(32)
+
+
+@dataclass(frozen=True)
+class Domain:
+    run_id: bytes
+
+    def statement(self, signed: Signed) -> bytes:
+        return b"swarmgrad statement" + self.run_id + signed.digest
+
+    def vote(self, height: int, round: int, phase: Phase, subject: bytes) -> bytes:
+        return derive("vote", self.run_id, height, round, phase, subject)
+
+    def beacon(self, height: int, previous: bytes) -> bytes:
+        return derive("beacon", self.run_id, height, previous)
+
+    def ticket(self, height: int, beacon: bytes) -> bytes:
+        return derive("ticket", self.run_id, height, beacon)
+
+    def ballot(self, case: bytes, finding: Finding) -> bytes:
+        return derive("ballot", self.run_id, case, finding)
+
+    def application(self, member: Member) -> bytes:
+        return derive("application", self.run_id, member.key, member.bls_key, member.address.encode())
+
+    def grant(self, invitation_key: bytes) -> bytes:
+        return derive("invitation", self.run_id, invitation_key)
+
+    def sign(self, identity: Identity, signer: PeerId, nonce: bytes, statement: Statement) -> Signed:
+        body = encode(statement)
+        return Signed(signer, nonce, body, identity.sign(self.statement(Signed(signer, nonce, body, b""))))
+
+    def apply(
+        self, identity: Identity, address: str, invitation: tuple[Identity, bytes] | None
+    ) -> Application:
+        """A request to join. `invitation` is the one-time key with the inviter's signature on it."""
+        member = member_of(identity, address)
+        message = self.application(member)
+        used = (
+            Invitation(invitation[0].key, invitation[1], invitation[0].sign(message)) if invitation else None
+        )
+        return Application(member, identity.sign(message), used)
+
+
+def member_of(identity: Identity, address: str) -> Member:
+    return Member(identity.key, identity.bls_key, identity.bls_proof, address)

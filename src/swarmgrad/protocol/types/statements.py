@@ -1,0 +1,256 @@
+"""What members sign. Each statement names its purpose and height, and stands on its own as evidence."""
+
+from enum import IntEnum
+from typing import Annotated, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from swarmgrad.crypto.hashing import derive, digest
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.types.blocks import (
+    MAX_COLUMNS,
+    MAX_ENTRIES,
+    BlockBytes,
+    BlsSignature,
+    Certificate,
+    Count,
+    Digest,
+    Entry,
+    Finding,
+    Length,
+    Outcome,
+    Phase,
+    Record,
+    Signed,
+    SliceResult,
+    encode,
+    parse,
+)
+from swarmgrad.protocol.types.run import FULL_EFFORT, Address, PeerId
+
+Columns = Annotated[int, Meta(ge=1, le=MAX_COLUMNS)]
+Eighths = Annotated[int, Meta(ge=1, le=FULL_EFFORT)]
+FINGERPRINT_BYTES = 16
+Fingerprint = Annotated[bytes, Meta(min_length=FINGERPRINT_BYTES, max_length=FINGERPRINT_BYTES)]
+TileList = Annotated[tuple[tuple[Count, Fingerprint], ...], Meta(max_length=1 << 14)]
+"""Rows with the start of their signed tile's digest. Full digests bind the result, in `Recipe`."""
+
+
+class Certified(Record, tag="certified", frozen=True):
+    """A quorum's votes."""
+
+    height: Count
+    phase: Phase
+    subject: Digest
+    certificate: Certificate
+    audit: Certificate | None
+    """The AUDITED certificate of the same block, if it is a step and the phase is a later one."""
+    origin: PeerId
+    """Who made it. Only a hint for relays."""
+
+    @property
+    def round(self) -> int:
+        return self.certificate.round
+
+    @property
+    def proof_of_audit(self) -> Certificate | None:
+        return self.certificate if self.phase is Phase.AUDITED else self.audit
+
+
+class Recipe(Record, frozen=True):
+    """Everything that decides a slice."""
+
+    height: Count
+    column: Count
+    columns: Columns
+    radius: Length
+    tiles: Annotated[tuple[Digest, ...], Meta(min_length=1)]
+    weights: tuple[Annotated[int, Meta(ge=1, le=4 * MAX_COLUMNS)], ...]
+
+    @property
+    def digest(self) -> bytes:
+        return digest(encode(self))
+
+
+class Statement(Record, tag=True, frozen=True):
+    height: Count
+
+    @property
+    def slot(self) -> tuple[int, ...] | None:
+        """An honest process signs at most one statement of a type for each height and slot."""
+        return None
+
+
+class Input(Statement, frozen=True):
+    """One quantized slice of my gradient."""
+
+    step: Count
+    column: Count
+    columns: Columns
+    effort: Eighths
+    state_hash: Digest
+    digest: Digest
+
+    @property
+    def slot(self) -> tuple[int, ...]:
+        return (self.column,)
+
+
+class Tile(Statement, frozen=True):
+    """I clipped these inputs, whose bytes in order make up `bundle`, into `outcome`."""
+
+    step: Count
+    row: Count
+    column: Count
+    columns: Columns
+    radius: Length
+    state_hash: Digest
+    inputs: Annotated[tuple[Signed, ...], Meta(min_length=1)]
+    bundle: Digest
+    outcome: Outcome
+
+    @property
+    def slot(self) -> tuple[int, ...]:
+        return self.row, self.column
+
+
+def tile_seed(height: int, row: int, column: int) -> bytes:
+    return derive("tile", height, row, column)
+
+
+class Attestation(Statement, frozen=True):
+    """I recomputed this signed tile, bit for bit."""
+
+    row: Count
+    tile: Digest
+
+
+class Holdings(Statement, frozen=True):
+    """The attested tiles of my column that I hold."""
+
+    tiles: TileList
+
+
+class AuditNote(Statement, frozen=True):
+    """I was drawn, as my ticket shows, and I recomputed this peer's gradient and found it right."""
+
+    ticket: BlsSignature
+    target: PeerId
+
+
+class Plan(Statement, frozen=True):
+    round: Count
+    columns: Annotated[tuple[TileList, ...], Meta(max_length=MAX_COLUMNS)]
+
+    @property
+    def slot(self) -> tuple[int, ...]:
+        return (self.round,)
+
+
+class Claim(Statement, frozen=True):
+    """I clipped my column's planned tiles into this slice."""
+
+    plan: Digest
+    result: SliceResult
+
+
+def plan_digest(tiles: TileList) -> bytes:
+    return digest(encode(tiles))
+
+
+class Proposal(Statement, frozen=True):
+    round: Count
+    block: BlockBytes
+    justification: Certified | None
+
+    @property
+    def slot(self) -> tuple[int, ...]:
+        return (self.round,)
+
+
+class Vote(Statement, frozen=True):
+    round: Count
+    phase: Phase
+    subject: Digest
+    signature: BlsSignature
+    lock: Certified | None = None
+    """Sent with a wish, so that the next leader learns of it."""
+
+    @property
+    def slot(self) -> tuple[int, ...] | None:
+        return None if self.phase is Phase.WISH else (self.round, self.phase is Phase.COMMIT)
+
+
+class Charge(IntEnum):
+    GRADIENT = 0
+    TILE = 1
+    SLICE = 2
+    WITHHOLDING = 3
+    """A challenge to a tile's owner, to show inputs that it would not give to an auditor."""
+
+
+class Accusation(Statement, frozen=True):
+    charge: Charge
+    statement: Signed
+    gross: bool = True
+    """I claim a gap that is wide enough for a ban, and stake my own membership on it."""
+    attestation: Signed | None = None
+    recipe: Recipe | None = None
+    suspect: Count = 0
+    """In a challenge, the place in the tile of the input that I wanted to audit."""
+
+
+class Presence(Statement, frozen=True):
+    address: Address
+    leaving: bool = False
+
+
+class Effort(Statement, frozen=True):
+    """From the next block on, I compute this many eighths of my batch."""
+
+    effort: Eighths
+
+
+class Ballot(Record, frozen=True):
+    case: Digest
+    finding: Finding
+    signature: BlsSignature
+
+
+class Docket(Statement, frozen=True):
+    """What I would like the next block to include."""
+
+    entries: Annotated[tuple[Entry, ...], Meta(max_length=MAX_ENTRIES)]
+    ballots: Annotated[tuple[Ballot, ...], Meta(max_length=MAX_ENTRIES)]
+
+
+AnyStatement = (
+    Input
+    | Tile
+    | Attestation
+    | Holdings
+    | AuditNote
+    | Plan
+    | Claim
+    | Proposal
+    | Vote
+    | Accusation
+    | Presence
+    | Effort
+    | Docket
+)
+_STATEMENT: msgspec.msgpack.Decoder[AnyStatement] = msgspec.msgpack.Decoder(AnyStatement)
+S = TypeVar("S", bound=Statement)
+
+
+def read(signed: Signed) -> AnyStatement:
+    """Decode a statement without checking its signature."""
+    return parse(_STATEMENT, signed.body)
+
+
+def read_as(signed: Signed, kind: type[S]) -> S:
+    statement = read(signed)
+    if not isinstance(statement, kind):
+        raise Invalid(f"expected a statement of type {kind.__name__}")
+    return statement
