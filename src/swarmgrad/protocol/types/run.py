@@ -9,7 +9,7 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
-FORMAT = 3
+FORMAT = 4
 FULL_EFFORT = 8
 """A contribution covers `effort` eighths of a batch."""
 MAX_LOCAL_STEPS = 8
@@ -105,7 +105,7 @@ def decode_run(data: bytes) -> Run:
     try:
         found = msgspec.msgpack.decode(data, type=_Versioned).format
         if found != FORMAT:
-            advice = "upgrade it" if found > FORMAT else "use the version that founded the run"
+            advice = "upgrade it" if found > FORMAT else "run `swarmgrad migrate` on its folder"
             raise UserError(f"this run has format {found} and this swarmgrad reads {FORMAT}: {advice}")
         return msgspec.msgpack.decode(data, type=Run)
     except msgspec.DecodeError as error:
