@@ -1,4 +1,6 @@
-"""The two kinds of failure that the rest of the package tells apart."""
+"""The kinds of failure that the rest of the package tells apart."""
+
+import errno
 
 
 class UserError(Exception):
@@ -7,3 +9,32 @@ class UserError(Exception):
 
 class Invalid(Exception):
     """Bytes from another peer, or from a damaged ledger, break a rule of the protocol."""
+
+
+class DiskError(OSError):
+    """A peer's own folder could not be read or written. Nothing is lost, and the same call may work later."""
+
+    @property
+    def is_full(self) -> bool:
+        return self.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
+    @property
+    def remedy(self) -> str:
+        if self.is_full:
+            return "free some space"
+        if self.errno in (errno.EMFILE, errno.ENFILE):
+            return "raise the limit on open files"
+        if self.errno in (errno.EACCES, errno.EPERM, errno.EROFS):
+            return "make the folder writable"
+        return "check the disk"
+
+
+def describe(error: BaseException) -> str:
+    """One line for a person. An error that swarmgrad did not word is named by its type."""
+    if isinstance(error, DiskError):
+        return f"cannot use the disk ({error}): {error.remedy}"
+    if isinstance(error, MemoryError):
+        return "out of memory: close other programs, or use a smaller model"
+    if isinstance(error, UserError | Invalid | OSError):
+        return str(error)
+    return f"{type(error).__name__}: {error}"

@@ -1,6 +1,10 @@
 """Printing for people. Names, addresses and reasons come from strangers, so they lose their control codes."""
 
+import sys
+import traceback
 from typing import TextIO
+
+from swarmgrad.errors import Invalid, UserError, describe
 
 
 def inert(text: object) -> str:
@@ -9,3 +13,21 @@ def inert(text: object) -> str:
 
 def say(text: str, file: TextIO | None = None) -> None:
     print(inert(text), file=file, flush=True)
+
+
+def complain(error: Exception, *, verbose: bool) -> int:
+    """Tell the user of an error, and return the exit code."""
+    if verbose:
+        for line in "".join(traceback.format_exception(error)).splitlines():
+            say(line, sys.stderr)
+    expected = verbose or isinstance(error, UserError | Invalid | OSError | MemoryError)
+    say(f"swarmgrad: {describe(error)}{'' if expected else ' (--verbose shows where)'}", sys.stderr)
+    return 1 if isinstance(error, Invalid) else 2
+
+
+def confirm(question: str) -> bool:
+    """Ask on a terminal. Anywhere else nobody could answer, and the answer is yes."""
+    if not (sys.stdin and sys.stdin.isatty()):
+        return True
+    print(f"{inert(question)} [y/N] ", end="", file=sys.stderr, flush=True)
+    return sys.stdin.readline().strip().lower() in ("y", "yes")

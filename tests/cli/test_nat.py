@@ -96,10 +96,10 @@ def test_peers_behind_nat_take_full_part_while_addresses_change(internet, collec
     for number, name in enumerate(public + hidden, 1):
         (internet.host if name in public else internet.household)(name, number)
     collective.found("198.51.100.1:7433", min_peers=6)
-    peers = {"organizer": collective.join("organizer", prefix=internet.inside("organizer"))}
+    peers = {"organizer": collective.join("organizer", "--temporary", prefix=internet.inside("organizer"))}
     for number, (name, invite) in enumerate(zip(public[1:] + hidden, collective.invite(5), strict=True), 2):
         address = ["--address", f"198.51.100.{number}:7433"] if name in public else []
-        peers[name] = collective.join(name, invite, *address, prefix=internet.inside(name))
+        peers[name] = collective.join(name, invite, "--temporary", *address, prefix=internet.inside(name))
     witness = peers["a"].takes_part()
     witness.until(lambda: takes_full_part(witness, 6, 0))
     seen = subprocess.run([*internet.inside("a"), "ss", "-tnH"], capture_output=True, text=True).stdout
@@ -113,7 +113,9 @@ def test_peers_behind_nat_take_full_part_while_addresses_change(internet, collec
     peers["b"].process.kill()
     peers["b"].wait()
     internet.renumber("b", 33)
-    peers["b"] = collective.join("b", "--address", "198.51.100.33:7433", prefix=internet.inside("b"))
+    peers["b"] = collective.join(
+        "b", "--temporary", "--address", "198.51.100.33:7433", prefix=internet.inside("b")
+    )
     peers["b"].takes_part()
     peers["organizer"].leave()
     since = witness.step + 3

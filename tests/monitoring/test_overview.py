@@ -171,7 +171,7 @@ def test_the_condition_follows_what_the_peer_says(tmp_path):
             ("resumed", {"step": 1}, ("training", "")),
             ("paused", {"reason": "few"}, ("paused", "few")),
             ("unpaused", {"reason": ""}, ("training", "")),
-            ("disk", {"reason": "full"}, ("paused", "full")),
+            ("disk", {"reason": "full", "time": 1e12}, ("training", "")),
             ("failed", {"reason": "bug"}, ("failed", "bug")),
         ]:
             event = writer.write(name, fields)

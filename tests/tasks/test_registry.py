@@ -48,7 +48,7 @@ def test_bad_options_are_named(founder, name, options, message):
 
 def test_a_missing_library_gets_its_install_command(founder, monkeypatch):
     monkeypatch.setitem(sys.modules, "torch", None)
-    with pytest.raises(UserError, match=re.escape("pip install 'swarmgrad[torch]'")):
+    with pytest.raises(UserError, match=re.escape("pip install '.[torch]'")):
         founder.load(TaskSpec("text"))
 
 

@@ -1,6 +1,5 @@
 """From the options of `join` to a home that a peer can start from. A refusal leaves the home as it was."""
 
-import sys
 from argparse import Namespace
 from typing import Any
 
@@ -16,10 +15,10 @@ from swarmgrad.node.setup.bootstrap import fetch_run
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.setup.invitations import Invite, check_admission, read_invite
 from swarmgrad.protocol.types.run import Run, decode_run
-from swarmgrad.tasks.custom import import_factory
+from swarmgrad.tasks.custom import check_code, import_factory
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.registry import BUILT_IN
-from swarmgrad.terminal import say
+from swarmgrad.terminal import confirm, say
 
 _LIBRARIES = {"text": ("torch",), "hf": ("transformers", "torch")}
 _PLACES = {"machine": "this machine", "private": "a private network", "internet": "the internet"}
@@ -35,8 +34,7 @@ def enrol(arguments: Namespace) -> None:
 
 
 def _prepare(home: Home, arguments: Namespace) -> None:
-    text = sys.stdin.read(1 << 16) if arguments.invite == ["-"] else " ".join(arguments.invite)
-    invite = read_invite(text) if arguments.invite else None
+    invite = read_invite(" ".join(arguments.invite)) if arguments.invite else None
     new = not home.run_file.exists()
     settings = home.settings() if home.settings_file.exists() else Settings()
     settings = _with_options(settings, arguments)
@@ -49,6 +47,10 @@ def _prepare(home: Home, arguments: Namespace) -> None:
     if invite:
         check_admission(invite, run)
     _check_address(settings, run, typed=bool(arguments.address or arguments.listen))
+    if not arguments.temporary and addresses.run_network(settings, run) != "machine":
+        capacity.check_lasting(home.path)
+    if new and run.task.name not in BUILT_IN:
+        _ask_consent(run)
     _check_installation(run, settings.device)
     capacity.check_room(run, home.path)
     if new or arguments.disk_gb is not None:
@@ -99,6 +101,14 @@ def _check_address(settings: Settings, run: Run, *, typed: bool) -> None:
             f"this run is on {_PLACES[network]}, where nobody can dial {settings.address}: "
             "give the address that others see, or none to join from behind NAT"
         )
+
+
+def _ask_consent(run: Run) -> None:
+    check_code(run.task.name, run.task.code_digest)
+    say(f"This run's task, {run.task.name}, is not part of swarmgrad. The organizer chose it.")
+    say("It runs as your user: it can read, change and send any of your files, and use your network.")
+    if not confirm("Run it?"):
+        raise UserError("the task was not run, and nothing was changed")
 
 
 def _check_installation(run: Run, device: str) -> None:

@@ -1,10 +1,11 @@
 """`swarmgrad init`: found a run, with the organizer as its only member."""
 
+import os
 import shlex
 from argparse import ArgumentParser, Namespace
 from pathlib import Path
 
-from swarmgrad.cli.options import add_addresses, add_home
+from swarmgrad.cli.options import DEFAULT_HOME, add_addresses, add_home
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.net import addresses
@@ -46,7 +47,9 @@ def run(arguments: Namespace) -> None:
 
     measured, option = (
         founded.calibration,
-        "" if home == Home.default() else f" --home {shlex.quote(str(home.path))}",
+        ""
+        if str(home.path) == os.path.expanduser(DEFAULT_HOME)
+        else f" --home {shlex.quote(str(home.path))}",
     )
     say(f"Founded {founded.name!r} ({home.run_blob().digest.hex()[:12]}) in {home.path}.")
     say(f"It trains {measured.trainable:,} parameters for {founded.steps:,} steps.")

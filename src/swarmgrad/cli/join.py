@@ -33,6 +33,9 @@ def configure(parser: ArgumentParser) -> None:
     add("--archive", action=BooleanOptionalAction, help="keep every step and all evidence")
     add("--steps", type=between(1, 1 << 40), metavar="K", help="leave once step K is committed")
     add("--repair", action="store_true", help="first drop the stored files that `verify` finds damaged")
+    add(
+        "--temporary", action="store_true", help="accept a folder that a reboot empties, and so loses the key"
+    )
     add("--stay", action="store_true", help="after the last step, keep serving the model to latecomers")
     add("--dashboard", metavar="[HOST:]PORT", help="serve the read-only dashboard, on loopback by default")
     add("--tensorboard", type=Path, metavar="DIR", help="write TensorBoard logs there")

@@ -8,8 +8,8 @@ import sys
 from collections.abc import Sequence
 from typing import NoReturn
 
-from swarmgrad.errors import Invalid, UserError
-from swarmgrad.terminal import say
+from swarmgrad.errors import UserError
+from swarmgrad.terminal import complain
 
 COMMANDS = {
     "local": "train with a whole swarm on this machine",
@@ -36,7 +36,7 @@ class _Version(argparse.Action):
         parser.exit()
 
 
-def _run(words: Sequence[str]) -> int:
+def _parse(words: Sequence[str]) -> argparse.Namespace:
     parser = _Parser(prog="swarmgrad", description="Train one model with strangers, some of whom lie.")
     parser.add_argument("--version", action=_Version, nargs=0, help="show the version and exit")
     commands = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
@@ -46,25 +46,24 @@ def _run(words: Sequence[str]) -> int:
         if name in words[:1]:
             module = importlib.import_module(f"swarmgrad.cli.{name}")
             module.configure(command)
+            command.add_argument("--verbose", action="store_true", help="show the traceback of any error")
             command.set_defaults(run=module.run)
-    arguments = parser.parse_args(words)
-    return int(arguments.run(arguments) or 0)
+    return parser.parse_args(words)
 
 
 def main(words: Sequence[str] | None = None) -> int:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # A run's name may be in any script.
+    verbose = False
     try:
-        return _run(sys.argv[1:] if words is None else words)
+        arguments = _parse(sys.argv[1:] if words is None else words)
+        verbose = arguments.verbose
+        return int(arguments.run(arguments) or 0)
     except BrokenPipeError:
         # The reader, such as `head`, has all that it wants. Python would complain again on exit.
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         return 141
-    except (UserError, Invalid, OSError) as error:
-        say(f"swarmgrad: {error}", sys.stderr)
-        return 1 if isinstance(error, Invalid) else 2
-    except MemoryError:
-        print("swarmgrad: out of memory: close other programs, or use a smaller model", file=sys.stderr)
-        return 2
+    except Exception as error:
+        return complain(error, verbose=verbose)
     except KeyboardInterrupt:
         return 130

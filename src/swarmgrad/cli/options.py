@@ -3,14 +3,25 @@
 from argparse import SUPPRESS, Action, ArgumentParser, Namespace
 from pathlib import Path
 
+from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
+
+DEFAULT_HOME = "~/.swarmgrad"
+"""argparse converts a default that is text only when it is used, so --home works without a home folder."""
+
+
+def _home(name: str) -> Home:
+    try:
+        return Home(Path(name).expanduser())
+    except RuntimeError:
+        raise UserError(f"{name} does not name a folder for this user: give one with --home") from None
 
 
 def add_home(parser: ArgumentParser) -> None:
     parser.add_argument(
         "--home",
-        type=lambda name: Home(Path(name).expanduser()),
-        default=Home.default(),
+        type=_home,
+        default=DEFAULT_HOME,
         metavar="DIR",
         help="the peer's folder, with its key and its copy of the run (default: ~/.swarmgrad)",
     )
@@ -24,7 +35,7 @@ class _IfGiven(Action):
 
 def add_folder(parser: ArgumentParser) -> None:
     """For the commands that only read, which take the folder with or without `--home`."""
-    parser.add_argument("--home", type=Path, default=Home.default().path, help=SUPPRESS)
+    parser.add_argument("--home", type=lambda name: _home(name).path, default=DEFAULT_HOME, help=SUPPRESS)
     parser.add_argument(
         "home",
         action=_IfGiven,

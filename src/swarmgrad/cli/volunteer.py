@@ -4,27 +4,33 @@ import asyncio
 import os
 import signal
 import sys
+import time
 from argparse import Namespace
 from collections.abc import Callable
 from contextlib import suppress
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 from swarmgrad.cli.enrolment import enrol
 from swarmgrad.cli.narrator import Narrator
-from swarmgrad.errors import UserError
+from swarmgrad.errors import DiskError, describe
 from swarmgrad.node.attendance import Attendance
+from swarmgrad.node.compute.workers import RETRY_SECONDS
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
 from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.node.net.addresses import run_network, runner, split_address
-from swarmgrad.terminal import say
+from swarmgrad.terminal import complain, say
+
+T = TypeVar("T")
 
 
 def take_part(arguments: Namespace) -> NoReturn:
     home: Home = arguments.home
     wanted: str | None = arguments.dashboard
     dashboard = split_address(wanted if ":" in wanted else f"127.0.0.1:{wanted}") if wanted else None
-    enrol(arguments)
+    if arguments.invite == ["-"]:
+        arguments.invite = [sys.stdin.read(1 << 16)]
+    _once_there_is_room(lambda: enrol(arguments))
     keep_freed_memory()
     narrator = Narrator(sys.stdout)
     observers: list[Callable[[Event], None]] = [narrator]
@@ -38,7 +44,9 @@ def take_part(arguments: Namespace) -> NoReturn:
         say(f"The dashboard is at {serve_in_background(home, *dashboard)}")
 
     async def attend() -> None:
-        attendance = Attendance(home, observers, leave_at=arguments.steps, stay=arguments.stay)
+        attendance = _once_there_is_room(
+            lambda: Attendance(home, observers, leave_at=arguments.steps, stay=arguments.stay)
+        )
         narrator.ctx = attendance.shell.peer.ctx
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, attendance.interrupt)
@@ -46,19 +54,33 @@ def take_part(arguments: Namespace) -> NoReturn:
             asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, attendance.ask_to_leave)
         await attendance.run()
 
+    code = 0
     try:
         runner(run_network(home.settings(), home.run())).run(attend())
-    except UserError as error:
+    except Exception as error:
         narrator.close()
-        _exit(2, f"swarmgrad: {error}")
-    narrator.close()
-    _exit(0)
-
-
-def _exit(code: int, complaint: str = "") -> NoReturn:
-    """Skips Python's shutdown, which aborts if a worker is inside PyTorch. The store needs no closing."""
+        code = 2
+        with suppress(OSError):
+            code = complain(error, verbose=arguments.verbose)
+    else:
+        narrator.close()
     with suppress(OSError):
-        if complaint:
-            say(complaint, sys.stderr)
         sys.stdout.flush()
+    # Python's own shutdown aborts if a worker is inside PyTorch. The store needs no closing.
     os._exit(code)
+
+
+def _once_there_is_room(start: Callable[[], T]) -> T:
+    """A peer that starts on a full disk waits, as one does whose disk fills later."""
+    told = False
+    while True:
+        try:
+            return start()
+        except DiskError as error:
+            if not error.is_full:
+                raise
+            if not told:
+                told = True
+                with suppress(OSError):
+                    say(f"Waiting: {describe(error)}, and the peer will carry on.")
+        time.sleep(RETRY_SECONDS)

@@ -4,7 +4,6 @@ It signs its own invitation with the organizer's key, so it cannot be pointed at
 """
 
 import os
-import sys
 from argparse import ArgumentParser
 from contextlib import closing
 from pathlib import Path
@@ -19,7 +18,7 @@ from swarmgrad.node.settings import Contact, Pass, Settings
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.setup.invitations import choose_contacts, new_secret
 from swarmgrad.node.shell import Parts, Shell
-from swarmgrad.terminal import say
+from swarmgrad.terminal import complain, say
 
 
 def enlist(organizer: Home, home: Home) -> None:
@@ -60,7 +59,9 @@ async def attack(home: Home, parts: Parts) -> None:
 def main() -> int:
     parser = ArgumentParser("python -m swarmgrad.lab.drill", description="Attack a run of your own.")
     parser.add_argument("attack", metavar="ATTACK", help="a built-in name or module:Class")
-    parser.add_argument("--organizer", type=Path, default=Home.default().path, metavar="DIR")
+    parser.add_argument(
+        "--organizer", type=lambda name: Path(name).expanduser(), default="~/.swarmgrad", metavar="DIR"
+    )
     parser.add_argument("--home", type=Path, required=True, metavar="DIR", help="a new folder")
     arguments = parser.parse_args()
     home = Home(arguments.home)
@@ -69,8 +70,7 @@ def main() -> int:
         enlist(Home(arguments.organizer), home)
         addresses.runner(addresses.run_network(home.settings(), home.run())).run(attack(home, parts))
     except (UserError, Invalid, OSError) as error:
-        say(f"swarmgrad: {error}", sys.stderr)
-        return 2
+        return complain(error, verbose=False)
     except KeyboardInterrupt:
         return 130
     return 0

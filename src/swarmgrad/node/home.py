@@ -1,5 +1,6 @@
 """A peer's folder: its key, the run file and its own settings."""
 
+import os
 import secrets
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass
@@ -11,19 +12,16 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.settings import FORMAT, Settings
-from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
+from swarmgrad.node.storage.files import disk_errors, lock_directory, sync_directory, write_durably
 from swarmgrad.protocol.types.run import Run, decode_run
 
+TROUBLE_BYTES = 512
 _KEY_PREFIX = f"swarmgrad-key-{FORMAT}"
 
 
 @dataclass(frozen=True)
 class Home:
     path: Path
-
-    @classmethod
-    def default(cls) -> "Home":
-        return cls(Path.home() / ".swarmgrad")
 
     @property
     def key_file(self) -> Path:
@@ -46,6 +44,11 @@ class Home:
         return self.path / "pid"
 
     @property
+    def trouble_file(self) -> Path:
+        """Why the running peer cannot use its disk. It has a fixed size, since a full disk stops the log."""
+        return self.path / "trouble"
+
+    @property
     def packs(self) -> Path:
         return self.path / "packs"
 
@@ -64,6 +67,21 @@ class Home:
         taken = f"a peer is running in {self.path}: stop it, or choose another --home"
         return lock_directory(self.packs, taken) if self.packs.is_dir() else nullcontext()
 
+    @disk_errors()
+    def mark_running(self) -> None:
+        self.pid_file.write_text(f"{os.getpid()}\n")
+        self.trouble_file.write_bytes(b" " * TROUBLE_BYTES)
+
+    def report_trouble(self, reason: str) -> None:
+        with suppress(OSError), self.trouble_file.open("r+b") as file:
+            file.write(reason.encode()[:TROUBLE_BYTES].ljust(TROUBLE_BYTES))
+
+    def trouble(self) -> str:
+        with suppress(FileNotFoundError):
+            return self.trouble_file.read_text("utf-8", "replace").strip()
+        return ""
+
+    @disk_errors()
     def create_identity(self, seed: bytes | None = None) -> Identity:
         """Make a key unless there is one."""
         self.path.mkdir(parents=True, exist_ok=True)
@@ -77,7 +95,10 @@ class Home:
     def identity(self) -> Identity:
         words = self._read(self.key_file).decode("utf-8-sig", "replace").split()
         if self.key_file.stat().st_mode & 0o077:
-            raise UserError(f"other users can read your key: run `chmod 600 {self.key_file}`")
+            raise UserError(
+                f"other users can read your key: run `chmod 600 {self.key_file}`, and if that changes "
+                "nothing, as on a Windows drive under WSL, move the folder to a Linux file system"
+            )
         try:
             prefix, seed = words
             if prefix == _KEY_PREFIX and len(seed) == 64:

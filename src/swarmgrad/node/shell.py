@@ -7,7 +7,9 @@ import random
 import secrets
 import threading
 import time
+import traceback
 from collections.abc import Callable
+from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -16,7 +18,7 @@ import psutil
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity, Verifier
-from swarmgrad.errors import Invalid
+from swarmgrad.errors import DiskError, Invalid, describe
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.evaluation import Evaluate, Evaluator
 from swarmgrad.node.compute.history import remember
@@ -26,6 +28,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.memory import peak_resident_bytes
 from swarmgrad.node.net.addresses import split_address
 from swarmgrad.node.net.transport import Lane, Shaper, Transport
+from swarmgrad.node.storage.files import disk_errors
 from swarmgrad.node.storage.scrubbing import Scrubber
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.storage.store import Store
@@ -65,16 +68,20 @@ class Shell:
         identity, self._run_blob, run = home.identity(), home.run_blob(), home.run()
         run_id = self._run_blob.digest
         check_arithmetic()
-        store = Store(home.path)
-        home.pid_file.write_text(f"{os.getpid()}\n")
+        with ExitStack() as opened, disk_errors():
+            # A start that fails lets go of the folder, so that it can be tried again.
+            store = opened.enter_context(closing(Store(home.path)))
+            home.mark_running()
+            self._log = opened.enter_context(closing(EventLog(home.events_file)))
+            self._scrubber = Scrubber(store)
+            if damaged := self._scrubber.sample():
+                self._log.write("repaired", {"files": damaged})
+            memory = remember(store, run, run_id, Verifier())
+            opened.pop_all()
         applied = [
             event["step"] for event in recent_events(home.events_file) if event.get("event") == "applied"
         ]
         self._logged_step = max(applied, default=0)
-        self._log = EventLog(home.events_file)
-        self._scrubber = Scrubber(store)
-        if damaged := self._scrubber.sample():
-            self._log.write("repaired", {"files": damaged})
         self._shelf = Shelf(home.shards, self._request_shard)
         self._shard_digests = frozenset(run.task.shards)
         machine = Machine(self._shelf.path, settings.threads, settings.device)
@@ -89,7 +96,7 @@ class Shell:
         options = Options(
             identity, secrets.token_bytes(32), settings.address, stop_at, application, settings.archive
         )
-        self.peer = parts.peer(options, remember(store, run, run_id, Verifier()))
+        self.peer = parts.peer(options, memory)
         upload = settings.upload_mbit * 125_000 if settings.upload_mbit else None
         self.transport = Transport(identity, run_id, self, upload, parts.shaper)
         self._workers = Workers(self._perform, self._done, self._disk_failed, self._crashed)
@@ -133,7 +140,8 @@ class Shell:
 
     def _crashed(self, error: BaseException) -> None:
         if not self._stopped.done():
-            self.note("failed", reason=str(error))
+            trace = "".join(traceback.format_exception(error))
+            self.note("failed", reason=describe(error), type=type(error).__name__, traceback=trace)
             self._stopped.set_exception(error)
 
     def feed(self, event: fx.Event) -> None:
@@ -220,8 +228,11 @@ class Shell:
     def _done(self, request: fx.Perform, result: Any) -> None:
         self.feed(fx.Done(request, result))
 
-    def _disk_failed(self, error: OSError) -> None:
-        self._complain("disk", f"cannot write ({error}): free some space, and the peer will carry on")
+    def _disk_failed(self, error: DiskError | None) -> None:
+        reason = f"{describe(error)}, and the peer will carry on" if error else ""
+        self._home.report_trouble(reason)
+        if error:
+            self._complain("disk", reason)
 
     def _complain(self, name: str, reason: str) -> None:
         if time.monotonic() >= self._complaints.get(name, 0):

@@ -32,9 +32,13 @@ def code_digest(name: str) -> bytes:
     return derive("task code", *(part for pair in parts for part in pair))
 
 
-def import_factory(name: str, expected_digest: bytes) -> TaskFactory:
+def check_code(name: str, expected_digest: bytes) -> None:
     if code_digest(name) != expected_digest:
         raise UserError(f"the installed code of {name} differs from the run's: install the founder's version")
+
+
+def import_factory(name: str, expected_digest: bytes) -> TaskFactory:
+    check_code(name, expected_digest)
     module, _, function = name.partition(":")
     try:
         factory = getattr(importlib.import_module(module), function, None)
@@ -57,7 +61,11 @@ def _sources_on_the_way_to(module: str) -> list[Path]:
         folders = specs[-1].submodule_search_locations if specs[-1] else None
         specs.append(PathFinder.find_spec(part, list(folders or ())))
     if specs[-1] is None:
-        raise UserError(f"the module {module} is not installed: pip install it, or add it to PYTHONPATH")
+        # The organizer chose this name, and may own a package that has it. So nobody is told to install it.
+        raise UserError(
+            f"the module {module} is not installed. Its code could read and change all your files: "
+            "if you trust the run's organizer, get it from them and add it to PYTHONPATH"
+        )
     if _source(specs[-1]) is None:
         raise UserError(f"the module {module} has no Python source, so it cannot hold a task factory")
     return [source for spec in specs if spec and (source := _source(spec))]

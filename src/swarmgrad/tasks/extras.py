@@ -16,5 +16,5 @@ def require(*modules: str) -> None:
 
 def missing_module(module: str) -> UserError:
     extra = EXTRA_THAT_INSTALLS.get(module)
-    remedy = f"run pip install 'swarmgrad[{extra}]'" if extra else "install it"
+    remedy = f"in swarmgrad's source, run pip install '.[{extra}]'" if extra else "install it if you trust it"
     return UserError(f"this task needs the module {module}: {remedy}")

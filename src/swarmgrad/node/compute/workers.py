@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+from swarmgrad.errors import DiskError
 from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.jobs import Job, Queue
 
@@ -19,15 +20,16 @@ class Workers:
         self,
         perform: Callable[[Job[Any]], Any],
         done: Callable[[Perform, Any], None],
-        disk_failed: Callable[[OSError], None],
+        disk_failed: Callable[[DiskError | None], None],
         crashed: Callable[[BaseException], None],
     ) -> None:
-        """The callbacks run on the event loop."""
+        """The callbacks run on the event loop. `disk_failed` gets None once no job waits for the disk."""
         self._loop = asyncio.get_running_loop()
         self._perform, self._done, self._disk_failed, self._crashed = perform, done, disk_failed, crashed
         self._queues: dict[Queue, queue.PriorityQueue[tuple[bool, int, Perform]]] = {}
         self._order = itertools.count()
         self._stopped = False
+        self._stuck: set[Queue] = set()
 
     def submit(self, request: Perform) -> None:
         name = request.job.queue
@@ -43,13 +45,18 @@ class Workers:
     def _work(self, name: Queue) -> None:
         while not self._stopped:
             self._attempt(self._queues[name].get()[2])
+            if name in self._stuck:
+                self._stuck.remove(name)
+                if not self._stuck:
+                    self._call(self._disk_failed, None)
 
     def _attempt(self, request: Perform) -> None:
         while request.wanted() and not self._stopped:
             try:
                 return self._call(self._done, request, self._perform(request.job))
-            except OSError as error:
+            except DiskError as error:
                 # With a full disk the peer is merely slow: it confirms nothing until the write succeeds.
+                self._stuck.add(request.job.queue)
                 self._call(self._disk_failed, error)
                 time.sleep(RETRY_SECONDS)
             except BaseException as error:

@@ -20,8 +20,6 @@ HAPPENINGS = 30
 DETAILED_BYTES = 1 << 20
 """Further back than this, the lines that every step writes are skipped unparsed, except for the loss."""
 CHUNK_BYTES = 4 << 20
-DISK_COMPLAINT_SECONDS = 15
-"""A peer that cannot write says so every ten seconds."""
 STALL_SECONDS, STALL_STEPS = 10, 3
 """A wait is a stall once it is this long, and this many times the slowest recent step."""
 
@@ -64,7 +62,6 @@ class Log:
         self._stopwatch = Stopwatch()
         self._condition: tuple[Condition, str] = "starting", ""
         self._paused = ""
-        self._disk: Happening | None = None
         self._progress_time = 0.0
         self.pid: int | None = None
         """The process that wrote the latest lines."""
@@ -82,8 +79,6 @@ class Log:
         """What the peer last said of itself."""
         if self._condition[0] in ("finished", "failed"):
             return self._condition
-        if self._disk and now - self._disk.time < DISK_COMPLAINT_SECONDS:
-            return "paused", self._disk.reason
         if self._paused:
             return "paused", self._paused
         if self._condition[0] == "training" and self.steps:
@@ -161,9 +156,7 @@ class Log:
         self.happenings.append(happening)
         if name in ("started", "paused", "unpaused"):
             self._paused = reason
-        if name == "disk":
-            self._disk = happening
-        elif name == "refused":
+        if name == "refused":
             self.refusal = reason
         elif name in _CONDITIONS:
             self._condition = _CONDITIONS[name], "fetching a checkpoint" if name == "downloading" else reason

@@ -109,6 +109,8 @@ class Watcher:
             return "stopped", ""
         if process.frozen:
             return "paused", "its process was suspended by a signal"
+        if trouble := self._home.trouble():
+            return "paused", trouble
         if condition in ("starting", "training"):
             voters, needed = len(view.grid.voters), view.run.rules.min_peers
             if me is None and self._key:

@@ -15,6 +15,9 @@ from swarmgrad.tasks.shards import MAX_SHARD_BYTES
 WORKING_BYTES_PER_FLOAT = 16
 """Beside the state: the next parameters, a gradient, an audit's, and the quantized slices in flight."""
 LOCAL_STEPS_BYTES_PER_FLOAT = 12
+IN_MEMORY = ("tmpfs", "ramfs", "devtmpfs")
+SYSTEMD = Path("/run/systemd/system")
+"""It exists where systemd runs, which cleans /tmp."""
 
 
 def amount(size: float) -> str:
@@ -67,4 +70,17 @@ def check_room(run: Run, home: Path) -> None:
         raise UserError(
             f"this run needs at least {amount(needed)} of disk and {home} has room for {amount(free)}: "
             "free some space, or choose another --home"
+        )
+
+
+def check_lasting(home: Path) -> None:
+    """A peer that loses its folder loses its key, and the swarm then waits for a member that is gone."""
+    path = home.resolve()
+    mounts = [m for m in psutil.disk_partitions(all=True) if path.is_relative_to(m.mountpoint)]
+    # Of several at one place, the last hides the others.
+    kind = max(reversed(mounts), key=lambda mount: len(mount.mountpoint)).fstype if mounts else ""
+    if kind in IN_MEMORY or (path.is_relative_to("/tmp") and SYSTEMD.exists()):
+        raise UserError(
+            f"a reboot would empty {home}, and this peer's key with it: choose another --home, "
+            "or add --temporary"
         )

@@ -6,9 +6,21 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from swarmgrad.errors import UserError
+from swarmgrad.errors import DiskError, UserError
 
 
+@contextmanager
+def disk_errors() -> Iterator[None]:
+    """Marks the system's errors as the disk's, so that a task's or a socket's is never taken for one."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno is None:
+            raise
+        raise DiskError(error.errno, error.strerror, error.filename) from error
+
+
+@disk_errors()
 def write_durably(path: Path, data: bytes, mode: int = 0o644) -> None:
     """After a power cut the file is either as it was or complete."""
     partial = path.with_name(f".{path.name}.partial")
@@ -20,6 +32,7 @@ def write_durably(path: Path, data: bytes, mode: int = 0o644) -> None:
     sync_directory(path.parent)
 
 
+@disk_errors()
 def sync_directory(directory: Path, files: Iterable[Path] = ()) -> None:
     """Make the contents of `files` survive a power cut, and then the names in `directory`."""
     for path in (*files, directory):

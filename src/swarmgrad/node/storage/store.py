@@ -6,7 +6,7 @@ from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node.storage.files import lock_directory, sync_directory
+from swarmgrad.node.storage.files import disk_errors, lock_directory, sync_directory
 from swarmgrad.node.storage.packs import Packs
 from swarmgrad.node.storage.records import Records, move_aside
 
@@ -16,13 +16,14 @@ DATABASE = "ledger.sqlite"
 class Store:
     """Blocking calls, safe from several threads.
 
-    A write that raises `OSError` leaves the store consistent and may be repeated. A damaged record
+    A write that raises `DiskError` leaves the store consistent and may be repeated. A damaged record
     raises `Invalid`. A read-only store sees the packs that existed when it was opened.
     """
 
     suspect = True
     """Every record is worth checking: the ledger is short, or has shown damage."""
 
+    @disk_errors()
     def __init__(self, directory: Path, readonly: bool = False) -> None:
         self._directory = directory
         self._readonly = readonly
@@ -49,34 +50,42 @@ class Store:
         """Durable on return. Heights count from 1 without gaps, and writing one again replaces it."""
         self.append_many(height, [record])
 
+    @disk_errors()
     def append_many(self, first_height: int, records: Iterable[bytes]) -> None:
         """All or nothing, under one fsync."""
         self._require_writable()
         self._records.append_many(first_height, records)
 
+    @disk_errors()
     def height(self) -> int:
         return self._records.height()
 
+    @disk_errors()
     def records(self, start: int, limit: int) -> list[bytes]:
         return self._records.records(start, limit)
 
+    @disk_errors()
     def truncate(self, from_height: int) -> None:
         self._require_writable()
         self._records.truncate(from_height)
 
+    @disk_errors()
     def put(self, name: str, value: bytes) -> None:
         """Durable on return."""
         self._require_writable()
         self._records.put(name, value)
 
+    @disk_errors()
     def get(self, name: str) -> bytes | None:
         return self._records.get(name)
 
+    @disk_errors()
     def write_pack(self, kind: str, number: int, blobs: Iterable[Blob]) -> None:
         """After a power cut the pack is whole or absent, and if this returned, whole."""
         self._require_writable()
         self._packs.write(kind, number, blobs)
 
+    @disk_errors()
     def read(self, digest: bytes) -> Blob | None:
         """A verified copy from any pack, or None."""
         return self._packs.read(digest)
@@ -93,6 +102,7 @@ class Store:
         """Each digest once. Those of one pack are in the order written."""
         return self._packs.digests(kind, number)
 
+    @disk_errors()
     def delete_packs(self, kind: str, below: int) -> None:
         self._require_writable()
         self._packs.delete(kind, below)
@@ -100,7 +110,7 @@ class Store:
     def menders(self) -> list[tuple[int, Callable[[], bool]]]:
         """For each pack, newest first: its size, and a call that drops its damaged blobs, if it has any."""
         self._require_writable()
-        return self._packs.menders()
+        return [(size, disk_errors()(mend)) for size, mend in self._packs.menders()]
 
     def size(self) -> int:
         """Bytes on disk."""
