@@ -52,7 +52,10 @@ def _prepare(home: Home, arguments: Namespace) -> None:
     if new and run.task.name not in BUILT_IN:
         _ask_consent(run)
     _check_installation(run, settings.device)
-    capacity.check_room(run, home.path)
+    capacity.check_memory(run)
+    if new:
+        # A member that resumes on a full disk waits for room instead.
+        capacity.check_disk(run, home.path)
     if new or arguments.disk_gb is not None:
         settings = replace(settings, disk_bytes=_disk_budget(run, arguments.disk_gb))
 

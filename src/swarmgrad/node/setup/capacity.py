@@ -58,12 +58,15 @@ def free_memory() -> int:
     return min(limits)
 
 
-def check_room(run: Run, home: Path) -> None:
+def check_memory(run: Run) -> None:
     if (free := free_memory()) < (needed := memory_needed(run)):
         raise UserError(
             f"this run needs at least {amount(needed)} of memory and {amount(free)} is free: "
             "close other programs, or use a larger machine"
         )
+
+
+def check_disk(run: Run, home: Path) -> None:
     existing = next(folder for folder in (home.resolve(), *home.resolve().parents) if folder.exists())
     held = sum(path.stat().st_size for path in home.glob("packs/*.pack"))
     if (free := shutil.disk_usage(existing).free + held) < (needed := history_needed(run)):
