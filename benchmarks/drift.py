@@ -37,6 +37,7 @@ from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Effect, Perform
 from swarmgrad.protocol.rules import evidence, view
+from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.grid import most_hostile
 from swarmgrad.protocol.step import auditor
 from swarmgrad.protocol.types import bitmap
@@ -163,11 +164,11 @@ def count_lies(trial: Trial) -> dict[str, Any]:
     simulation = Simulation(profiles, trial.seed, steps=NEVER, options={"floats": 2048})
     witness, liars = simulation.hosts[-1], {peer for peer, begin in enumerate(begins) if begin != NEVER}
 
-    def counted(engine: Engine, parameters: Vector, step: int, peer: int, effort: int) -> Vector:
+    def counted(engine: Engine, parameters: Vector, spec: GradientSpec) -> Vector:
         state = witness.peer.ctx.view.state
         if not (state.cases or state.banned):
-            work["calm_gradients" if simulation.hosts[peer].engine is engine else "calm_audits"] += 1
-        return compute(engine, parameters, step, peer, effort)
+            work["calm_gradients" if simulation.hosts[spec.peer].engine is engine else "calm_audits"] += 1
+        return compute(engine, parameters, spec)
 
     def observe(host: Host, effect: Effect) -> None:
         if (

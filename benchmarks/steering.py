@@ -17,6 +17,7 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Perform
+from swarmgrad.protocol.rules import gradients
 from swarmgrad.protocol.types.run import FULL_EFFORT
 
 SMALL_TEXT = {"width": 16, "layers": 1, "context": 16, "batch": 16}
@@ -30,11 +31,18 @@ def measure(options: argparse.Namespace, attack: str | None) -> str:
     run, witness = skirmish.simulation.run, skirmish.simulation.hosts[0]
     direction, shifts, variances = drift_direction(run), [], []
 
+    views = {}
+
     def watch(host, effect) -> None:
+        if isinstance(effect, Perform) and isinstance(effect.job, jobs.Contribute):
+            views[effect.job.view.state.step + 1] = effect.job.view
         if host is witness and isinstance(effect, Perform) and isinstance(job := effect.job, jobs.Apply):
             engine, work = host.engine, job.work
-            gradient = partial(engine.gradient, engine.model.parameters, job.step, effort=FULL_EFFORT)
-            true = [gradient(peer) @ direction for peer in range(options.peers)]
+            view, model = views[job.step], engine.model
+            specs = (
+                gradients.due(view, peer, model.state_hash(), FULL_EFFORT) for peer in range(options.peers)
+            )
+            true = [engine.gradient(model.parameters, spec) @ direction for spec in specs]
             codec = Codec(run.calibration.floats, len(work.slices), run.precision)
             aggregate = codec.aggregate([engine.store.read(name).data for name in work.digests], work.radius)
             shifts.append(aggregate @ direction - np.mean(true))

@@ -207,7 +207,7 @@ def test_a_verdict_that_the_evidence_contradicts_is_a_fault(original):
     opposite = {"wrong gradient": "false accusation", "false accusation": "wrong gradient"}
     with closing(Reader(Home(original))) as reader:
         for ban in verify(Home(original)).bans:
-            unjust = Ban(replace(ban.news, reason=opposite[ban.news.reason]), ban.height)
+            unjust = Ban(replace(ban.news, reason=opposite[ban.news.reason]), ban.height, ban.state)
             with pytest.raises(Invalid, match="does not support the ban"):
                 retry(unjust, reader, reader.view(), reader.history.model_at(ban.needs_step or 0))
 
@@ -228,7 +228,7 @@ def test_each_other_kind_of_ban_is_proved_again(collective, cli, attack, reason,
     (ban,) = verify(home).bans
     assert f"Peer 7 was banned in block {ban.height} ({reason}): {grounds}." in cli("verify", home.path)
     if ban.news.case:
-        unjust = Ban(replace(ban.news, reason="false accusation"), ban.height)
+        unjust = Ban(replace(ban.news, reason="false accusation"), ban.height, ban.state)
         with closing(Reader(home)) as reader, pytest.raises(Invalid, match="does not support the ban"):
             retry(unjust, reader, reader.view(), None)
 

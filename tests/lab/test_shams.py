@@ -14,9 +14,9 @@ def test_a_hung_jury_recomputes_nothing_until_it_has_the_exhibit():
 
     def observe(host, effect):
         job = effect.job if isinstance(effect, Perform) else None
-        if isinstance(job, Recompute) and job.state_hash == bytes(32):
+        if isinstance(job, Recompute) and job.spec.state_hash == bytes(32):
             state = host.peer.ctx.view.state
-            cases = [case for case in state.cases.values() if job.peer in case.accused]
+            cases = [case for case in state.cases.values() if job.spec.peer in case.accused]
             hung_at_each_attempt.append(all(juries.is_hung(state, case) for case in cases))
 
     skirmish.simulation.observers.append(observe)

@@ -35,7 +35,7 @@ LENIENT_AUDITS = Edit(
     "protocol/disputes/weighing.py", "finding_for(gap / margin, calibration)", "Finding.INNOCENT"
 )
 """Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
-GRADIENT = "self.own_gradient(job, version.parameters)"
+GRADIENT = "self.own_gradient(job.view, spec, version.parameters)"
 FIRST = "vars(self).setdefault('first', {})"
 
 MUTANTS = {

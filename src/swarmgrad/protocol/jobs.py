@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Commit, Outcome, Record, Signed, Work
@@ -37,8 +38,8 @@ class Job(Generic[R]):
 
 @dataclass(frozen=True)
 class Contribution:
+    spec: GradientSpec
     inputs: list[Blob]
-    effort: int
     seconds: float
 
 
@@ -61,10 +62,7 @@ class Recompute(Job[NDArray[np.float32] | None]):
 
     queue = Queue.MODEL
     deferrable = True
-    step: int
-    peer: PeerId
-    effort: int
-    state_hash: bytes
+    spec: GradientSpec
     column: int | None
     columns: int
 
@@ -75,7 +73,7 @@ class Wobble(Job[float | None]):
 
     queue = Queue.MODEL
     deferrable = True
-    peer: PeerId
+    spec: GradientSpec
     given: Input
     gradient: NDArray[np.float32]
     enough: float
@@ -87,7 +85,7 @@ class Reproduce(Job[Blob | None]):
 
     queue = Queue.MODEL
     deferrable = True
-    peer: PeerId
+    spec: GradientSpec
     given: Input
 
 

@@ -10,6 +10,7 @@ from checker.history import HOLDING, Event, History, Life, read_events
 from checker.swarm import Swarm
 from checker.verdict import Verdict
 from swarmgrad.lab.records import open_records
+from swarmgrad.protocol.rules import gradients
 
 FULL_EFFORT, SETTLING_BLOCKS = 8, 64
 
@@ -100,11 +101,10 @@ def signed(swarm: Swarm, history: History) -> Verdict:
             for part in step.slices:
                 for given in part.inputs:
                     if given.peer not in history.attackers:
-                        seed = records.run.batch_seed(step.step, given.peer)
+                        spec = gradients.due(step.view, given.peer, bytes.fromhex(state))
                         share = np.float32(step.view.effort(given.peer) / FULL_EFFORT)
-                        right = step.codec.encode(
-                            Bowl(len(parameters)).slope(parameters, seed) * share, seed
-                        )[part.column]
+                        slope = Bowl(len(parameters)).slope(parameters, spec.batch_seed)
+                        right = step.codec.encode(slope * share, spec.rounding_key)[part.column]
                         verdict.expect(
                             bytes(given.packed) == bytes(right) and given.statement.state_hash.hex() == state,
                             f"peer {given.peer} signed another gradient for step {step.step}",

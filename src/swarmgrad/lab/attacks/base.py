@@ -15,6 +15,8 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import Job
 from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.rules import gradients
+from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Message
@@ -30,13 +32,21 @@ class Scene:
     view: View
     engine: Engine
     parameters: Vector
-    me: PeerId
-    effort: int
+    spec: GradientSpec
+    """The gradient that I owe."""
     allies: frozenset[PeerId]
 
     @property
+    def me(self) -> PeerId:
+        return self.spec.peer
+
+    @property
+    def effort(self) -> int:
+        return self.spec.effort
+
+    @property
     def step(self) -> int:
-        return self.view.state.step + 1
+        return self.spec.step
 
     @cached_property
     def honest_peers(self) -> list[PeerId]:
@@ -45,10 +55,12 @@ class Scene:
     def gradient_of(self, peer: int, parameters: Vector | None = None) -> Vector:
         """The true gradient of any peer's batch at this step."""
         point = self.parameters if parameters is None else parameters
-        effort = self.effort if peer == self.me else FULL_EFFORT
+        mine = self.spec
+        spec = (
+            mine if peer == self.me else gradients.due(self.view, PeerId(peer), mine.state_hash, FULL_EFFORT)
+        )
         # Straight from the task, so that a scenario's slow machines do not make a studious attacker late.
-        seed = self.view.run.batch_seed(self.step, peer)
-        return np.array(self.engine.task.contribution(point, seed, effort))
+        return np.array(self.engine.task.contribution(point, spec.batch_seed, spec.effort))
 
     def noise(self, honest: Vector) -> float:
         """How far one batch's gradient lies from the mean of all, judged from mine and one other."""

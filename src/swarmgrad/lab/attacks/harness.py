@@ -16,6 +16,7 @@ from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.peer import Memory, Peer
 from swarmgrad.protocol.rules import cases
+from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Signed
@@ -116,11 +117,11 @@ class HostileEngine(Engine):
     _bent = False
     """My last gradient was not the true one."""
 
-    def own_gradient(self, job: jobs.Contribute, parameters: Vector) -> Vector:
-        honest, attack = super().own_gradient(job, parameters), self.peer.attack_after(job.view)
+    def own_gradient(self, view: View, spec: GradientSpec, parameters: Vector) -> Vector:
+        honest, attack = super().own_gradient(view, spec, parameters), self.peer.attack_after(view)
         if attack is None:
             return honest
-        scene = Scene(job.view, self, parameters, job.peer, job.effort, attack.allies)
+        scene = Scene(view, self, parameters, spec, attack.allies)
         true = np.array(honest)
         sent = np.asarray(attack.gradient(true.copy(), scene), np.float32)
         self._bent = not np.array_equal(sent, true)

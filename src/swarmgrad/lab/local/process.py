@@ -19,6 +19,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import Vector
 
@@ -60,11 +61,13 @@ def _slowed(make: Callable[..., Engine], traits: Traits) -> Callable[..., Engine
         engine = make(*arguments)
         compute = engine.gradient
 
-        def gradient(parameters: Vector, step: int, peer: int, effort: int) -> Vector:
+        def gradient(parameters: Vector, spec: GradientSpec) -> Vector:
             start = time.monotonic()
-            result = compute(parameters, step, peer, effort)
+            result = compute(parameters, spec)
             took = time.monotonic() - start
-            time.sleep(max(took, traits.gradient_seconds * effort / FULL_EFFORT) * traits.slowdown - took)
+            time.sleep(
+                max(took, traits.gradient_seconds * spec.effort / FULL_EFFORT) * traits.slowdown - took
+            )
             return result
 
         engine.gradient = gradient  # type: ignore[method-assign]

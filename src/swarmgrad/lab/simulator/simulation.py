@@ -227,7 +227,8 @@ class Simulation:
         seconds = host.profile.disk_seconds if job.queue is jobs.Queue.DISK else 0.001
         cached = isinstance(job, jobs.Contribute) and host.engine and host.engine.prepared(job)
         if isinstance(job, jobs.Contribute | jobs.Recompute) and not cached:
-            seconds = host.profile.gradient_seconds * job.effort / FULL_EFFORT
+            effort = job.effort if isinstance(job, jobs.Contribute) else job.spec.effort
+            seconds = host.profile.gradient_seconds * effort / FULL_EFFORT
         self._clock.later(host, seconds * self.random.uniform(0.9, 1.2), self._finish, host, request)
 
     def _finish(self, host: Host, request: fx.Perform) -> None:

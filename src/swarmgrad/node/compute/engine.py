@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from functools import cached_property, singledispatchmethod
 from itertools import islice
 from typing import Any
@@ -19,7 +20,8 @@ from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import jobs
-from swarmgrad.protocol.rules import cases, evidence, ledger
+from swarmgrad.protocol.rules import cases, evidence, gradients, ledger
+from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Work, encode
@@ -51,7 +53,7 @@ class Engine:
         self._versions: Versions | None = None
         self.task_cpu_seconds = 0.0
         self._tested = False
-        self._last: tuple[tuple[object, ...], list[Blob]] | None = None
+        self._last: jobs.Contribution | None = None
 
     @property
     def model(self) -> Model | None:
@@ -67,9 +69,9 @@ class Engine:
         yield
         self.task_cpu_seconds += time.thread_time() - start
 
-    def gradient(self, parameters: Vector, step: int, peer: int, effort: int) -> Vector:
+    def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
         with self._in_task():
-            return self.task.contribution(parameters, self.run.batch_seed(step, peer), effort)
+            return self.task.contribution(parameters, spec.batch_seed, spec.effort)
 
     def loss(self) -> tuple[int, float] | None:
         with self._in_task():
@@ -83,26 +85,27 @@ class Engine:
         versions, step = self._versions, job.view.state.step
         return versions.held(step) if versions and step >= versions.model.step else None
 
-    def prepared(self, job: jobs.Contribute) -> list[Blob] | None:
+    def prepared(self, job: jobs.Contribute) -> jobs.Contribution | None:
         """A step that was begun from a preview, or is tried again after a veto, needs no new gradient."""
-        version = self._origin(job)
-        return self._last[1] if version and self._last and self._last[0] == _key(version, job) else None
+        version, last = self._origin(job), self._last
+        same = version and last and last.spec == _spec_of(job, version)
+        return last if same and last and len(last.inputs) == job.view.grid.columns else None
 
     @perform.register
     def _contribute(self, job: jobs.Contribute) -> jobs.Contribution | None:
         if (version := self._origin(job)) is None:
             return None
         if ready := self.prepared(job):
-            return jobs.Contribution(ready, job.effort, 0)
-        start = time.monotonic()
-        gradient = self.own_gradient(job, version.parameters)
+            return replace(ready, seconds=0)
+        spec, start = _spec_of(job, version), time.monotonic()
+        gradient = self.own_gradient(job.view, spec, version.parameters)
         seconds = time.monotonic() - start
-        inputs = job.view.codec().encode(gradient, self.run.batch_seed(version.step + 1, job.peer))
-        self._last = _key(version, job), [Blob.of(data) for data in inputs]
-        return jobs.Contribution(self._last[1], job.effort, seconds)
+        inputs = job.view.codec().encode(gradient, spec.rounding_key)
+        self._last = jobs.Contribution(spec, [Blob.of(data) for data in inputs], seconds)
+        return self._last
 
-    def own_gradient(self, job: jobs.Contribute, parameters: Vector) -> Vector:
-        return self.gradient(parameters, job.view.state.step + 1, job.peer, job.effort)
+    def own_gradient(self, view: View, spec: GradientSpec, parameters: Vector) -> Vector:
+        return self.gradient(parameters, spec)
 
     @perform.register
     def _pin(self, job: jobs.Pin) -> None:
@@ -111,7 +114,7 @@ class Engine:
 
     @perform.register
     def _recompute(self, job: jobs.Recompute) -> Vector | None:
-        gradient = self._gradient_of(job.peer, job.step, job.effort, job.state_hash)
+        gradient = self._gradient_of(job.spec)
         if gradient is None:
             return None
         codec = Codec(len(gradient), job.columns, self.run.precision)
@@ -120,38 +123,38 @@ class Engine:
     @perform.register
     def _reproduce(self, job: jobs.Reproduce) -> Blob | None:
         given = job.given
-        gradient = self._gradient_of(job.peer, given.step, given.effort, given.state_hash)
+        gradient = self._gradient_of(job.spec)
         if gradient is None:
             return None
         codec = Codec(len(gradient), given.columns, self.run.precision)
-        return Blob.of(codec.encode(gradient, self.run.batch_seed(given.step, job.peer))[given.column])
+        return Blob.of(codec.encode(gradient, job.spec.rounding_key)[given.column])
 
     @perform.register
     def _wobble(self, job: jobs.Wobble) -> float | None:
         given, calibration = job.given, self.run.calibration
-        parameters = self._parameters_before(given.step, given.state_hash)
+        parameters = self._parameters_before(job.spec)
         if parameters is None:
             return None
         codec = Codec(calibration.floats, given.columns, self.run.precision)
 
         def moved_by(point: Vector) -> float:
-            nudged = codec.take(given.column, self.gradient(point, given.step, job.peer, given.effort))
+            nudged = codec.take(given.column, self.gradient(point, job.spec))
             return relative_distance(nudged, job.gradient)
 
         return wobble(moved_by, parameters, calibration.trainable, job.enough)
 
-    def _parameters_before(self, step: int, state_hash: bytes) -> Vector | None:
-        version = self._versions.recall(step - 1) if self._versions else None
-        return version.parameters if version and version.state_hash == state_hash else None
+    def _parameters_before(self, spec: GradientSpec) -> Vector | None:
+        version = self._versions.recall(spec.step - 1) if self._versions else None
+        return version.parameters if version and version.state_hash == spec.state_hash else None
 
-    def _gradient_of(self, peer: int, step: int, effort: int, state_hash: bytes) -> Vector | None:
+    def _gradient_of(self, spec: GradientSpec) -> Vector | None:
         """In the task's own buffer, which its next call overwrites."""
-        parameters = self._parameters_before(step, state_hash)
+        parameters = self._parameters_before(spec)
         if parameters is None:
             return None
-        gradient = self.gradient(parameters, step, peer, effort)
+        gradient = self.gradient(parameters, spec)
         # Memory that has gone bad since its hash was taken would make every honest peer look guilty.
-        return gradient if _hash_of(parameters) == state_hash else None
+        return gradient if _hash_of(parameters) == spec.state_hash else None
 
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
@@ -186,7 +189,7 @@ class Engine:
             raise RuntimeError("a step cannot be applied before a checkpoint is loaded")
         if versions.model.step != job.step - 1 or not versions.apply(job.work, job.slices):
             return None
-        if self._last and self._last[0][0] != versions.current.state_hash:
+        if self._last and self._last.spec.state_hash != versions.current.state_hash:
             self._last = None
         return jobs.ModelState(job.step, versions.current.state_hash, self._keeper.take(versions.model))
 
@@ -283,8 +286,8 @@ def _hash_of(parameters: Vector) -> bytes:
     return digest(parameters.view(np.uint8).data)
 
 
-def _key(version: Version, job: jobs.Contribute) -> tuple[object, ...]:
-    return version.state_hash, version.step, job.effort, job.view.grid.columns
+def _spec_of(job: jobs.Contribute, version: Version) -> GradientSpec:
+    return gradients.due(job.view, job.peer, version.state_hash, job.effort)
 
 
 def regenerate(task: Task, run: Run) -> Vector | None:

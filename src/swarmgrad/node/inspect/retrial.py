@@ -1,12 +1,12 @@
 """Trying a ban again, offline, from the exhibits that a peer has stored."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.rules import cases, evidence
-from swarmgrad.protocol.rules.state import News
+from swarmgrad.protocol.rules import cases, evidence, gradients
+from swarmgrad.protocol.rules.state import News, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding, require
 from swarmgrad.protocol.types.statements import Charge, Input, read_as
@@ -17,6 +17,8 @@ from swarmgrad.tasks.calibrate import self_test
 class Ban:
     news: News
     height: int
+    state: State
+    """As the jury knew it, before that block."""
     gap: float | None = None
     """How wrong the disputed work is, if this machine measured it."""
     obstacle: str = ""
@@ -43,6 +45,7 @@ def retry(ban: Ban, reader: Reader, view: View, model: Model | None) -> None:
     case, run = ban.news.case, reader.run
     if case is None:
         return
+    view = replace(view, state=ban.state)
     accusation, given = cases.accusation_of(case), ban.disputed_input
     wanted = evidence.exhibits(view, accusation)
     blobs = [blob for name, size in wanted if (blob := reader.store.read(name)) and blob.size == size]
@@ -57,8 +60,8 @@ def retry(ban: Ban, reader: Reader, view: View, model: Model | None) -> None:
         try:
             if first := reader.history.checkpoint(0):
                 self_test(reader.task, first.parameters, run.calibration, run.seed)
-            seed = run.batch_seed(given.step, accusation.statement.signer)
-            whole = reader.task.contribution(model.parameters, seed, given.effort)
+            spec = gradients.signed(view, accusation.statement)
+            whole = reader.task.contribution(model.parameters, spec.batch_seed, spec.effort)
             gradient = view.codec(given.columns).take(given.column, whole)
         except UserError as error:
             ban.obstacle = str(error)

@@ -74,6 +74,7 @@ class _Verification:
         self._require_height(max(snapshot.height if snapshot else 0, promises.height - 1 if promises else 0))
 
         for commit in islice(commits(store), report.blocks):
+            before = view.state
             try:
                 block, view = ledger.accept(view, commit)
             except Invalid as error:
@@ -85,7 +86,7 @@ class _Verification:
             if snapshot and snapshot.height == block.height:
                 require(snapshot == view.state, "the stored snapshot is not the state that the blocks imply")
             self._step_at.append(block.step)
-            report.bans += [Ban(news, block.height) for news in view.news if news.event == "banned"]
+            report.bans += [Ban(news, block.height, before) for news in view.news if news.event == "banned"]
         report.steps = view.state.step
         return view
 

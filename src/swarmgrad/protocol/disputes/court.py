@@ -100,7 +100,7 @@ class Court:
                     if gradient is not None:
                         self.examine(accusation, [Blob.of(part)], gradient=gradient)
 
-                ctx.forever.run(recomputation(accusation), recomputed)
+                ctx.forever.run(recomputation(ctx.view, accusation), recomputed)
 
         self.examine(
             Accusation(tile.height, Charge.TILE, signed, attestation=attestation), [bundle], check_gradient

@@ -10,7 +10,7 @@ from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.disputes.exhibits import Exhibits
 from swarmgrad.protocol.disputes.weighing import weigh
 from swarmgrad.protocol.jobs import Pin, Recompute, Reproduce, SaveBlobs
-from swarmgrad.protocol.rules import cases, juries
+from swarmgrad.protocol.rules import cases, gradients, juries
 from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding
@@ -37,9 +37,9 @@ class _Trial:
     ballots: dict[Finding, Ballot] = field(default_factory=dict)
 
 
-def recomputation(accusation: Accusation) -> Recompute:
-    given, signer = read_as(accusation.statement, Input), accusation.statement.signer
-    return Recompute(given.step, signer, given.effort, given.state_hash, given.column, given.columns)
+def recomputation(view: View, accusation: Accusation) -> Recompute:
+    given = read_as(accusation.statement, Input)
+    return Recompute(gradients.signed(view, accusation.statement), given.column, given.columns)
 
 
 def _rota_blocks(view: View) -> int:
@@ -171,10 +171,11 @@ class Juror:
 
         if self._needs_defence(trial):
             trial.shown = True
-            scope.run(Reproduce(self._ctx.me, read_as(trial.accusation.statement, Input)), reproduced)
+            signed = trial.accusation.statement
+            scope.run(Reproduce(gradients.signed(self._ctx.view, signed), read_as(signed, Input)), reproduced)
         else:
             trial.attempted = len(trial.case.panels)
-            scope.run(recomputation(trial.accusation), recomputed)
+            scope.run(recomputation(self._ctx.view, trial.accusation), recomputed)
 
     def _weigh(self, trial: _Trial) -> None:
         view, accusation, blobs, gradient = self._ctx.view, trial.accusation, trial.blobs, trial.gradient

@@ -6,6 +6,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.numeric.codec import Floats
 from swarmgrad.protocol.context import Scope
 from swarmgrad.protocol.jobs import Measure, Wobble
+from swarmgrad.protocol.rules import gradients
 from swarmgrad.protocol.rules.evidence import finding_for
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding
@@ -36,6 +37,7 @@ def weigh(
             if wobble is not None:
                 then(Finding.INNOCENT if wobble >= excuse else Finding.SLOPPY)
 
-        return scope.run(Wobble(signed.signer, read_as(signed, Input), gradient, excuse), wobbled)
+        spec = gradients.signed(view, signed)
+        return scope.run(Wobble(spec, read_as(signed, Input), gradient, excuse), wobbled)
 
     scope.run(Measure(view, accusation, blobs, gradient), measured)

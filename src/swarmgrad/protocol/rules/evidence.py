@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Clipped
+from swarmgrad.protocol.rules import gradients
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Equivocation, Finding, Outcome, Signed, require
 from swarmgrad.protocol.types.run import Calibration, PeerId
@@ -151,7 +152,7 @@ def measure(
     if gradient is None:
         raise ValueError("a gradient can only be checked against a recomputation")
     floor = GAP_FLOOR * view.run.calibration.radius / sqrt(subject.columns)
-    seed = view.run.batch_seed(subject.step, accusation.statement.signer)
+    seed = gradients.signed(view, accusation.statement).rounding_key
     return view.codec(subject.columns).gap(subject.column, gradient, blobs[0].data, seed, floor)
 
 

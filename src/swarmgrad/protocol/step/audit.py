@@ -11,7 +11,7 @@ from swarmgrad.protocol.context import Scope
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.jobs import Recompute
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.rules import evidence, gradients
 from swarmgrad.protocol.step.column import HeldTile
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import PeerId
@@ -60,9 +60,9 @@ class Audit:
         stage = self._stage
         if self._attempt is None:
             self._attempt = self._scope.child()
-            subject = stage.step, self.target, stage.view.effort(self.target), stage.model.state_hash
+            spec = gradients.due(stage.view, self.target, stage.model.state_hash)
             column = None if self.wide else stage.column
-            self._attempt.run(Recompute(*subject, column, stage.grid.columns), recomputed)
+            self._attempt.run(Recompute(spec, column, stage.grid.columns), recomputed)
 
     def postpone(self) -> None:
         """Drop a recomputation that has not ended. An input that turns up will start it again."""

@@ -10,7 +10,7 @@ from swarmgrad.protocol.rules import efforts
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Work
 from swarmgrad.protocol.types.messages import Abstain, Submit
-from swarmgrad.protocol.types.statements import Effort, Input
+from swarmgrad.protocol.types.statements import Effort
 
 COMPUTE_BOUND_SHARE = 0.35
 """Above this share of a step, a second gradient no longer hides behind the exchange."""
@@ -54,7 +54,7 @@ class Contributor:
 
         def computed(result: Contribution | None) -> None:
             if result and result.seconds:
-                ctx.pace.record("gradient", (ctx.now - start) / result.effort)
+                ctx.pace.record("gradient", (ctx.now - start) / result.spec.effort)
                 self._prepared = {after.state.step + 1: result.seconds}
 
         fits = not self.compute_bound and self._seconds <= ctx.pace.typical("agreement", 0)
@@ -75,17 +75,14 @@ class Contributor:
 
         def computed(result: Contribution | None) -> None:
             if result and result.seconds:
-                ctx.pace.record("gradient", stage.elapsed / result.effort)
+                ctx.pace.record("gradient", stage.elapsed / result.spec.effort)
             ahead = self._prepared.pop(stage.step, 0)
             if result and (seconds := result.seconds or ahead):
-                ctx.note("computed", step=stage.step, effort=result.effort, seconds=seconds)
+                ctx.note("computed", step=stage.step, effort=result.spec.effort, seconds=seconds)
             if result and stage.scope.open:
                 stage.mark("gradient")
                 for column, (owner, blob) in enumerate(zip(owners, result.inputs, strict=True)):
-                    state_hash = stage.model.state_hash
-                    given = Input(
-                        stage.height, stage.step, column, len(owners), result.effort, state_hash, blob.digest
-                    )
+                    given = result.spec.statement(stage.height, column, len(owners), blob.digest)
                     stage.post([owner], ctx.sign(given), blob)
                 then()
 
