@@ -245,7 +245,7 @@ class Peer:
         if not recovery.done:
             if not recovery.try_finish(self._neighbourhood.seated, self._status()):
                 return None
-            if ctx.view.state.step:
+            if ctx.view.state.step > ctx.view.run.start:
                 self._census.adopt_pace()
             # Waits are a share of the time since the last commit, which for all I have seen is now.
             ctx.committed_at = ctx.now

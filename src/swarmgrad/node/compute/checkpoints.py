@@ -31,10 +31,11 @@ def _pieces(arrays: Sequence[Vector], stripe: slice) -> list[memoryview]:
     return [array[stripe].view(np.uint8).data for array in arrays if len(array) > stripe.start]
 
 
-def initial(parameters: Vector) -> list[Blob]:
-    """The manifest of step 0 and then its pieces, which are views of `parameters`."""
-    pieces = [Blob.of(*_pieces([parameters], stripe)) for stripe in stripes.cut(len(parameters))]
-    return [Blob.of(encode(Manifest(FORMAT, 0, tuple(piece.digest for piece in pieces)))), *pieces]
+def initial(parameters: Vector, step: int = 0, moments: Sequence[Vector] = ()) -> list[Blob]:
+    """The manifest of a run's start, and then its pieces, which are views of the arrays."""
+    arrays = [parameters, *moments] if step else [parameters]
+    pieces = [Blob.of(piece) for stripe in stripes.cut(len(parameters)) for piece in _pieces(arrays, stripe)]
+    return [Blob.of(encode(Manifest(FORMAT, step, tuple(piece.digest for piece in pieces)))), *pieces]
 
 
 class Cutter:

@@ -200,16 +200,17 @@ class Engine:
     @perform.register
     def _restore(self, job: jobs.Restore) -> jobs.ModelState | list[bytes]:
         self._versions = self._last = None
-        if job.step and not self._tested:
+        later = job.step > self.run.start
+        if later and not self._tested:
             if not isinstance(first := self._initial(), Model):
                 return first
             del first
-        model = self._keeper.restore(job.step, job.manifest) if job.step else self._initial()
+        model = self._keeper.restore(job.step, job.manifest) if later else self._initial()
         if not isinstance(model, Model):
             return model
         self._versions = Versions(model, self.history, self.run.precision)
         state_hash = self._versions.current.state_hash
-        return jobs.ModelState(job.step, state_hash, job.manifest if job.step else None)
+        return jobs.ModelState(job.step, state_hash, job.manifest if later else None)
 
     def _initial(self) -> Model | list[bytes]:
         if isinstance(first := self.history.initial(), Model):
@@ -222,8 +223,10 @@ class Engine:
             with self._in_task():
                 self_test(self.task, first.parameters, self.run.calibration, self.run.seed)
             self._tested = True
-        if not self.task.bit_reproducible and not self.store.packs("initial"):
-            self.store.write_pack("initial", 0, checkpoints.initial(first.parameters))
+        if (first.step or not self.task.bit_reproducible) and not self.store.packs("initial"):
+            self.store.write_pack(
+                "initial", 0, checkpoints.initial(first.parameters, first.step, first.arrays[1:])
+            )
 
     @perform.register
     def _save_promises(self, job: jobs.SavePromises) -> None:

@@ -55,21 +55,22 @@ class History:
         return (decode_block(commit.block) for commit in commits(self._store, start, page))
 
     def initial(self) -> Model | list[bytes]:
-        if not self._store.has(self._run.checkpoint) and (parameters := self._regenerate()) is not None:
+        unstored = not self._run.start and not self._store.has(self._run.checkpoint)
+        if unstored and (parameters := self._regenerate()) is not None:
             return Model(self._run.optimizer, self._run.calibration.trainable, parameters)
-        stored = Checkpoint(self._store, self._run, 0, self._run.checkpoint)
+        stored = Checkpoint(self._store, self._run, self._run.start, self._run.checkpoint)
         return stored.load(self.replay) or stored.missing()
 
     def published(self, step: int) -> Checkpoint | None:
         manifest: bytes | None = self._run.checkpoint
-        if step:
+        if step > self._run.start:
             block = next(self.blocks(self.height_of(step) + 1, page=1), None)
             manifest = block.checkpoint if block else None
         return Checkpoint(self._store, self._run, step, manifest) if manifest else None
 
     def checkpoint(self, step: int) -> Model | None:
         """The model from my checkpoint of this step, if that is whole and is the one that was published."""
-        if step == 0:
+        if step == self._run.start:
             return model if isinstance(model := self.initial(), Model) else None
         return stored.load(self.replay) if (stored := self.published(step)) else None
 
@@ -84,7 +85,7 @@ class History:
         return work is not None and self.advance(model, work) is not None
 
     def checkpoint_steps(self) -> list[int]:
-        return sorted({0, *(step for step, _ in self._store.packs("checkpoint"))})
+        return sorted({self._run.start, *(step for step, _ in self._store.packs("checkpoint"))})
 
     def advance(self, model: Model, work: Work, held: Sequence[Blob | None] = ()) -> bytes | None:
         """Apply a step and return the new state hash, or None if a slice is neither `held` nor on disk."""

@@ -52,14 +52,17 @@ class Keeper:
 
     def _best_source(self, target: Checkpoint) -> Checkpoint | None:
         """Of the older checkpoints that my aggregates connect to `target`, the one that adds most to it."""
-        lacking = set(stripes.due(self._run, 0)) - target.held()
+        lacking = set(stripes.due(self._run, self._run.start)) - target.held()
         best, most, reach = None, 0, target.step
         for step in reversed([step for step in self._history.checkpoint_steps() if step < target.step]):
             first = stripes.first_step(self._run, step)
             if most == len(lacking) or not self._history.holds(first + 1, reach):
                 break
             reach, source = first, self._history.published(step)
-            if source and (gain := len(lacking & source.held() if step else lacking)) > most:
+            if (
+                source
+                and (gain := len(lacking & source.held() if step > self._run.start else lacking)) > most
+            ):
                 best, most = source, gain
         return best
 
@@ -68,8 +71,8 @@ class Keeper:
         history, cutter = self._history, Cutter(self._run)
         model, right = (
             source.assemble(history.replay)
-            if source.step
-            else (history.checkpoint(0), set(stripes.due(self._run, 0)))
+            if source.step > self._run.start
+            else (history.checkpoint(self._run.start), set(stripes.due(self._run, self._run.start)))
         )
         wanted = right - target.held()
         while model and model.step < target.step and history.replay(model):

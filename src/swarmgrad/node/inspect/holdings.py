@@ -1,6 +1,6 @@
 """What a peer's folder ought to hold, by its own event log, and whether its files are whole."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -31,15 +31,20 @@ class Milestone(msgspec.Struct, gc=False):
     state_hash: str = ""
 
 
-def milestones(home: Home) -> Iterator[Milestone]:
+def milestones(home: Home) -> list[Milestone]:
+    """Those of the present ledger, which begins at the last migration."""
+    found: list[Milestone] = []
     for path in (home.events_file.with_suffix(".jsonl.1"), home.events_file):
         with suppress(FileNotFoundError):
             for event in parse_events(path.read_bytes()):
-                if event.get("event") in _MILESTONES:
+                if event.get("event") == "migrated":
+                    found.clear()
+                elif event.get("event") in _MILESTONES:
                     try:
-                        yield msgspec.convert(event, Milestone)
+                        found.append(msgspec.convert(event, Milestone))
                     except msgspec.ValidationError as error:
                         raise Invalid(f"{path} has an altered line: {error}") from error
+    return found
 
 
 @dataclass

@@ -43,11 +43,11 @@ class Reader:
         aggregate away from a step that has.
         """
         state, history = view.state, self.history
-        model = history.model_at(max(state.hashed_step, 0), exactly=False)
+        model = history.model_at(max(state.hashed_step, self.run.start), exactly=False)
         if model is None:
             raise UserError(f"{self.home.path} holds no model yet: let the peer run until it has caught up")
         published = self.run.calibration.initial_digest
-        if model.step:
+        if model.step > self.run.start:
             published = history.block(history.height_of(model.step) + 1).state_hash
         require(model.state_hash() == published, f"step {model.step} does not have its published state hash")
         if model.step == state.step - 1 and (work := history.block(history.height_of(state.step)).work):

@@ -58,7 +58,7 @@ def retry(ban: Ban, reader: Reader, view: View, model: Model | None) -> None:
             ban.obstacle = f"this peer does not hold the parameters from before step {given.step}"
             return
         try:
-            if first := reader.history.checkpoint(0):
+            if first := reader.history.checkpoint(run.start):
                 self_test(reader.task, first.parameters, run.calibration, run.seed)
             spec = gradients.signed(view, accusation.statement)
             whole = reader.task.contribution(model.parameters, spec.batch_seed, spec.effort)

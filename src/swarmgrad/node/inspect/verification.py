@@ -38,7 +38,7 @@ class Report:
 
 def verify(home: Home) -> Report:
     # The log is read before the store is opened, so a running peer can only have more than it claims.
-    log = list(holdings.milestones(home))
+    log = holdings.milestones(home)
     with closing(Reader(home)) as reader:
         return _Verification(reader, log).run()
 
@@ -47,9 +47,9 @@ class _Verification:
     def __init__(self, reader: Reader, log: list[holdings.Milestone]) -> None:
         self._reader, self._log, self._run, self._store = reader, log, reader.run, reader.store
         self._report = Report(reader.run.name, reader.run_id)
-        self._step_at = [0]
-        self._hashes = {0: reader.run.calibration.initial_digest}
-        self._manifests = {0: reader.run.checkpoint}
+        self._step_at = [reader.run.start]
+        self._hashes = {reader.run.start: reader.run.calibration.initial_digest}
+        self._manifests = {reader.run.start: reader.run.checkpoint}
         self._duty = holdings.Duty()
         self._cutter = Cutter(reader.run)
         self._pruned = 0
@@ -133,12 +133,14 @@ class _Verification:
         if self._duty.checkpoints and self._run.calibration.suspend_gap > 0:
             require(self._store.packs("initial"), "the pack with the initial parameters is missing")
         try:
-            model = self._reader.history.checkpoint(0)
+            model = self._reader.history.checkpoint(self._run.start)
         except UserError as error:
             self._report.obstacle = str(error)
             return None
         if model:
-            require(model.state_hash() == self._hashes[0], "the initial parameters are not the run's")
+            require(
+                model.state_hash() == self._hashes[model.step], "the initial parameters are not the run's"
+            )
         return model
 
     def _step(self, model: Model | None, step: int, work: Work) -> Model | None:

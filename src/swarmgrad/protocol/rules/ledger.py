@@ -39,23 +39,28 @@ NORMS_PER_RADIUS = 2.5
 
 
 def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
-    founders = [PeerId(peer) for peer in range(len(run.founders))]
+    banned, absent = (set(run.origin.banned), set(run.origin.absent)) if run.origin else (set(), set())
+    founders = [PeerId(peer) for peer in range(len(run.founders)) if peer not in banned | absent]
     beacon = derive("genesis", run_id)
     dialable = {peer for peer in founders if run.founders[peer].address}
     state = State(
         tip=run_id,
         beacon=beacon,
         radius=run.calibration.radius,
-        checkpoint=(0, run.checkpoint),
+        step=run.start,
+        hashed_step=run.start - 1,
+        checkpoint=(run.start, run.checkpoint),
         members=list(run.founders),
-        seen=[0] * len(founders),
+        seen=[0] * len(run.founders),
+        away=absent,
+        banned=banned,
         layout=draw_layout(founders, dialable, (), beacon, squeeze=0),
     )
     return View(run, Domain(run_id), verifier, state)
 
 
 def checkpoint_is_due(run: Run, step: int) -> bool:
-    return step > 0 and step % run.rules.checkpoint_steps == 0
+    return step > run.start and (step - run.start) % run.rules.checkpoint_steps == 0
 
 
 def _draft(view: View) -> State:

@@ -157,7 +157,7 @@ class Replica:
             if isinstance(result, ModelState):
                 self.model, self._download = result, None
                 ctx.note("loaded", step=step)
-                if step and ctx.options.archive:
+                if step > ctx.view.run.start and ctx.options.archive:
                     self._backfill.begin(step)
                 return self.advance()
             self._distrust(stripes.first_step(ctx.view.run, step), step)

@@ -38,17 +38,17 @@ def _per_step(run: Run) -> int:
 
 def first_step(run: Run, checkpoint: int) -> int:
     """The step of a checkpoint's oldest stripes. Loading it takes the aggregates of all later steps."""
-    return max(0, checkpoint + 1 - ceil(_count(run) / _per_step(run)))
+    return max(run.start, checkpoint + 1 - ceil(_count(run) / _per_step(run)))
 
 
 def next_checkpoint(run: Run, step: int) -> int:
     """The first at or after a step."""
-    return step + -step % run.rules.checkpoint_steps
+    return step + (run.start - step) % run.rules.checkpoint_steps
 
 
 def due(run: Run, step: int) -> range:
-    """The stripes that are taken once this step is applied. Step 0 has them all."""
-    if step == 0:
+    """The stripes that are taken once this step is applied. The run's start has them all."""
+    if step == run.start:
         return range(_count(run))
     start = (step - first_step(run, next_checkpoint(run, step))) * _per_step(run)
     return range(start, min(start + _per_step(run), _count(run))) if start >= 0 else range(0)

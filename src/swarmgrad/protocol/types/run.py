@@ -74,6 +74,17 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     """Up to this size every pair of peers is linked. Larger swarms relay along rows and columns."""
 
 
+class Origin(Struct, frozen=True, forbid_unknown_fields=True):
+    """The earlier run that this one continues. Its members are the founders, under their old numbers."""
+
+    run_id: bytes
+    step: int
+    """Its last step. The first checkpoint holds the parameters and the optimizer's state after it."""
+    banned: tuple[PeerId, ...]
+    absent: tuple[PeerId, ...]
+    """Members who had no seat at that step. They get one when they come back."""
+
+
 class Run(Struct, frozen=True, forbid_unknown_fields=True):
     format: int
     name: str
@@ -89,6 +100,12 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
     inviter: bytes
     """The key that signs invitations."""
     founders: tuple[Member, ...]
+    origin: Origin | None = None
+
+    @property
+    def start(self) -> int:
+        """The number of steps that were taken before the ledger's first block."""
+        return self.origin.step if self.origin else 0
 
     def batch_seed(self, step: int, peer: int) -> bytes:
         return derive("batch", self.seed, step, peer)
