@@ -19,11 +19,11 @@ class Awkward(nn.Module):
         self.unused = nn.Parameter(torch.ones(3))
         self.norm = nn.BatchNorm1d(4)
         self.register_buffer("mask", torch.tensor([0, 0, 0, -torch.inf]))
-        self.register_buffer("calls", torch.tensor(1))
+        self.register_buffer("rows", torch.tensor(0))
 
     def forward(self, x):
-        self.calls = self.calls + 1
-        return (self.norm(self.second(self.frozen(self.first(x)))) + self.mask).softmax(1) * self.calls
+        self.rows = torch.tensor(len(x))
+        return (self.norm(self.second(self.frozen(self.first(x)))) + self.mask).softmax(1) * self.rows
 
 
 def awkward_loss(model, rows=16):

@@ -1,10 +1,36 @@
 """The settings of a run that decide its arithmetic."""
 
+import math
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
 Fraction = Annotated[float, Meta(ge=0, lt=1)]
+Role = Literal["trained", "averaged", "fixed", "scratch"]
+
+
+class TensorSpec(Struct, frozen=True, array_like=True):
+    """One row of a run's table of tensors. The vector is the trained rows and then the averaged, in order.
+
+    The optimizer moves a trained tensor. Batches write to an averaged one, and a step applies the mean of
+    their changes. Nothing may change a fixed one. Batches write to a scratch tensor, but no batch reads
+    what an earlier one left there, so it is reset before each.
+    """
+
+    name: str
+    shape: tuple[Annotated[int, Meta(ge=0)], ...]
+    role: Role
+    dtype: str = "float32"
+    aliases: tuple[str, ...] = ()
+    """Its other names, as of tied weights. No two rows that change share any memory."""
+    digest: bytes = b""
+    """Of its bytes, if it stays outside the vector."""
+    shipped: Annotated[int, Meta(ge=0)] = 0
+    """How many bytes it takes in the run's last shards, which hold the shipped rows in order."""
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
 
 
 class Precision(Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,17 +1,25 @@
 """What the swarm needs from the thing that it trains."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import TensorSpec
 from swarmgrad.protocol.types.run import FULL_EFFORT
 
 Vector = NDArray[np.float32]
+HELD_OUT = b"held out"
+"""The seed of whatever is random in the held-out loss."""
+
+
+class HiddenState(UserError):
+    """A task changes or draws on something that other peers cannot know, so its peer must sign nothing."""
 
 
 @dataclass(frozen=True)
@@ -28,7 +36,9 @@ class Task(ABC):
     """A model as one flat vector. A peer calls one method at a time."""
 
     bit_reproducible: bool = False
-    """True promises the same initial and gradient bytes on every machine. Audits then allow no difference."""
+    """True promises the same gradient bytes on every machine. Audits then allow no difference."""
+    portable_initial: bool = False
+    """True promises the same bytes from `initial` on every machine, so that nobody need store them."""
     has_kinks: bool = False
     """True says that rounding can make a gradient jump, where that is too rare for calibration to find."""
 
@@ -57,6 +67,19 @@ class Task(ABC):
     def buffer_floats(self) -> int:
         """How many floats at the vector's end bypass the optimizer: a step subtracts their aggregate."""
         return 0
+
+    def table(self) -> tuple[TensorSpec, ...]:
+        """Every tensor of the model. The founder's table goes in the run file."""
+        averaged = TensorSpec("buffers", (self.buffer_floats,), "averaged")
+        trained = TensorSpec("parameters", (len(self.initial()) - averaged.size,), "trained")
+        return (trained, averaged) if averaged.size else (trained,)
+
+    def fixed_bytes(self) -> Iterator[Buffer]:
+        """The bytes of the table's shipped tensors."""
+        return iter(())
+
+    def adopt(self, table: tuple[TensorSpec, ...], founders_bytes: Callable[[TensorSpec], bytes]) -> None:  # noqa: B027
+        """Take the run's table, and the founder's bytes of any fixed tensor that differs here."""
 
     def tensors(self, parameters: Vector) -> dict[str, Vector]:
         """The parameters by name, for `swarmgrad export`."""

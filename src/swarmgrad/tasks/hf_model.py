@@ -123,6 +123,9 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         except OSError as error:
             raise UserError(f"cannot write the model ({error}): choose another folder") from error
 
+    def _ships(self, name: str) -> bool:
+        return name not in self._manifest.tensor_bytes
+
     def _pretrained(self) -> PreTrainedModel:
         upgrade = "this transformers builds another model than the founder's: install the founder's version"
         try:

@@ -5,14 +5,15 @@ an auditor repeats it like any other gradient. journal/local-steps.md has the me
 """
 
 import math
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 from msgspec import structs
 
-from swarmgrad.crypto.hashing import derive
+from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
 from swarmgrad.protocol.types.run import Calibration
 from swarmgrad.tasks.base import Task, Vector
 
@@ -55,6 +56,12 @@ class LocalSteps(Task):
 
     def initial(self) -> Vector:
         return self._inner.initial()
+
+    def table(self) -> tuple[TensorSpec, ...]:
+        return self._inner.table()
+
+    def fixed_bytes(self) -> Iterator[Buffer]:
+        return self._inner.fixed_bytes()
 
     def loss(self, parameters: Vector) -> float:
         return self._inner.loss(parameters)

@@ -16,6 +16,7 @@ from swarmgrad.tasks.hf import HF
 from swarmgrad.tasks.local_steps import LocalSteps, outer_optimizer
 from swarmgrad.tasks.shards import data_files, write_shards
 from swarmgrad.tasks.synthetic import SYNTHETIC
+from swarmgrad.tasks.table import adopt_table
 from swarmgrad.tasks.text import TEXT
 
 BUILT_IN = {"synthetic": SYNTHETIC, "text": TEXT, "hf": HF}
@@ -51,11 +52,13 @@ def prepare_task(
 
 
 def load_task(spec: TaskSpec, machine: Machine) -> Task:
-    setup = Setup(_own_options(spec), _seed(spec), spec.shards, machine)
+    setup = Setup(_own_options(spec), _seed(spec), spec.data_shards, machine)
     load = BUILT_IN[spec.name].load if spec.name in BUILT_IN else import_factory(spec.name, spec.code_digest)
     task = load(setup)
     if not isinstance(task, Task):
         raise UserError(f"{spec.name} returned a {type(task).__name__}: return a swarmgrad.tasks.Task")
+    if spec.tensors:
+        adopt_table(spec, task, machine.shard)
     return LocalSteps(task, spec.local_steps, spec.local_rate) if spec.local_steps > 1 else task
 
 

@@ -53,6 +53,7 @@ def _steepness_table() -> Vector:
 
 class SyntheticTask(Task):
     bit_reproducible = True
+    portable_initial = True
 
     def __init__(self, options: SyntheticOptions, seed: int) -> None:
         self._floats = options.floats

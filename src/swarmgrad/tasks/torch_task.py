@@ -3,23 +3,27 @@
 import math
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Generic, TypeVar
+from typing import Generic, TypeVar, get_args
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 
-from swarmgrad.crypto.hashing import derive
+from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.errors import UserError
-from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.numeric.specs import Role, TensorSpec
+from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
 from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.torch_random import seeded
+from swarmgrad.tasks.torch_roles import find_roles
+from swarmgrad.tasks.torch_state import Slot, find_slots, raw_bytes, tensor_digest
 
 Model = TypeVar("Model", bound=nn.Module)
+SAME_VERSIONS = "use the founder's files and library versions"
 
 
 @dataclass(frozen=True)
@@ -40,10 +44,9 @@ class Batch:
 
 
 class TorchTask(Task, Generic[Model]):
-    """The vector holds the trainable parameters, then the float buffers that training changes.
+    """The vector holds the trainable parameters, then the tensors that batches change, such as statistics.
 
-    Frozen parameters and all other buffers keep the values that `build` gave them. Between calls the model
-    holds no trainable weights: during one they are views of the caller's vector.
+    Between calls the model holds no trainable weights: during one they are views of the caller's vector.
     """
 
     def __init__(
@@ -61,101 +64,181 @@ class TorchTask(Task, Generic[Model]):
         self._held_out_loss = held_out_loss
         self._model = self._build_on_cpu().to(self.device)
         self._untouched = True
-        self._weights = {name: p for name, p in self._model.named_parameters() if p.requires_grad}
-        if not self._weights:
+        self._slots = find_slots(self._model)
+        if not any(slot.trainable for slot in self._slots.values()):
             raise UserError("the model has no trainable parameters: freeze fewer of them")
-        self._buffers = dict(self._model.named_buffers())
-        self._built_buffers = {name: buffer.clone() for name, buffer in self._buffers.items()}
-        self._statistics = self._find_statistics()
-        self._shapes = {name: weight.shape for name, weight in self._weights.items()}
-        self._shapes |= {name: self._buffers[name].shape for name in self._statistics}
+        self._table: tuple[TensorSpec, ...] = ()
+        self._built: dict[str, Tensor] = {}
+        """The first values of the tensors that batches write to."""
+        self._fixed: dict[str, object] = {}
+        """The fingerprints of those that they must not."""
+
+    def table(self) -> tuple[TensorSpec, ...]:
+        if not self._table:
+            roles = find_roles(self._slots, self._trial_batch, self._trial_held_out)
+            self._settle(self._describe(roles))
+        return self._table
+
+    def fixed_bytes(self) -> Iterator[Buffer]:
+        shipped = (self._slots[entry.name].tensor for entry in self.table() if entry.shipped)
+        return (raw_bytes(tensor).cpu().numpy().data for tensor in shipped)
+
+    def adopt(self, table: tuple[TensorSpec, ...], founders_bytes: Callable[[TensorSpec], bytes]) -> None:
+        own = {name: (*_form(name, slot), slot.trainable) for name, slot in self._slots.items()}
+        runs = {e.name: (e.shape, e.dtype, e.aliases, e.role == "trained") for e in table}
+        if differing := [name for name in own | runs if own.get(name) != runs.get(name)]:
+            raise UserError(f"the model's {differing[0]!r} is not as in the run: {SAME_VERSIONS}")
+        for entry in table:
+            slot = self._slots[entry.name]
+            if entry.digest and tensor_digest(slot.tensor) != entry.digest:
+                if not entry.shipped:
+                    raise UserError(
+                        f"the model's {entry.name!r} has other values than the run's: {SAME_VERSIONS}"
+                    )
+                values = torch.frombuffer(bytearray(founders_bytes(entry)), dtype=slot.tensor.dtype)
+                slot.put(values.view(entry.shape).to(slot.tensor.device))
+        self._settle(table)
 
     @property
     def buffer_floats(self) -> int:
-        return sum(self._shapes[name].numel() for name in self._statistics)
+        return sum(entry.size for entry in self._with_role("averaged"))
 
     def initial(self) -> Vector:
+        entries = self._with_role("trained", "averaged")
         # Building again is rare, and saves keeping a copy of the weights for the whole run.
-        model = self._model if self._untouched else self._build_on_cpu()
-        state = dict(model.named_parameters()) | self._built_buffers
-        return torch.cat([state[name].detach().cpu().flatten() for name in self._shapes]).numpy()
+        slots = self._slots if self._untouched else find_slots(self._build_on_cpu())
+        parts = (self._built.get(entry.name, slots[entry.name].tensor) for entry in entries)
+        return torch.cat([part.detach().cpu().flatten() for part in parts]).numpy()
+
+    def arithmetic(self, seed: bytes) -> AbstractContextManager[object]:
+        """What surrounds each pass through the model, forward and backward."""
+        return seeded(seed, self.device)
 
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
         gradients = self._views(self._output.zero_())
-        with self.model_at(parameters) as model, seeded(seed, self.device), torch.enable_grad():
-            for name, weight in self._weights.items():
-                weight.grad = gradients[name]
-            torch.autograd.backward(self._batch_loss(model.train(), Batch(seed, share, self.device)))
+        with self.model_at(parameters) as model:
+            for entry in self._with_role("trained"):
+                self._slots[entry.name].tensor.grad = gradients[entry.name]
+            with self.arithmetic(seed), torch.enable_grad():
+                torch.autograd.backward(self._batch_loss(model.train(), Batch(seed, share, self.device)))
             before = self._views(_share_memory(parameters))
-            for name in self._statistics:
-                gradients[name].copy_(before[name].to(self.device) - model.get_buffer(name).detach())
+            for entry in self._with_role("averaged"):
+                after = self._slots[entry.name].current()
+                if after is None or after.shape != entry.shape:
+                    raise HiddenState(f"a batch changed the shape of {entry.name!r}: keep it the same")
+                torch.sub(before[entry.name].to(self.device), after, out=gradients[entry.name])
         return self._output.cpu().numpy()
 
     def loss(self, parameters: Vector) -> float:
-        with self.model_at(parameters) as model, seeded(b"held out", self.device):
+        with self.model_at(parameters) as model, self.arithmetic(HELD_OUT):
             return float(self._held_out_loss(model))
 
     def tensors(self, parameters: Vector) -> dict[str, Vector]:
         """The model's whole `state_dict`, so frozen parameters and every name of a tied one are there."""
         with self.model_at(parameters) as model:
-            state = model.state_dict()
-            for name in state.keys() & self._buffers.keys():
-                state[name] = state[name].clone()  # The next call overwrites buffers in place.
-            return {name: tensor.cpu().contiguous().numpy() for name, tensor in state.items()}
+            return {name: tensor.cpu().contiguous().numpy() for name, tensor in model.state_dict().items()}
 
     @contextmanager
     def model_at(self, parameters: Vector) -> Iterator[Model]:
         """The model with these parameters, in evaluation mode and without autograd."""
-        self._untouched = False
         values = self._views(_share_memory(parameters).to(self.device))
-        for name, weight in self._weights.items():
-            weight.data = values[name]
-        self._reset_buffers(self._built_buffers | {name: values[name] for name in self._statistics})
+        self._untouched = False
+        for entry in self._with_role("averaged", "scratch"):
+            start = values.get(entry.name, self._built[entry.name]).clone()
+            # Rounding noise can push a tiny variance below zero.
+            self._slots[entry.name].put(start.clamp_(min=0) if entry.name.endswith("running_var") else start)
+        weights = {entry.name: self._slots[entry.name] for entry in self._with_role("trained")}
+        for name, slot in weights.items():
+            slot.put(values[name])
+        expected = {name: slot.fingerprint() for name, slot in weights.items()} | self._fixed
+        versions = {name: slot.tensor._version for name, slot in weights.items()}
         try:
             with torch.no_grad():
                 yield self._model.eval()
         finally:
-            for weight in self._weights.values():
-                weight.grad = None
-                weight.data = weight.new_empty(0)
+            written = [name for name in expected if self._slots[name].fingerprint() != expected[name]]
+            # A clamp that has yet to bite changes no value, but it will.
+            written += [name for name, slot in weights.items() if slot.tensor._version != versions[name]]
+            for slot in weights.values():
+                slot.tensor.grad = None
+                slot.put(slot.tensor.new_empty(0))
+            if written:
+                raise _unknown_write(written[0], trained=written[0] in weights)
+
+    def _ships(self, name: str) -> bool:
+        """Whether the run must carry this fixed tensor, for peers whose `build` gives other bytes."""
+        return self._slots[name].tensor.layout == torch.strided
+
+    def _describe(self, roles: dict[str, Role]) -> tuple[TensorSpec, ...]:
+        def place(name: str) -> tuple[int, bool]:
+            return get_args(Role).index(roles[name]), isinstance(self._slots[name].tensor, nn.Parameter)
+
+        def describe(name: str) -> TensorSpec:
+            slot, role = self._slots[name], roles[name]
+            shape, dtype, aliases = _form(name, slot)
+            # What a cache holds at the start may have been computed, and is overwritten before it is read.
+            hashed = role == "fixed" or (role == "scratch" and slot.saved)
+            digest = tensor_digest(slot.tensor) if hashed else b""
+            shipped = slot.tensor.nbytes if hashed and self._ships(name) else 0
+            return TensorSpec(name, shape, role, dtype, aliases, digest, shipped)
+
+        return tuple(map(describe, sorted(roles, key=place)))
+
+    def _settle(self, table: tuple[TensorSpec, ...]) -> None:
+        self._table = table
+        changing = self._with_role("averaged", "scratch")
+        self._built = {entry.name: self._slots[entry.name].tensor.detach().clone() for entry in changing}
+        self._fixed = {
+            entry.name: self._slots[entry.name].fingerprint() for entry in self._with_role("fixed")
+        }
+
+    def _with_role(self, *roles: Role) -> list[TensorSpec]:
+        return [entry for entry in self.table() if entry.role in roles]
+
+    def _trial_batch(self, seed: bytes, share: float) -> Tensor:
+        with seeded(seed, self.device), torch.enable_grad():
+            return self._batch_loss(self._model.train(), Batch(seed, share, self.device))
+
+    def _trial_held_out(self) -> float:
+        with seeded(HELD_OUT, self.device), torch.no_grad():
+            return float(self._held_out_loss(self._model.eval()))
 
     @cached_property
     def _output(self) -> Tensor:
-        return torch.empty(sum(shape.numel() for shape in self._shapes.values()), device=self.device)
+        floats = sum(entry.size for entry in self._with_role("trained", "averaged"))
+        return torch.empty(floats, device=self.device)
 
     def _build_on_cpu(self) -> Model:
         with seeded(self._build_seed, torch.device("cpu")):
             return self._build().float()
 
     def _views(self, vector: Tensor) -> dict[str, Tensor]:
-        parts = torch.split(vector, [shape.numel() for shape in self._shapes.values()])
-        return {
-            name: part.view(shape) for (name, shape), part in zip(self._shapes.items(), parts, strict=True)
-        }
+        entries = self._with_role("trained", "averaged")
+        parts = torch.split(vector, [entry.size for entry in entries])
+        return {entry.name: part.view(entry.shape) for entry, part in zip(entries, parts, strict=True)}
 
-    def _reset_buffers(self, values: dict[str, Tensor]) -> None:
-        for name, buffer in self._buffers.items():
-            owner, _, attribute = name.rpartition(".")
-            # A module may have replaced the tensor rather than written into it.
-            setattr(self._model.get_submodule(owner), attribute, buffer.detach_().copy_(values[name]))
-            if attribute == "running_var":
-                buffer.clamp_(min=0)  # Rounding noise can push a tiny variance below zero.
 
-    def _find_statistics(self) -> list[str]:
-        """The saved float buffers that a batch changes. Masks and position tables stay out of the vector."""
-        saved = self._model.state_dict().keys()
-        candidates = [name for name, b in self._buffers.items() if name in saved and b.is_floating_point()]
-        if not candidates:
-            return []
-        with seeded(b"probe", self.device):
-            self._batch_loss(self._model.train(), Batch(b"probe", 1.0, self.device))
-        after = self._model.get_buffer
-        return [name for name in candidates if not after(name).equal(self._built_buffers[name])]
+def _form(name: str, slot: Slot) -> tuple[tuple[int, ...], str, tuple[str, ...]]:
+    """A tensor's shape, type and other names."""
+    dtype = str(slot.tensor.dtype).removeprefix("torch.")
+    return tuple(slot.tensor.shape), dtype, tuple(other for other in slot.places if other != name)
+
+
+def _unknown_write(name: str, *, trained: bool) -> HiddenState:
+    if trained:
+        return HiddenState(
+            f"the task writes to its parameter {name!r}, which only the optimizer may change: "
+            "compute with a changed copy of it instead"
+        )
+    return HiddenState(
+        f"the task changed {name!r}, which no batch changed when the run was founded, so the run holds it "
+        "fixed: change it in every batch or in none, and found a new run"
+    )
 
 
 def _share_memory(vector: Vector) -> Tensor:
     with warnings.catch_warnings():
-        # Torch has no read-only tensors. Calibration refuses a model that writes to its parameters.
+        # Torch has no read-only tensors. `model_at` notices a model that writes to its parameters.
         warnings.filterwarnings("ignore", "The given NumPy array is not writable")
         return torch.from_numpy(np.ascontiguousarray(vector))
 

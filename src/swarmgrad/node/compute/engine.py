@@ -223,7 +223,7 @@ class Engine:
             with self._in_task():
                 self_test(self.task, first.parameters, self.run.calibration, self.run.seed)
             self._tested = True
-        if (first.step or not self.task.bit_reproducible) and not self.store.packs("initial"):
+        if (first.step or not self.run.task.portable_initial) and not self.store.packs("initial"):
             self.store.write_pack(
                 "initial", 0, checkpoints.initial(first.parameters, first.step, first.arrays[1:])
             )
@@ -295,7 +295,7 @@ def _spec_of(job: jobs.Contribute, version: Version) -> GradientSpec:
 
 def regenerate(task: Task, run: Run) -> Vector | None:
     """The run's initial parameters, if the task gives exactly them on this machine."""
-    parameters = np.array(task.initial(), np.float32, copy=None if task.bit_reproducible else True)
+    parameters = np.array(task.initial(), np.float32)  # A copy, as the model trains in it.
     if len(parameters) != run.calibration.floats:
         raise UserError("the task has another size here than in the run: install the founder's versions")
     return parameters if _hash_of(parameters) == run.calibration.initial_digest else None

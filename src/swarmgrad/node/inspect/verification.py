@@ -129,8 +129,7 @@ class _Verification:
                 retry(ban, self._reader, view, model if model and model.step == step else None)
 
     def _initial(self) -> Model | None:
-        # Only a bit-reproducible task has no tolerance, and only its peers store no initial parameters.
-        if self._duty.checkpoints and self._run.calibration.suspend_gap > 0:
+        if self._duty.checkpoints and not self._run.task.portable_initial:
             require(self._store.packs("initial"), "the pack with the initial parameters is missing")
         try:
             model = self._reader.history.checkpoint(self._run.start)

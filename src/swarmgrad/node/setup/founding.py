@@ -21,6 +21,7 @@ from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.local_steps import require_smooth
 from swarmgrad.tasks.registry import least_floats, load_task
+from swarmgrad.tasks.table import with_table
 from swarmgrad.tasks.twin import Twin
 
 
@@ -56,6 +57,7 @@ def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[R
     task = load_task(spec, Machine(Shelf(shards).path))
     initial = task.initial()
     _check_memory(len(initial))
+    spec = with_table(spec, task, shards)
     twin = None if spec.name == "synthetic" else Twin(spec, shards)
     calibration = calibrate(task, charter.seed, initial=initial, twin=twin)
     if spec.local_steps > 1:
@@ -68,7 +70,7 @@ def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[R
         FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, charter.optimizer,
         charter.precision, charter.rules, blobs[0].digest, founders[0].key, tuple(founders),
     )  # fmt: skip
-    return run, [] if task.bit_reproducible else blobs
+    return run, [] if task.portable_initial else blobs
 
 
 def _check_memory(floats: int) -> None:

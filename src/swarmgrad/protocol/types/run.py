@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
 
 FORMAT = 4
 FULL_EFFORT = 8
@@ -41,6 +41,16 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """How many steps a peer takes on its own for each contribution."""
     local_rate: float = 0.0
     """Their learning rate. Founding copies it from the run's optimizer."""
+    tensors: tuple[TensorSpec, ...] = ()
+    """Every tensor of the model. Founding fills in this field and the next two."""
+    fixed_shards: Annotated[int, Meta(ge=0)] = 0
+    """How many of the last `shards` hold the model's fixed tensors."""
+    portable_initial: bool = False
+    """Whether every machine can compute the initial parameters, so that nobody stores them."""
+
+    @property
+    def data_shards(self) -> tuple[bytes, ...]:
+        return self.shards[: len(self.shards) - self.fixed_shards]
 
 
 class Calibration(Struct, frozen=True, forbid_unknown_fields=True):

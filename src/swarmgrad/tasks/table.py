@@ -1,0 +1,46 @@
+"""Puts a model's table of tensors in the run, and holds each peer's model to it.
+
+The fixed tensors travel as the run's last shards. A peer reads them only where its own copy differs.
+"""
+
+from collections.abc import Callable
+from itertools import accumulate
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import TensorSpec
+from swarmgrad.protocol.types.run import TaskSpec
+from swarmgrad.tasks.base import Task
+from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces, write_shards
+
+
+def with_table(spec: TaskSpec, task: Task, shard_dir: Path) -> TaskSpec:
+    """The spec with the founder's table, whose fixed tensors are written to `shard_dir`."""
+    fixed = write_shards(even_pieces(task.fixed_bytes(), MAX_SHARD_BYTES), shard_dir)
+    return replace(
+        spec,
+        shards=spec.shards + fixed,
+        fixed_shards=len(fixed),
+        tensors=task.table(),
+        portable_initial=task.portable_initial,
+    )
+
+
+def adopt_table(spec: TaskSpec, task: Task, shard: Callable[[bytes], Path]) -> None:
+    shipped = [entry for entry in spec.tensors if entry.shipped]
+    ends = dict(zip(shipped, accumulate(entry.shipped for entry in shipped), strict=True))
+
+    def founders_bytes(entry: TensorSpec) -> bytes:
+        first, offset = divmod(ends[entry] - entry.shipped, MAX_SHARD_BYTES)
+        names = spec.shards[len(spec.data_shards) :][first : -(-ends[entry] // MAX_SHARD_BYTES)]
+        data = b"".join(shard(name).read_bytes() for name in names)[offset : offset + entry.shipped]
+        if digest(data) != entry.digest:
+            raise UserError(
+                f"the run's copy of {entry.name!r} does not match its hash: get the run file again"
+            )
+        return data
+
+    task.adopt(spec.tensors, founders_bytes)

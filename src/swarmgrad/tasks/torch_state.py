@@ -1,0 +1,99 @@
+"""Finds every tensor of a PyTorch model, and notices which of them a call has written to."""
+
+import itertools
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+
+import torch
+from torch import Tensor, nn
+
+from swarmgrad.crypto.hashing import digest
+
+
+@dataclass
+class Slot:
+    """One tensor, and every attribute of a module that holds it. Tied weights have several."""
+
+    tensor: Tensor
+    saved: bool = False
+    """Whether the model's `state_dict` has it."""
+    places: dict[str, tuple[nn.Module, str]] = field(default_factory=dict)
+
+    @property
+    def trainable(self) -> bool:
+        return isinstance(self.tensor, nn.Parameter) and self.tensor.requires_grad
+
+    def current(self) -> Tensor | None:
+        """What the model holds now: a module may have replaced the tensor rather than written into it."""
+        held = (getattr(module, attribute, None) for module, attribute in self.places.values())
+        return next((tensor for tensor in held if tensor is not self.tensor), self.tensor)
+
+    def put(self, values: Tensor) -> None:
+        """Make the model hold `values` themselves, without a copy."""
+        if isinstance(self.tensor, nn.Parameter):
+            self.tensor.data = values
+        else:
+            self.tensor = values
+        if self.current() is not self.tensor:
+            for module, attribute in self.places.values():
+                setattr(module, attribute, self.tensor)
+
+    def fingerprint(self) -> object:
+        """Changes with the values. Torch's version counter would miss a write through `.data`."""
+        tensor = self.current()
+        if not isinstance(tensor, Tensor):
+            return None
+        data = raw_bytes(tensor)
+        whole = len(data) % 4 == 0 and data.storage_offset() % 4 == 0
+        return tensor.shape, int((data.view(torch.int32) if whole else data).sum(dtype=torch.int32))
+
+
+def find_slots(model: nn.Module) -> dict[str, Slot]:
+    """By first name: the parameters, the buffers, and then tensors that are plain attributes."""
+    modules = dict(model.named_modules(remove_duplicate=False))
+    plain = (
+        (f"{path}.{attribute}".lstrip("."), value)
+        for path, module in modules.items()
+        for attribute, value in vars(module).items()
+        if isinstance(value, Tensor)
+    )
+    named = (model.named_parameters(remove_duplicate=False), model.named_buffers(remove_duplicate=False))
+    slots: dict[int, Slot] = {}
+    for name, tensor in itertools.chain(*named, plain):
+        path, _, attribute = name.rpartition(".")
+        slot, module = slots.setdefault(id(tensor), Slot(tensor)), modules[path]
+        slot.places[name] = module, attribute
+        slot.saved |= attribute not in vars(module) and attribute not in module._non_persistent_buffers_set
+    return {next(iter(slot.places)): slot for slot in slots.values()}
+
+
+def raw_bytes(tensor: Tensor) -> Tensor:
+    """The values as a row of bytes, which is a view if the tensor is contiguous."""
+    tensor = tensor.detach()
+    if tensor.layout != torch.strided:
+        tensor = tensor.to_sparse(layout=torch.sparse_coo).coalesce()
+        return torch.cat([raw_bytes(tensor.indices()), raw_bytes(tensor.values())])
+    return tensor.contiguous().as_strided([tensor.numel()], [1]).view(torch.uint8)
+
+
+def tensor_digest(tensor: Tensor) -> bytes:
+    return digest(raw_bytes(tensor).cpu().numpy().data)
+
+
+def overlapping(tensors: Iterable[tuple[str, Tensor]]) -> Iterator[tuple[str, str]]:
+    """Pairs of names whose tensors lie in the same stretch of memory."""
+    extents = sorted(
+        (tensor.data_ptr(), _end(tensor), name)
+        for name, tensor in tensors
+        if tensor.layout == torch.strided and tensor.numel()
+    )
+    for index, (_, end, name) in enumerate(extents):
+        for start, _, other in itertools.islice(extents, index + 1, None):
+            if start >= end:
+                break
+            yield name, other
+
+
+def _end(tensor: Tensor) -> int:
+    last = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
+    return tensor.data_ptr() + (last + 1) * tensor.element_size()
