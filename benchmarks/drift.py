@@ -39,7 +39,7 @@ from swarmgrad.protocol.effects import Effect, Perform
 from swarmgrad.protocol.rules import evidence, view
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.grid import most_hostile
-from swarmgrad.protocol.step import auditor
+from swarmgrad.protocol.step import audit_policy
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.statements import Input, read_as
@@ -97,7 +97,7 @@ def curve(bias: float, audited: bool, peers: int, steps: int, seed: int) -> dict
     # A small swarm would audit more than a large one. It is held to the large one's share.
     with (
         patch.multiple(view, MIN_EXPECTED_AUDITS=0, SAFE_DUTY=0),
-        patch.multiple(auditor, FRUGAL_VOTERS=0, SAFE_DUTY=0),
+        patch.multiple(audit_policy, LARGE_VOTERS=0, SAFE_DUTY=0),
         patch.object(evidence, "measure", measure),
     ):
         simulation = Simulation(swarm(peers, begins, bias), seed=seed, steps=steps, options=FLAT_BOWL)

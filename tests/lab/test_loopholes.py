@@ -5,7 +5,7 @@ import pytest
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.protocol.effects import Load, Note
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
-from swarmgrad.protocol.step import auditor
+from swarmgrad.protocol.step import audit_policy
 
 LOOPHOLE = "swarmgrad.lab.attacks.loopholes:"
 MESH = 48
@@ -21,7 +21,7 @@ def test_a_proposal_that_names_blobs_of_another_size_crashes_nobody():
 
 def mesh(attack, machines, monkeypatch):
     skirmish = Skirmish(LOOPHOLE + attack, MESH, steps=STEPS, gradient_seconds=0.005)
-    monkeypatch.setattr(auditor, "SMALL_MODEL_FLOATS", 0)
+    monkeypatch.setattr(audit_policy, "SMALL_MODEL_FLOATS", 0)
     for host in skirmish.simulation.hosts:
         host.profile.gradient_seconds = 1 if machines == "computing" else 0.005
         skirmish.simulation.feed(host, Load(1 if machines == "busy" else 0))
@@ -38,7 +38,7 @@ def test_no_column_is_known_to_be_safe_for_a_lie(attack, machines, monkeypatch):
 
 def test_a_leader_cannot_blindfold_every_auditor(monkeypatch):
     """The real share takes some hundreds of steps to find so rare a lie."""
-    monkeypatch.setattr(auditor, "COVERT_SHARE", 0.1)
+    monkeypatch.setattr(audit_policy, "COVERT_SHARE", 0.1)
     skirmish, finders = Skirmish(LOOPHOLE + "Blindfold", MESH, steps=STEPS, gradient_seconds=1), set()
 
     def observe(host, effect):

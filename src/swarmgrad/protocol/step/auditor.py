@@ -1,48 +1,26 @@
-"""Whether I audit a gradient, and whose. Nobody learns the target until its tile is attested."""
+"""Whose gradient I audit, if I audit one. Nobody learns the target until its tile is attested."""
 
 from collections.abc import Iterable
+from dataclasses import replace
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.rules import juries
-from swarmgrad.protocol.rules.view import COVERT_SHARE, SAFE_DUTY, View, ticket_lot
+from swarmgrad.protocol.rules.view import ticket_lot
 from swarmgrad.protocol.step.audit import Audit
+from swarmgrad.protocol.step.audit_policy import AuditPlan, Circumstances, audit_plan
 from swarmgrad.protocol.step.column import Column, HeldTile
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import WantHeader
-from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, AuditNote, Plan, Tile
-
-IDLE_SHARE, WATCHFUL_IDLE_SHARE = 0.3, 0.6
-"""So many peers with an idle processor audit, drawn or not. Nobody waits for the undrawn."""
-BUSY_SHARE = 0.6
-"""A machine that is busier than this has no idle processor, however short my own gradient is."""
-FRUGAL_VOTERS, FRUGAL_SHARE = 100, 0.13
-"""In a calm swarm of this size, audits stay under an eighth of all the gradients computed."""
-MIN_THRIFTY_VOTERS = 32
-"""A smaller swarm draws a large share, so it gives up gradients only where they are nearly all of a step."""
-MAX_WIDE_SHARE = 0.125
-SMALL_MODEL_FLOATS = 2_000_000
-"""Holding a second gradient of this size costs nothing that matters."""
 
 
 def _senders(tiles: Iterable[HeldTile]) -> set[PeerId]:
     return {given.signer for held in tiles for given in held.tile.inputs}
-
-
-def _idle_share(view: View) -> float:
-    voters = len(view.grid.voters)
-    if any(juries.is_urgent(view.state, case) for case in view.state.cases.values()):
-        return 1.0
-    if view.watching:
-        return WATCHFUL_IDLE_SHARE
-    # A sham case switches vetoes off, which is worth doing only if lies are to follow.
-    frugal = voters >= FRUGAL_VOTERS and view.trusting
-    return FRUGAL_SHARE - len(view.on_duty) / voters if frugal else IDLE_SHARE
 
 
 class Auditor:
@@ -55,7 +33,6 @@ class Auditor:
         ctx, view = stage.ctx, stage.view
         self._scope = ctx.forever.child()
         self._ticket = ctx.options.identity.bls_sign(view.ticket_message)
-        self._lot = ticket_lot(self._ticket)
         self._secret = derive("audit", ctx.options.secret, stage.height)
         self._audits: list[Audit] = []
         self._followed: set[object] = set()
@@ -63,55 +40,36 @@ class Auditor:
         self._wanted: dict[bytes, list[Audit]] = {}
         """Planned tiles of other columns that may hold a target's input, by fingerprint."""
 
-        self._slow = slow = view.effort(ctx.me) < FULL_EFFORT
-        large = len(stage.grid.voters) >= MIN_THRIFTY_VOTERS
-        few_drawn = large and (view.alert or view.audit_share(0) < 0.5)
-        self.pressed = contributor.compute_bound if few_drawn else contributor.dominant
-        """A step has time for only one gradient of mine."""
-        self._thrifty = slow or (self.pressed and not view.alert)
-        """One gradient more than my share would hold up this step, or make me late for the next."""
-        self._hurried = self.pressed and view.redoing
-        """Everybody audits, but a second gradient of mine would run over into the next step."""
-        self._idle = ctx.busy < BUSY_SHARE and not (slow or contributor.compute_bound)
-        self._volunteering = self._idle and self._lot < _idle_share(view)
-        # Where one is on duty, the swarm is too small to have a hostile member.
-        covert = len(view.on_duty) > 1 and self._lot < COVERT_SHARE and self._drawn
-        first_in_line = (ctx.me in view.on_duty or covert) if view.meshed else self._drawn
-        self.replaces_gradient = self._thrifty and first_in_line and not slow and len(stage.grid.voters) > 3
-        """I audit instead of contributing."""
-        self._needed = first_in_line and not slow
         self.judging = False
         """A trial has taken the time that I had for an audit."""
+        self._me = Circumstances(
+            ctx.me, ticket_lot(self._ticket), ctx.busy, contributor.compute_bound, contributor.dominant
+        )
+        self._plan = audit_plan(view, self._me)
 
     @property
-    def _drawn(self) -> bool:
-        stage, me = self._stage, self._stage.ctx.me
-        return me in stage.grid.voters and stage.view.is_drawn(me, self._ticket, stage.setbacks)
-
-    @property
-    def may_overrun(self) -> bool:
-        """I may compute more than one gradient. A failed round may have lacked nothing but audits."""
-        return not self._thrifty or self._stage.setbacks > (1 if self._slow else 0)
+    def plan(self) -> AuditPlan:
+        setbacks = self._stage.setbacks
+        if (self._me.failed_rounds, self._me.judging) != (setbacks, self.judging):
+            self._me = replace(self._me, failed_rounds=setbacks, judging=self.judging)
+            self._plan = audit_plan(self._stage.view, self._me)
+        return self._plan
 
     @property
     def active(self) -> bool:
-        view = self._stage.view
-        dispensable = self._hurried or self._stage.ctx.me not in view.on_duty
-        if self.judging and not self._stage.setbacks and dispensable:
-            return False
-        spared = len(view.on_duty) >= SAFE_DUTY and not (view.alert or self._stage.setbacks)
-        return self._volunteering or self._needed or (self.may_overrun and self._drawn and not spared)
+        return self.plan.audits
 
     @property
-    def _wide(self) -> bool:
-        """Whether I check every slice of my first target, which takes memory for its whole gradient."""
-        stage, view = self._stage, self._stage.view
-        roomy = self.replaces_gradient or view.watching or stage.codec.floats <= SMALL_MODEL_FLOATS
-        if view.meshed:
-            # With hardly any volunteers, a column without an auditor on duty would be known to be safe.
-            alone = len(view.on_duty) >= SAFE_DUTY and not self._idle
-            return self._needed and (roomy or alone or len(stage.grid.voters) >= FRUGAL_VOTERS)
-        return roomy and self._lot < min(view.audit_share(0) / 3, MAX_WIDE_SHARE)
+    def may_overrun(self) -> bool:
+        return self.plan.may_overrun
+
+    @property
+    def replaces_gradient(self) -> bool:
+        return self.plan.replaces_gradient
+
+    @property
+    def pressed(self) -> bool:
+        return self.plan.one_gradient_fits
 
     def review(self) -> None:
         """Call at the start, and whenever tiles arrive or the round changes."""
@@ -124,8 +82,7 @@ class Auditor:
         if not any(audit.found for audit in self._audits):
             present = _senders(ready) if column.reported else set()
             hopeful = self._audits and self._audits[-1].target in present
-            again = self.may_overrun and (self._stage.setbacks or not self._hurried)
-            if again and not hopeful and (target := self._choose(present)) is not None:
+            if self.plan.may_retarget and not hopeful and (target := self._choose(present)) is not None:
                 self._begin(target)
             for audit in self._audits[-1:]:
                 self._inspect(audit, ready)
@@ -136,7 +93,7 @@ class Auditor:
 
     def _open(self) -> None:
         """Choose before any input is in, so that the gradient is ready when the tiles are."""
-        stage, wide = self._stage, self._wide
+        stage, wide = self._stage, self.plan.all_columns
         # Beyond a mesh, I have links to all the owners of my own row only.
         reachable = stage.grid.row_members[stage.row] if wide and not stage.view.meshed else stage.grid.place
         peers = set(reachable) - stage.view.benched
@@ -165,7 +122,7 @@ class Auditor:
         stage = self._stage
 
         def passed() -> None:
-            if stage.scope.open and self._drawn:
+            if stage.scope.open and self.plan.drawn:
                 stage.tell_leader(AuditNote(stage.height, self._ticket, target))
 
         for audit in self._audits:
@@ -185,21 +142,8 @@ class Auditor:
         """Besides my own column, one that is secret: everybody knows where those on duty sit."""
         stage = self._stage
         columns = stage.column, draws.below(stage.grid.columns, derive("second column", self._secret))
-        drawn = draws.fraction(derive("second", self._secret)) < self._second_audit_share
+        drawn = draws.fraction(derive("second", self._secret)) < self.plan.tile_chance
         return drawn and tile.column in columns
-
-    @property
-    def _second_audit_share(self) -> float:
-        """How often I also recompute the tile, in case its first auditor was friendly."""
-        view = self._stage.view
-        if view.alert:
-            return 0.25
-        if self._needed:
-            return 0.75 if view.watching else 0.5
-        # Those on duty may check only their own columns, and then the rest is up to volunteers.
-        if self._lot < view.audit_share(0) or (len(view.on_duty) >= SAFE_DUTY and not view.watching):
-            return 0.25
-        return 0.1 if view.watching else 0
 
     def _follow_recipe(self, digests: tuple[bytes, ...]) -> None:
         """An owner could dodge me with a late tile, or show me one version and have another planned."""

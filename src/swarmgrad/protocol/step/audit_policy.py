@@ -1,0 +1,128 @@
+"""Who audits a gradient in a step, and how thoroughly. journal/audit-policy.md has the measurements."""
+
+from dataclasses import dataclass
+
+from swarmgrad.protocol.rules import juries
+from swarmgrad.protocol.rules.view import COVERT_SHARE, SAFE_DUTY, View
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+
+VOLUNTEER_SHARE, WATCHFUL_VOLUNTEER_SHARE = 0.3, 0.6
+"""So many peers with an idle processor audit, drawn or not. Nobody waits for the undrawn."""
+BUSY_SHARE = 0.6
+"""A machine that is busier than this has no idle processor, however short my own gradient is."""
+LARGE_VOTERS, LARGE_SWARM_SHARE = 100, 0.13
+"""In a calm swarm of this size, audits stay under an eighth of all the gradients computed."""
+SMALL_VOTERS = 32
+"""A smaller swarm draws a large share, so it gives up gradients only where they are nearly all of a step."""
+MAX_ALL_COLUMNS_SHARE = 0.125
+SMALL_MODEL_FLOATS = 2_000_000
+"""Holding a second gradient of this size costs nothing that matters."""
+
+
+@dataclass(frozen=True)
+class Circumstances:
+    """What a peer knows of itself at one height."""
+
+    peer: PeerId
+    lot: float
+    """Its secret draw, between 0 and 1."""
+    machine_load: float
+    """The share of its processors that are in use."""
+    gradient_outlasts_exchange: bool
+    """A second gradient would no longer hide behind the step's messages."""
+    gradient_fills_step: bool
+    """Its gradient is nearly all of a step."""
+    failed_rounds: int = 0
+    judging: bool = False
+    """A trial has taken the time that it had for an audit."""
+
+
+@dataclass(frozen=True)
+class AuditPlan:
+    audits: bool
+    """It recomputes another peer's gradient."""
+    drawn: bool
+    """A block may carry its note of a passed audit."""
+    replaces_gradient: bool
+    """It audits instead of contributing."""
+    one_gradient_fits: bool
+    """The step has time for only one gradient of its own or of another's."""
+    may_overrun: bool
+    """It may compute more than that one. A failed round may have lacked nothing but audits."""
+    may_retarget: bool
+    """It chooses another target if the first has sent no input."""
+    all_columns: bool
+    """It checks every slice of its first target, and not only that of its own column."""
+    tile_chance: float
+    """How often it also recomputes the target's tile, in case the attester was the owner's ally."""
+
+
+def audit_plan(view: View, me: Circumstances) -> AuditPlan:
+    voters, on_duty = view.grid.voters, me.peer in view.on_duty
+    slow = view.effort(me.peer) < FULL_EFFORT
+
+    def is_drawn(failed_rounds: int) -> bool:
+        return me.peer in voters and (on_duty or me.lot < view.audit_share(failed_rounds))
+
+    # Whether the step counts on it. Where only one is on duty, the swarm is too small for a hostile member.
+    secretly_on_duty = len(view.on_duty) > 1 and me.lot < COVERT_SHARE and is_drawn(0)
+    counted_on = not slow and ((on_duty or secretly_on_duty) if view.meshed else is_drawn(0))
+
+    # What its time allows.
+    few_drawn = len(voters) >= SMALL_VOTERS and (view.alert or view.audit_share(0) < 0.5)
+    one_gradient_fits = me.gradient_outlasts_exchange if few_drawn else me.gradient_fills_step
+    keeps_to_one = slow or (one_gradient_fits and not view.alert)
+    may_overrun = not keeps_to_one or me.failed_rounds > (1 if slow else 0)
+    short_step = one_gradient_fits and view.redoing
+    idle = me.machine_load < BUSY_SHARE and not (slow or me.gradient_outlasts_exchange)
+    replaces_gradient = keeps_to_one and counted_on and len(voters) > 3
+
+    # Whether it audits.
+    duty_is_safe = len(view.on_duty) >= SAFE_DUTY
+    volunteers = idle and me.lot < _volunteer_share(view)
+    reinforces = may_overrun and is_drawn(me.failed_rounds) and bool(
+        not duty_is_safe or view.alert or me.failed_rounds
+    )  # fmt: skip
+    busy_judging = me.judging and not me.failed_rounds and (short_step or not on_duty)
+
+    # How much it checks.
+    has_memory = replaces_gradient or view.watching or view.run.calibration.floats <= SMALL_MODEL_FLOATS
+    if view.meshed:
+        # With hardly any volunteers, a column without an auditor on duty would be known to be safe.
+        few_volunteers = (duty_is_safe and not idle) or len(voters) >= LARGE_VOTERS
+        all_columns = counted_on and (has_memory or few_volunteers)
+    else:
+        all_columns = has_memory and me.lot < min(view.audit_share(0) / 3, MAX_ALL_COLUMNS_SHARE)
+
+    return AuditPlan(
+        audits=(counted_on or volunteers or reinforces) and not busy_judging,
+        drawn=is_drawn(me.failed_rounds),
+        replaces_gradient=replaces_gradient,
+        one_gradient_fits=one_gradient_fits,
+        may_overrun=may_overrun,
+        may_retarget=may_overrun and bool(me.failed_rounds or not short_step),
+        all_columns=all_columns,
+        tile_chance=_tile_chance(view, me.lot, counted_on=counted_on),
+    )
+
+
+def _volunteer_share(view: View) -> float:
+    voters = len(view.grid.voters)
+    if any(juries.is_urgent(view.state, case) for case in view.state.cases.values()):
+        return 1.0
+    if view.watching:
+        return WATCHFUL_VOLUNTEER_SHARE
+    # A sham case switches vetoes off, which is worth doing only if lies are to follow.
+    calm_and_large = voters >= LARGE_VOTERS and view.trusting
+    return LARGE_SWARM_SHARE - len(view.on_duty) / voters if calm_and_large else VOLUNTEER_SHARE
+
+
+def _tile_chance(view: View, lot: float, *, counted_on: bool) -> float:
+    if view.alert:
+        return 0.25
+    if counted_on:
+        return 0.75 if view.watching else 0.5
+    # Those on duty may check only their own columns, and then the rest is up to volunteers.
+    if lot < view.audit_share(0) or (len(view.on_duty) >= SAFE_DUTY and not view.watching):
+        return 0.25
+    return 0.1 if view.watching else 0

@@ -1,0 +1,38 @@
+"""The audit policy as a function, without a swarm."""
+
+from dataclasses import replace
+
+from swarmgrad.protocol.step.audit_policy import Circumstances, audit_plan
+
+IDLE = Circumstances(0, 0.99, 0.0, gradient_outlasts_exchange=False, gradient_fills_step=False)
+COMPUTING = replace(IDLE, gradient_outlasts_exchange=True, gradient_fills_step=True)
+
+
+def plans(view, me, **changes):
+    return {peer: audit_plan(view, replace(me, peer=peer, **changes)) for peer in view.grid.voters}
+
+
+def auditors(view, me, **changes):
+    return {peer for peer, plan in plans(view, me, **changes).items() if plan.audits}
+
+
+def test_those_on_duty_audit_and_give_up_their_gradient_only_if_it_fills_the_step(court):
+    view = court.view
+    assert auditors(view, IDLE) == auditors(view, COMPUTING) == view.on_duty
+    assert not any(plan.replaces_gradient for plan in plans(view, IDLE).values())
+    assert {peer for peer, plan in plans(view, COMPUTING).items() if plan.replaces_gradient} == view.on_duty
+
+
+def test_only_an_idle_machine_volunteers(court):
+    view = court.view
+    assert auditors(view, IDLE, lot=0.25) == view.grid.voters
+    assert auditors(view, IDLE, lot=0.25, machine_load=0.9) == view.on_duty
+    assert auditors(view, COMPUTING, lot=0.25) == view.on_duty
+
+
+def test_failed_rounds_draw_everybody_in_the_end(court):
+    assert auditors(court.view, COMPUTING, failed_rounds=3, judging=True) == court.view.grid.voters
+
+
+def test_a_trial_excuses_a_volunteer_and_nobody_on_duty(court):
+    assert auditors(court.view, IDLE, lot=0.25, judging=True) == court.view.on_duty
