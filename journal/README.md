@@ -56,3 +56,5 @@ scripts are too.
 | [Offline verification](offline-verification.md) | What may `verify` call missing? |
 | [Monitoring](monitoring.md) | How to watch a peer without slowing it? |
 | [Local launcher](local-launcher.md) | How do a thousand peers start on one machine? |
+| **Releases** | |
+| [Migration](migration.md) | How do strangers change the rules of a run that has begun? |

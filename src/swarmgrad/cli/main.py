@@ -20,6 +20,7 @@ COMMANDS = {
     "dashboard": "serve a peer's read-only dashboard and metrics",
     "verify": "check a peer's ledger offline",
     "export": "write the trained model",
+    "migrate": "bring a folder of an earlier release forward",
 }
 
 

@@ -9,6 +9,7 @@ from swarmgrad.cli.options import add_folder
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.retrial import Ban
 from swarmgrad.node.inspect.verification import verify
+from swarmgrad.node.migration.procedure import check_old_ledger
 from swarmgrad.terminal import say
 
 
@@ -17,17 +18,20 @@ def configure(parser: ArgumentParser) -> None:
 
 
 def run(arguments: Namespace) -> None:
-    report = verify(Home(arguments.home))
+    home = Home(arguments.home)
+    report, old = verify(home), check_old_ledger(home)
     say(f"Run {report.name!r} ({report.run_id.hex()[:12]})")
     say(
         f"Checked the certificates, audits and verdicts of {report.blocks} blocks, with {report.steps} steps."
     )
+    if old:
+        say(f"Checked the certificates of {old.blocks} earlier blocks of format 3, with {old.steps} steps.")
     say(f"Checked every byte of {report.files} packs and data shards.")
     if report.replayed:
         say(f"Recomputed the state hashes of steps {_ranges(report.replayed)}.")
     if report.checkpoints:
         say(f"Checked each checkpoint held, up to that of step {report.checkpoints[-1]}.")
-    if skipped := sorted(set(range(1, report.steps + 1)) - set(report.replayed)):
+    if skipped := sorted(set(range(home.run().start + 1, report.steps + 1)) - set(report.replayed)):
         why = report.obstacle or "this peer never held or has pruned the data"
         say(f"Not recomputed, so resting on their certificates alone: steps {_ranges(skipped)} ({why}).")
     for ban in report.bans:

@@ -35,6 +35,8 @@ class Chronicle(Struct):
 def read_chronicle(home: Home) -> Chronicle:
     """Replays the ledger, as far as it is sound."""
     view, chronicle = ledger.genesis(home.run(), home.run_blob().digest, TrustingVerifier()), Chronicle()
+    chronicle.steps = [Turnout(b"", b"", [])] * view.run.start
+    chronicle.banned = dict.fromkeys(view.state.banned, view.run.start)
     with suppress(Invalid), closing(Store(home.path, readonly=True)) as store:
         for commit in commits(store):
             before, (block, view) = view, ledger.accept(view, commit)

@@ -21,6 +21,7 @@ from swarmgrad.lab.local.plan import PLAN_FILE, Plan, plan_from, read_plan
 from swarmgrad.lab.local.process import Role
 from swarmgrad.lab.local.sites import Site
 from swarmgrad.node.home import Home
+from swarmgrad.node.migration.procedure import migrate_together
 from swarmgrad.node.settings import Contact, Pass, Settings
 from swarmgrad.node.setup.founding import Charter, found, settle
 from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
@@ -123,6 +124,10 @@ def _numbers(folder: Path) -> list[int]:
     return sorted(int(name) for name in homes if name.isdecimal())
 
 
+def homes_in(folder: Path) -> list[Home]:
+    return [Home(folder / PEERS / str(number)) for number in _numbers(folder)]
+
+
 def _address(plan: Plan, site: Site, number: int, before: str = "") -> str:
     return "" if plan.scenario.traits(number).nat else site.address(number, before)
 
@@ -219,6 +224,9 @@ def open_swarm(options: argparse.Namespace, site: Site) -> Iterator[Swarm]:
         if earlier is None:
             unfinished.rename(folder / PEERS)
             sync_directory(folder)
+        if len({home.run_blob() for home in homes_in(folder)}) > 1:
+            # They were migrated one by one, and had stopped at different steps.
+            migrate_together(homes_in(folder))
         swarm = Swarm(folder, plan, site)
         swarm.configure(archive=options.archive)
         yield swarm

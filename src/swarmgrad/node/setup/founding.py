@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
 
@@ -16,8 +17,8 @@ from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.types.run import FORMAT, Member, Rules, Run, TaskSpec
-from swarmgrad.tasks.base import Machine
+from swarmgrad.protocol.types.run import FORMAT, Member, Origin, Rules, Run, TaskSpec
+from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.local_steps import require_smooth
 from swarmgrad.tasks.registry import least_floats, load_task
@@ -38,6 +39,15 @@ class Charter:
     rules: Rules = field(default_factory=Rules)
 
 
+class Inheritance(NamedTuple):
+    """What a run takes over from the earlier one that it continues."""
+
+    origin: Origin
+    parameters: Vector
+    moments: Vector
+    inviter: bytes
+
+
 def check_choices(optimizer: Mapping[str, object], precision: Precision, rules: Rules) -> None:
     """Raise ValueError at a value that has the right type, but that no run could hold or use."""
     for title, table in ("optimizer", optimizer), ("rules", asdict(rules)):
@@ -50,12 +60,14 @@ def check_choices(optimizer: Mapping[str, object], precision: Precision, rules: 
         raise ValueError(f"fix [precision]: {error}") from error
 
 
-def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[Run, list[Blob]]:
+def found(
+    charter: Charter, shards: Path, founders: Sequence[Member], inherited: Inheritance | None = None
+) -> tuple[Run, list[Blob]]:
     """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored."""
     _check_memory(least_floats(charter.task))
     spec = replace(charter.task, local_rate=charter.optimizer.learning_rate)
     task = load_task(spec, Machine(Shelf(shards).path))
-    initial = task.initial()
+    initial = inherited.parameters if inherited else task.initial()
     _check_memory(len(initial))
     spec = with_table(spec, task, shards)
     twin = None if spec.name == "synthetic" else Twin(spec, shards)
@@ -65,12 +77,13 @@ def found(charter: Charter, shards: Path, founders: Sequence[Member]) -> tuple[R
     if spec.shards:
         # Until others have fetched them these are the only copies, and the run can never take other ones.
         sync_directory(shards, (shards / shard.hex() for shard in spec.shards))
-    blobs = checkpoints.initial(initial)
+    origin, inviter = (inherited.origin, inherited.inviter) if inherited else (None, founders[0].key)
+    blobs = checkpoints.initial(initial, *((inherited.origin.step, [inherited.moments]) if inherited else ()))
     run = Run(
         FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, charter.optimizer,
-        charter.precision, charter.rules, blobs[0].digest, founders[0].key, tuple(founders),
+        charter.precision, charter.rules, blobs[0].digest, inviter, tuple(founders), origin,
     )  # fmt: skip
-    return run, [] if task.portable_initial else blobs
+    return run, [] if task.portable_initial and not run.start else blobs
 
 
 def _check_memory(floats: int) -> None:

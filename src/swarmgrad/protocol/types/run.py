@@ -1,6 +1,6 @@
 """The run file: everything that is fixed when a run is founded. Its digest is the run's id."""
 
-from typing import Annotated, Any, Literal, NewType
+from typing import Annotated, Any, Literal, NewType, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
@@ -17,6 +17,7 @@ MAX_LOCAL_STEPS = 8
 PeerId = NewType("PeerId", int)
 """A member's place in the ledger's list of members. Never reused."""
 
+T = TypeVar("T")
 Positive = Annotated[int, Meta(ge=1)]
 Address = Annotated[str, Meta(max_length=255)]
 
@@ -128,12 +129,19 @@ class _Versioned(Struct):
     format: int
 
 
-def decode_run(data: bytes) -> Run:
+def _decode(data: bytes, kind: type[T]) -> T:
     try:
-        found = msgspec.msgpack.decode(data, type=_Versioned).format
-        if found != FORMAT:
-            advice = "upgrade it" if found > FORMAT else "run `swarmgrad migrate` on its folder"
-            raise UserError(f"this run has format {found} and this swarmgrad reads {FORMAT}: {advice}")
-        return msgspec.msgpack.decode(data, type=Run)
+        return msgspec.msgpack.decode(data, type=kind)
     except msgspec.DecodeError as error:
         raise UserError(f"the run file is damaged ({error}): copy it from another peer") from error
+
+
+def format_of(data: bytes) -> int:
+    return _decode(data, _Versioned).format
+
+
+def decode_run(data: bytes) -> Run:
+    if (found := format_of(data)) != FORMAT:
+        advice = "upgrade it" if found > FORMAT else "run `swarmgrad migrate` on its folder"
+        raise UserError(f"this run has format {found} and this swarmgrad reads {FORMAT}: {advice}")
+    return _decode(data, Run)

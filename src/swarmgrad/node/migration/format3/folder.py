@@ -1,0 +1,94 @@
+"""The ledger and the latest model in a folder of format 3."""
+
+from collections.abc import Callable
+from math import ceil
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.node.migration.format3 import arithmetic, records
+from swarmgrad.node.migration.format3.arithmetic import Floats
+from swarmgrad.node.migration.format3.ledger import Ledger
+from swarmgrad.node.storage.store import DATABASE, Store
+from swarmgrad.protocol.types.blocks import require
+
+STRIPE_FLOATS = 1 << 20
+
+
+class State(NamedTuple):
+    step: int
+    parameters: Floats
+    moments: Floats
+
+    @property
+    def state_hash(self) -> bytes:
+        return digest(self.parameters.view(np.uint8).data)
+
+
+class Folder:
+    """It changes nothing. Opening it checks every certificate."""
+
+    def __init__(self, path: Path) -> None:
+        data = (path / "run.bin").read_bytes()
+        self.run: records.Run = records.decode(data, records.Run)
+        self.ledger = Ledger(self.run, digest(data))
+        self._store = Store(path, readonly=True) if (path / DATABASE).exists() else None
+        if self._store:
+            self.ledger.read(self._store)
+
+    def close(self) -> None:
+        if self._store:
+            self._store.close()
+
+    def latest(self, initial: Callable[[], Floats]) -> State | None:
+        """The last state that the stored steps reach. `initial` computes what a folder need not store."""
+        for step in sorted(self.ledger.manifests, reverse=True):
+            if state := self._checkpoint(step) or (None if step else self._first(initial())):
+                while True:
+                    right = self.ledger.hashes.get(state.step, state.state_hash) == state.state_hash
+                    require(right, f"step {state.step} does not have its published state hash")
+                    if not (after := self._advance(state)):
+                        return state
+                    state = after
+        return None
+
+    def _read(self, name: bytes) -> bytes | None:
+        blob = self._store.read(name) if self._store else None
+        return bytes(blob.data) if blob else None
+
+    def _first(self, parameters: Floats) -> State | None:
+        state = State(0, np.array(parameters, np.float32), np.zeros(self.run.calibration.trainable, "f"))
+        return state if state.state_hash == self.ledger.hashes[0] else None
+
+    def _advance(self, state: State) -> State | None:
+        if state.step == len(self.ledger.steps):
+            return None
+        step = self.ledger.steps[state.step]
+        slices = [data for name in step.slices if (data := self._read(name))]
+        if len(slices) < len(step.slices):
+            return None
+        bits, number = self.run.precision["slice_bits"], state.step + 1
+        arithmetic.apply(self.run.optimizer, bits, number, step.radius, slices, *state[1:])
+        return state._replace(step=number)
+
+    def _checkpoint(self, step: int) -> State | None:
+        """A large checkpoint was taken in stripes, over the steps that led up to it."""
+        if not (manifest := self._read(self.ledger.manifests[step])):
+            return None
+        sizes, pieces = self.run.calibration, iter(records.decode(manifest, records.Manifest).pieces)
+        starts = range(0, sizes.floats, STRIPE_FLOATS)
+        per_step = ceil(len(starts) / ceil(self.run.rules["checkpoint_steps"] / 4)) if step else len(starts)
+        first = step + 1 - ceil(len(starts) / per_step)
+        state: State | None = State(first, np.zeros(sizes.floats, "f"), np.zeros(sizes.trainable, "f"))
+        for number, start in enumerate(starts):
+            if state and number and number % per_step == 0:
+                state = self._advance(state)
+            if state is None:
+                return None
+            for array in state[1:] if step and start < sizes.trainable else [state.parameters]:
+                if (piece := self._read(next(pieces))) is None:
+                    return None
+                array[start : start + STRIPE_FLOATS] = np.frombuffer(piece, np.float32)
+        return state

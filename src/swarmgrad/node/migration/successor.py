@@ -1,0 +1,111 @@
+"""The run that continues a run of format 3 under today's rules.
+
+It follows from the old run's last step, its members and its bans, so peers that stopped at the same step
+found the same one without talking to each other.
+"""
+
+from functools import cache
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import UserError
+from swarmgrad.node.compute import checkpoints
+from swarmgrad.node.migration.format3.folder import Folder, State
+from swarmgrad.node.migration.format3.ledger import Ledger
+from swarmgrad.node.setup.founding import Charter, Inheritance, found
+from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.types.run import Member, Origin, PeerId, Rules, Run, TaskSpec
+from swarmgrad.tasks.base import Machine, Task, Vector
+from swarmgrad.tasks.registry import load_task
+
+S = TypeVar("S", bound=Struct)
+
+IN_VECTOR = ("trained", "averaged")
+DEFAULT_BITS = {"input_bits": 3, "tile_bits": 3, "slice_bits": 4}
+"""Format 3's own. A run that kept them gets today's."""
+
+
+def _carried(kind: type[S], fields: dict[str, Any]) -> S:
+    """The settings that still exist, with today's defaults for the others."""
+    return msgspec.convert({key: fields[key] for key in kind.__struct_fields__ if key in fields}, kind)
+
+
+def _charter(old: Folder) -> Charter:
+    run = old.run
+    precision = Precision() if run.precision == DEFAULT_BITS else _carried(Precision, run.precision)
+    task, optimizer = _carried(TaskSpec, run.task), _carried(OptimizerSpec, run.optimizer)
+    return Charter(run.name, run.seed, run.steps, task, optimizer, precision, _carried(Rules, run.rules))
+
+
+def _members(ledger: Ledger) -> list[Member]:
+    return [Member(old.key, old.bls_key, old.bls_proof, old.address) for old in ledger.members]
+
+
+def latest_state(old: Folder, shards: Path, floats: int | None) -> State | None:
+    """`floats` is the length of the successor's vector, if that is known without loading the task."""
+    task = cache(lambda: load_task(_charter(old).task, Machine(Shelf(shards).path)))
+    state = old.latest(lambda: task().initial())
+    if state is None or floats == len(state.parameters):
+        return state
+    return state._replace(parameters=_with_every_buffer(state.parameters, task()))
+
+
+def _with_every_buffer(parameters: Vector, task: Task) -> Vector:
+    """Format 3 left out the buffers that one probing batch did not change. They keep their first values."""
+    whole = np.array(task.initial())
+    if len(whole) == len(parameters):
+        return parameters
+    changes, rows = (
+        task.gradient(whole, b"probe", 1.0),
+        [row for row in task.table() if row.role in IN_VECTOR],
+    )
+    parts = np.split(changes, np.cumsum([row.size for row in rows]))
+    known = [row.role == "trained" or part.any() for row, part in zip(rows, parts, strict=False)]
+    places = np.repeat(known, [row.size for row in rows])
+    if places.sum() != len(parameters):
+        raise UserError("the task has another size here than in the run: install the founder's versions")
+    whole[places] = parameters
+    return whole
+
+
+def first_checkpoint(state: State) -> list[Blob]:
+    return checkpoints.initial(state.parameters, state.step, [state.moments])
+
+
+def found_successor(old: Folder, state: State, shards: Path) -> Run:
+    ledger = old.ledger
+    absent = set(range(len(ledger.members))) - ledger.last_voters - ledger.banned
+    banned, away = (tuple(map(PeerId, sorted(peers))) for peers in (ledger.banned, absent))
+    origin = Origin(ledger.run_id, state.step, banned, away)
+    inheritance = Inheritance(origin, state.parameters, state.moments, old.run.inviter)
+    return found(_charter(old), shards, _members(ledger), inheritance)[0]
+
+
+def check_successor(run: Run, ledger: Ledger, state: State | None) -> None:
+    """Raise `UserError` if somebody else's successor contradicts anything that this peer knows."""
+    origin, keys = run.origin, [member.key for member in ledger.members]
+    if origin is None or origin.run_id != ledger.run_id:
+        raise UserError("that run does not continue this peer's: give the run.bin of a migrated member")
+    if origin.step < len(ledger.steps):
+        raise UserError(
+            f"that run starts from step {origin.step}, and this peer has saved step {len(ledger.steps)}: "
+            "have the others follow this peer instead"
+        )
+    if state and state.step == origin.step:
+        agrees = first_checkpoint(state)[0].digest == run.checkpoint
+    else:
+        first = run.calibration.initial_digest
+        widened = run.calibration.floats > ledger.run.calibration.floats
+        agrees = widened or ledger.hashes.get(origin.step, first) == first
+    if not agrees:
+        raise UserError(f"that run has another model at step {origin.step} than this peer: do not follow it")
+    if keys != [member.key for member in run.founders[: len(keys)]] or ledger.banned - set(origin.banned):
+        raise UserError(
+            "that run lacks members or bans that this peer knows: have it follow this peer instead"
+        )

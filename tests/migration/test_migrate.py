@@ -1,0 +1,164 @@
+"""Folders that commit a9ad0b6 wrote open whole, and train on."""
+
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tarfile
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from safetensors.numpy import load_file
+
+from swarmgrad.cli.main import main
+from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.events import parse_events
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.migration.format3.folder import Folder
+from swarmgrad.node.migration.procedure import check_old_ledger, migrate
+from swarmgrad.node.storage.store import Store
+
+LAST_STEP = {"synthetic": 21, "text": 5, "hf": 3, "custom": 4}
+
+
+@pytest.fixture
+def released(tmp_path, monkeypatch):
+    with tarfile.open(Path(__file__).with_name("format3.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="tar")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    return tmp_path
+
+
+def peer(released, number, name="synthetic"):
+    return Home(released / name / "peers" / str(number))
+
+
+def contents(folder):
+    return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def assert_exports_as_released(released, name):
+    assert main(["export", str(peer(released, 0, name).path), str(released / "now.safetensors")]) == 0
+    before, now = load_file(released / f"{name}.safetensors"), load_file(released / "now.safetensors")
+    assert before and all(np.array_equal(now[key], tensor) for key, tensor in before.items())
+
+
+@pytest.mark.parametrize("name", LAST_STEP)
+def test_a_released_swarm_migrates_peer_by_peer_and_trains_on(released, name, capsys):
+    homes, last = [Home(path) for path in sorted((released / name / "peers").iterdir())], LAST_STEP[name]
+    assert main(["verify", str(homes[0].path)]) == 2 and "swarmgrad migrate" in capsys.readouterr().err
+    key = homes[0].key_file.read_bytes()
+    for home in homes:
+        assert main(["migrate", str(home.path)]) == 0
+    assert homes[0].run_blob() == homes[1].run_blob() and homes[0].key_file.read_bytes() == key
+    assert_exports_as_released(released, name)
+    assert main(["status", str(homes[0].path)]) == 0
+
+    words = ["local", "--dir", released / name, "--steps", str(last + 40 * (name == "synthetic") + 3)]
+    subprocess.run([sys.executable, "-m", "swarmgrad", *words], check=True)
+    report = json.loads((released / name / "report.json").read_text())
+    assert report["steps"] == int(words[-1]) and report["banned"] == report["attackers"]
+    events = parse_events(homes[0].events_file.read_bytes())
+    applied = [event["step"] for event in events if event["event"] == "applied"]
+    assert applied == list(range(1, report["steps"] + 1))
+    capsys.readouterr()
+    assert main(["verify", str(homes[0].path)]) == 0
+    assert f"format 3, with {last} steps" in capsys.readouterr().out
+
+
+def test_the_optimizer_the_members_and_the_bans_are_kept(released):
+    home = peer(released, 0)
+    with closing(Folder(home.path)) as old:
+        state = old.latest(None)
+    assert migrate(home) and not migrate(home)
+    with closing(Reader(home)) as reader:
+        view = reader.view()
+        model = reader.latest_model(view)
+    assert model.step == 21 and state.moments.any()
+    assert [array.tobytes() for array in model.arrays] == [array.tobytes() for array in state[1:]]
+    assert [member.key for member in view.state.members] == [
+        peer(released, n).identity().key for n in range(8)
+    ]
+    assert view.state.banned == {6}
+
+
+def test_a_peer_that_stopped_early_follows_a_later_one_and_never_the_reverse(released):
+    late, early = peer(released, 0), peer(released, 3)
+    migrate(late), migrate(early)
+    assert early.run().start < 21
+    with pytest.raises(UserError, match="has saved step 21"):
+        migrate(late, early.run_file.read_bytes())
+    assert main(["migrate", str(early.path), "--follow", str(late.run_file)]) == 0
+    assert early.run_blob() == late.run_blob() and check_old_ledger(early).steps < 21
+
+
+def test_a_successor_that_contradicts_the_old_ledger_is_refused(released):
+    migrate(peer(released, 0))
+    run, home = peer(released, 0).run(), peer(released, 1)
+    before = contents(home.path)
+    for false in (
+        replace(run, checkpoint=bytes(32)),
+        replace(run, founders=run.founders[::-1]),
+        replace(run, origin=replace(run.origin, banned=())),
+        replace(run, origin=replace(run.origin, run_id=bytes(32))),
+    ):
+        with pytest.raises(UserError, match="that run"):
+            migrate(home, false.encode())
+    assert contents(home.path) == before
+
+
+def test_a_forged_old_certificate_is_found(released):
+    home = peer(released, 0)
+    migrate(home)
+    with closing(Store(home.path / "format3")) as store:
+        record = store.records(store.height(), 1)[0]
+        # The record ends with its certificate's signature. That of another block is well formed, but wrong.
+        store.append(store.height(), record[:-48] + store.records(1, 1)[0][-48:])
+    with pytest.raises(Invalid, match="lacks a valid certificate"):
+        check_old_ledger(home)
+
+
+class Cut(BaseException):
+    pass
+
+
+@pytest.mark.parametrize("following", [False, True])
+def test_an_interruption_at_any_write_loses_nothing(released, monkeypatch, following):
+    original, home = peer(released, 1), peer(released, 0)
+    migrate(home)
+    wanted, packs = home.run_file.read_bytes(), contents(original.packs)
+    if following:
+        migrate(original, replace(home.run(), name="another").encode())
+
+    def cutting(call, calls, limit):
+        def maybe(*arguments, **options):
+            if next(calls) == limit:
+                raise Cut
+            return call(*arguments, **options)
+
+        return maybe
+
+    for limit in itertools.count():
+        shutil.rmtree(home.path)
+        shutil.copytree(original.path, home.path)
+        calls = itertools.count()
+        with monkeypatch.context() as patch:
+            for name in "fsync", "rename", "replace", "unlink", "rmdir", "mkdir":
+                patch.setattr(os, name, cutting(getattr(os, name), calls, limit))
+            try:
+                migrate(home, wanted if following else None)
+                break
+            except Cut:
+                pass
+        migrate(home, wanted if following else None)
+        assert home.run_file.read_bytes() == wanted and contents(home.path / "format3" / "packs") == packs
+        assert check_old_ledger(home).steps == 21
+        assert_exports_as_released(released, "synthetic")
+    assert limit > 20
