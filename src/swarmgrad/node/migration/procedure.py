@@ -26,8 +26,8 @@ OLD, DRAFT, READY, CLEARED = "format3", ".migrating", ".migrated", "cleared"
 
 
 class Checked(NamedTuple):
-    blocks: int
     steps: int
+    blocks: int
 
 
 def needs_migration(home: Home) -> bool:
@@ -50,9 +50,12 @@ def migrate(home: Home, follow: bytes | None = None) -> bool:
 
 def migrate_together(homes: Sequence[Home]) -> None:
     """Give all of a swarm's folders the successor of the one whose ledger is longest."""
-    lengths = [check_old_ledger(home) or Checked(0, 0) for home in homes]
-    first = homes[lengths.index(max(lengths))]
-    migrate(first)
+    lengths = {home: check_old_ledger(home) or Checked(0, 0) for home in homes}
+    for first in sorted(homes, key=lengths.__getitem__, reverse=True):
+        migrate(first)
+        # A banned peer may have the last block without the last model.
+        if first.run().start >= lengths[first].steps:
+            break
     for home in homes:
         migrate(home, bytes(first.run_blob().data))
 
@@ -63,8 +66,8 @@ def check_old_ledger(home: Home) -> Checked | None:
         return None
     with closing(Folder(path)) as old:
         if not needs_migration(home):
-            successor.check_successor(home.run(), old.ledger, None)
-        return Checked(old.ledger.height, len(old.ledger.steps))
+            successor.check_descent(home.run(), old.ledger)
+        return Checked(len(old.ledger.steps), old.ledger.height)
 
 
 def _old_folder(home: Home) -> Path | None:

@@ -66,8 +66,8 @@ def _with_every_buffer(parameters: Vector, task: Task) -> Vector:
         [row for row in task.table() if row.role in IN_VECTOR],
     )
     parts = np.split(changes, np.cumsum([row.size for row in rows]))
-    known = [row.role == "trained" or part.any() for row, part in zip(rows, parts, strict=False)]
-    places = np.repeat(known, [row.size for row in rows])
+    known = [row.role == "trained" or bool(part.any()) for row, part in zip(rows, parts, strict=False)]
+    places = np.repeat(np.array(known), [row.size for row in rows])
     if places.sum() != len(parameters):
         raise UserError("the task has another size here than in the run: install the founder's versions")
     whole[places] = parameters
@@ -87,25 +87,30 @@ def found_successor(old: Folder, state: State, shards: Path) -> Run:
     return found(_charter(old), shards, _members(ledger), inheritance)[0]
 
 
-def check_successor(run: Run, ledger: Ledger, state: State | None) -> None:
-    """Raise `UserError` if somebody else's successor contradicts anything that this peer knows."""
-    origin, keys = run.origin, [member.key for member in ledger.members]
+def check_descent(run: Run, ledger: Ledger) -> Origin:
+    """Raise `UserError` unless `run` starts from a state that this ledger may have led to."""
+    origin, first = run.origin, run.calibration.initial_digest
     if origin is None or origin.run_id != ledger.run_id:
         raise UserError("that run does not continue this peer's: give the run.bin of a migrated member")
+    widened = run.calibration.floats > ledger.run.calibration.floats
+    if not widened and ledger.hashes.get(origin.step, first) != first:
+        raise _another_model(origin)
+    return origin
+
+
+def check_successor(run: Run, ledger: Ledger, state: State | None) -> None:
+    """Raise `UserError` if somebody else's successor contradicts anything that this peer knows."""
+    origin, keys = check_descent(run, ledger), [member.key for member in ledger.members]
     if origin.step < len(ledger.steps):
         raise UserError(
             f"that run starts from step {origin.step}, and this peer has saved step {len(ledger.steps)}: "
             "have the others follow this peer instead"
         )
-    if state and state.step == origin.step:
-        agrees = first_checkpoint(state)[0].digest == run.checkpoint
-    else:
-        first = run.calibration.initial_digest
-        widened = run.calibration.floats > ledger.run.calibration.floats
-        agrees = widened or ledger.hashes.get(origin.step, first) == first
-    if not agrees:
-        raise UserError(f"that run has another model at step {origin.step} than this peer: do not follow it")
+    if state and state.step == origin.step and first_checkpoint(state)[0].digest != run.checkpoint:
+        raise _another_model(origin)
     if keys != [member.key for member in run.founders[: len(keys)]] or ledger.banned - set(origin.banned):
-        raise UserError(
-            "that run lacks members or bans that this peer knows: have it follow this peer instead"
-        )
+        raise UserError("that run lacks members or bans that this peer knows: have it follow this peer")
+
+
+def _another_model(origin: Origin) -> UserError:
+    return UserError(f"that run has another model at step {origin.step} than this peer: do not follow it")
