@@ -118,6 +118,7 @@ def test_a_token_that_the_model_lacks_is_refused(founder, folder, story):
 
 def test_an_export_stops_and_truncates_where_the_original_did(founder, folder, story, tmp_path):
     transformers.GenerationConfig(eos_token_id=[0, 7]).save_pretrained(folder)
+    transformers.AutoTokenizer.from_pretrained(folder, model_max_length=32).save_pretrained(folder)
     task = founder.task("hf", story, model=str(folder), context=8)
     task.export(task.initial(), tmp_path / "out")
     assert transformers.GenerationConfig.from_pretrained(tmp_path / "out").eos_token_id == [0, 7]
@@ -134,15 +135,22 @@ def test_a_peer_that_stocks_nothing_can_export_what_it_trains(founder, folder, s
 
 def test_a_configuration_that_this_transformers_rejects_names_the_cause(founder, folder, story):
     spec = founder.prepare("hf", story, model=str(folder), context=8)
-    manifest = msgspec.msgpack.decode(founder.fetch(spec.shards[0]).read_bytes())
-    manifest["config"]["n_layer"] = "as a later version writes it"
-    founder.fetch(spec.shards[0]).write_bytes(msgspec.msgpack.encode(manifest))
+    files = founder.fetch(spec.shards[1])
+    files.write_bytes(files.read_bytes().replace(b'"n_layer": 2,', b'"n_layer":[],'))
     with pytest.raises(UserError, match="install the founder's version"):
         founder.load(spec)
 
 
 def test_a_strangers_configuration_cannot_name_code():
-    from swarmgrad.tasks.hf_model import without_code
+    from swarmgrad.tasks.hf_files import without_code
 
     risky = {"auto_map": {}, "_attn_implementation_internal": "a/b", "experts_implementation": "a/b", "n": 1}
     assert without_code({"inner": [risky], **risky}) == {"inner": [{"n": 1}], "n": 1}
+
+
+@pytest.mark.parametrize("name", ["../a.txt", "/tmp/a.txt", "model.py", "adapter_config.json", "a.bin"])
+def test_a_strangers_model_cannot_bring_other_files(tmp_path, name):
+    from swarmgrad.tasks.hf_files import write_files
+
+    with pytest.raises(UserError, match="no model needs"):
+        write_files({name: b""}, tmp_path / "out")

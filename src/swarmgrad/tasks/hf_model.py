@@ -1,17 +1,22 @@
 """Every peer's side of the `hf` task: from shards to a model, without the hub."""
 
+import json
+import tempfile
 from collections.abc import Iterator, Sequence
 from fnmatch import fnmatchcase
+from itertools import accumulate
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, NoReturn
 
 import numpy as np
 import torch
+import transformers
 from huggingface_hub.errors import StrictDataclassError
 from msgspec import Struct
 from tokenizers import Tokenizer
 from torch import Tensor, nn
-from transformers import AutoConfig, AutoModelForCausalLM, PreTrainedModel, PreTrainedTokenizerFast
+from transformers import AutoConfig, AutoModelForCausalLM, PreTrainedModel
+from transformers.integrations import hub_kernels
 from transformers.utils import logging
 
 from swarmgrad.errors import UserError
@@ -19,28 +24,18 @@ from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.corpus import Corpus
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.hf import HfOptions
-from swarmgrad.tasks.language_model import LanguageModelTask, printable
+from swarmgrad.tasks.hf_files import CONFIG, TOKENIZER, Files, write_files
+from swarmgrad.tasks.language_model import LanguageModelTask, cross_entropy, printable
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, decode_shard
 
 SAMPLE_TOKENS = 48
-SPECIAL_TOKENS = ("bos_token", "eos_token", "unk_token", "pad_token")
-CODE_KEYS = (
-    "auto_map",
-    "custom_pipelines",
-    "quantization_config",
-    "transformers_weights",
-    "trust_remote_code",
-)
 
 
 class Manifest(Struct, frozen=True):
-    """The first shard. The tokenizer's shards follow, then the tensors', then the corpus's."""
+    """The first shard. The files' shards follow, then the tensors', then the corpus's."""
 
-    format: Literal[1]
-    config: dict[str, Any]
-    special_tokens: dict[str, str]
-    chat_template: str | None
-    tokenizer_bytes: int
+    format: Literal[2]
+    file_bytes: dict[str, int]
     tensor_bytes: dict[str, int]
 
 
@@ -52,7 +47,7 @@ def distinct_tensors(model: nn.Module) -> dict[str, Tensor]:
 
 
 def longest_context(model: PreTrainedModel) -> int | None:
-    return getattr(model.config, "max_position_embeddings", None)
+    return getattr(model.config.get_text_config(), "max_position_embeddings", None)
 
 
 def freeze(model: nn.Module, patterns: Sequence[str]) -> None:
@@ -65,17 +60,50 @@ def freeze(model: nn.Module, patterns: Sequence[str]) -> None:
             named[name].requires_grad_(False)
 
 
-def without_code(setting: Any) -> Any:
-    """A stranger's configuration without the keys through which transformers can be made to fetch code."""
-    if isinstance(setting, list):
-        return [without_code(item) for item in setting]
-    if not isinstance(setting, dict):
-        return setting
-    return {
-        key: without_code(value)
-        for key, value in setting.items()
-        if not (key in CODE_KEYS or str(key).startswith("_") or "implementation" in str(key))
-    }
+def forbid_downloaded_code() -> None:
+    """Some models fetch and import a GPU kernel if they can, and use plain PyTorch if not."""
+
+    def refuse(*arguments: object, **options: object) -> NoReturn:
+        raise FileNotFoundError("swarmgrad never downloads code")
+
+    hub_kernels.get_kernel = refuse
+
+
+def keep_weights_still(model: PreTrainedModel) -> None:
+    """To evaluate, RWKV divides its weights in place. That only guards half precision against overflow."""
+    if getattr(model.config, "rescale_every", 0):
+        model.config.rescale_every = 0
+
+
+def build_model(files: Files, tensor_bytes: dict[str, int]) -> PreTrainedModel:
+    """The founder's model, with random weights. Raises ValueError if this transformers builds another."""
+    forbid_downloaded_code()
+    try:
+        with tempfile.TemporaryDirectory() as folder:
+            write_files({CONFIG: files[CONFIG]}, Path(folder))
+            config = AutoConfig.from_pretrained(folder, trust_remote_code=False, local_files_only=True)
+        # Fused attention draws its own dropout masks, which differ between devices.
+        model: PreTrainedModel = AutoModelForCausalLM.from_config(  # type: ignore[no-untyped-call]
+            config, dtype=torch.float32, attn_implementation="eager", trust_remote_code=False
+        )
+    except (TypeError, KeyError, StrictDataclassError) as error:
+        raise ValueError(str(error)) from error
+    keep_weights_still(model)
+    # Where a checkpoint has two weights that its configuration ties, transformers leaves them apart.
+    tied = dict(model.named_parameters(remove_duplicate=False)).keys() - distinct_tensors(model).keys()
+    for name in tied & tensor_bytes.keys():
+        owner, _, attribute = name.rpartition(".")
+        setattr(model.get_submodule(owner), attribute, nn.Parameter(model.get_parameter(name).clone()))
+    built = {name: tensor.nbytes for name, tensor in distinct_tensors(model).items()}
+    if differing := built.items() ^ tensor_bytes.items():
+        raise ValueError(f"{min(differing)[0]!r} does not fit")
+    return model
+
+
+def forward(model: PreTrainedModel, tokens: Tensor, **options: Any) -> Any:
+    return model(
+        input_ids=tokens, attention_mask=torch.ones_like(tokens), use_cache=False, return_dict=True, **options
+    )
 
 
 class HfTask(LanguageModelTask[PreTrainedModel]):
@@ -85,9 +113,12 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         if not setup.shards:
             raise UserError("the run file lists no shards for its model: get it again")
         self._manifest = decode_shard(setup.shard(0), Manifest)
-        self._first_tensor_shard = 1 + _shard_count(self._manifest.tokenizer_bytes)
-        # Only an export needs it, but an export is offline and cannot fetch it.
-        self._tokenizer_json = b"".join(map(setup.shard, range(1, self._first_tensor_shard)))
+        sizes = self._manifest.file_bytes
+        self._first_tensor_shard = 1 + _shard_count(sum(sizes.values()))
+        # Only an export needs them all, but an export is offline and cannot fetch them.
+        stream = b"".join(map(setup.shard, range(1, self._first_tensor_shard)))
+        ends = zip(sizes, accumulate(sizes.values()), strict=True)
+        self._files = {name: stream[end - sizes[name] : end] for name, end in ends}
         first_data_shard = self._first_tensor_shard + _shard_count(sum(self._manifest.tensor_bytes.values()))
         corpus = Corpus(setup.shards[first_data_shard:], setup.machine.shard, options.context + 1)
         super().__init__(setup, self._pretrained, corpus, options.batch)
@@ -95,31 +126,37 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         self.has_kinks = any("expert" in name or "moe" in name for name, _ in self._model.named_modules())
 
     def logits(self, model: PreTrainedModel, tokens: Tensor) -> Tensor:
-        scores: Tensor = model(
-            input_ids=tokens, attention_mask=torch.ones_like(tokens), use_cache=False
-        ).logits
+        scores: Tensor = forward(model, tokens).logits
         return scores
+
+    def window_loss(self, model: PreTrainedModel, windows: Tensor) -> Tensor:
+        """The model's own loss, which may add terms such as the balance of its experts."""
+        tokens, targets, asked = windows[:, :-1], windows[:, 1:], []
+
+        def next_token_loss(logits: Tensor, *arguments: object, **options: object) -> Tensor:
+            asked.append(True)
+            return cross_entropy(logits.view(*targets.shape, -1), targets)
+
+        usual, model.loss_function = model.loss_function, next_token_loss
+        try:
+            output = forward(model, tokens, labels=tokens.contiguous())
+        finally:
+            model.loss_function = usual
+        # Older architectures have no loss to plug in, and some of them expect their labels shifted.
+        loss: Tensor = output.loss if asked else cross_entropy(output.logits, targets)
+        return loss
 
     def sample(self, parameters: Vector) -> str:
         tokens = self.continue_held_out(parameters, SAMPLE_TOKENS)
-        return printable(Tokenizer.from_buffer(self._tokenizer_json).decode(tokens))
+        return printable(Tokenizer.from_buffer(self._files[TOKENIZER]).decode(tokens))
 
     def export(self, parameters: Vector, folder: Path) -> None:
         logging.disable_progress_bar()  # type: ignore[no-untyped-call]
-        special = {
-            role: text for role, text in self._manifest.special_tokens.items() if role in SPECIAL_TOKENS
-        }
-        tokenizer = PreTrainedTokenizerFast(  # type: ignore[no-untyped-call]
-            tokenizer_object=Tokenizer.from_buffer(self._tokenizer_json),
-            chat_template=self._manifest.chat_template,
-            model_max_length=longest_context(self._model),
-            **special,
-        )
         try:
             folder.mkdir(parents=True, exist_ok=True)
             with self.model_at(parameters) as model:
                 model.save_pretrained(folder)
-            tokenizer.save_pretrained(folder)
+            write_files(self._files, folder)
         except OSError as error:
             raise UserError(f"cannot write the model ({error}): choose another folder") from error
 
@@ -127,18 +164,15 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         return name not in self._manifest.tensor_bytes
 
     def _pretrained(self) -> PreTrainedModel:
-        upgrade = "this transformers builds another model than the founder's: install the founder's version"
         try:
-            config = AutoConfig.for_model(**without_code(self._manifest.config))
-            # Fused attention draws its own dropout masks, which differ between devices.
-            model: PreTrainedModel = AutoModelForCausalLM.from_config(  # type: ignore[no-untyped-call]
-                config, dtype=torch.float32, attn_implementation="eager", trust_remote_code=False
-            )
-        except (TypeError, ValueError, StrictDataclassError) as error:
-            raise UserError(upgrade) from error
+            model = build_model(self._files, self._manifest.tensor_bytes)
+        except ValueError as error:
+            founders = json.loads(self._files.get(CONFIG, "{}")).get("transformers_version")
+            raise UserError(
+                f"transformers {transformers.__version__} builds another model than the founder's: "
+                f"install the founder's version, {founders}"
+            ) from error
         tensors = distinct_tensors(model)
-        if {name: tensor.nbytes for name, tensor in tensors.items()} != self._manifest.tensor_bytes:
-            raise UserError(upgrade)
         targets = (tensors[name].view(-1).view(torch.uint8) for name in self._manifest.tensor_bytes)
         self._fill(targets)
         freeze(model, self._options.freeze)

@@ -26,6 +26,10 @@ class LanguageModelTask(TorchTask[Model]):
     def logits(self, model: Model, tokens: Tensor) -> Tensor:
         """Scores for the token after each of `tokens`."""
 
+    def window_loss(self, model: Model, windows: Tensor) -> Tensor:
+        """The mean loss on predicting each row of `windows` from its second token on."""
+        return cross_entropy(self.logits(model, windows[:, :-1]), windows[:, 1:])
+
     def continue_held_out(self, parameters: Vector, count: int) -> list[int]:
         """`count` tokens that the model writes after a window of held-out text."""
         tokens: list[int] = self._corpus.held_out(1)[0, 1:].tolist()
@@ -40,19 +44,23 @@ class LanguageModelTask(TorchTask[Model]):
         return tokens[context:]
 
     def _loss_on_batch(self, model: Model, batch: Batch) -> Tensor:
-        return self._row_losses(model, self._corpus.batch(batch.seed, batch.size(self._rows))).mean()
+        return self._loss_on(model, self._corpus.batch(batch.seed, batch.size(self._rows)))
 
     def _loss_on_held_out(self, model: Model) -> Tensor:
         windows = self._corpus.held_out(HELD_OUT_BATCHES * self._rows)
         batches = (windows[start : start + self._rows] for start in range(0, len(windows), self._rows))
-        return torch.cat([self._row_losses(model, batch) for batch in batches]).mean()
+        return torch.stack([len(batch) * self._loss_on(model, batch) for batch in batches]).sum() / len(
+            windows
+        )
 
-    def _row_losses(self, model: Model, windows: Windows) -> Tensor:
-        tokens = torch.from_numpy(windows).to(self.device)
-        scores = self.logits(model, tokens[:, :-1])
-        # Not `cross_entropy`: it adds up a large vocabulary so carelessly that processors disagree by 5e-4.
-        scores = scores - scores.detach().amax(2, keepdim=True)
-        return (scores.logsumexp(2) - scores.gather(2, tokens[:, 1:, None])[..., 0]).mean(1)
+    def _loss_on(self, model: Model, windows: Windows) -> Tensor:
+        return self.window_loss(model, torch.from_numpy(windows).to(self.device))
+
+
+def cross_entropy(scores: Tensor, targets: Tensor) -> Tensor:
+    """Torch's own adds up a large vocabulary so carelessly that processors disagree by 5e-4."""
+    scores = scores - scores.detach().amax(2, keepdim=True)
+    return (scores.logsumexp(2) - scores.gather(2, targets[..., None])[..., 0]).mean(1).mean()
 
 
 def printable(text: str) -> str:
