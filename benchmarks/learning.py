@@ -17,6 +17,7 @@ import statistics
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 
@@ -24,8 +25,11 @@ import home_links
 from launching import events_of, home_of, run_swarm
 from precision import train_in_fp32
 
+from swarmgrad.lab.records import Records
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.protocol.rules import gradients
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.registry import load_task
 
@@ -70,10 +74,12 @@ def loss_in_one_process(home: Home) -> float:
     run = home.run()
     task = load_task(run.task, Machine(Shelf(home.shards).path))
 
-    def batches(step: int) -> list[bytes]:
-        return [run.batch_seed(step + 1, peer) for peer in range(len(run.founders))]
-
-    return task.loss(train_in_fp32(task, run.optimizer, map(batches, range(run.steps))))
+    with closing(Reader(home)) as reader:
+        batches = [
+            [gradients.due(view, peer, b"").batch_seed for peer in range(len(run.founders))]
+            for view, _ in Records(reader.genesis(), [reader.store]).works()
+        ]
+    return task.loss(train_in_fp32(task, run.optimizer, batches))
 
 
 def compare_losses(args: argparse.Namespace, folder: Path) -> bool:

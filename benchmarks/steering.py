@@ -25,7 +25,7 @@ ATTACKS = [None, "withhold", "sift", "cherry-pick", "censor", "drop-inputs"]
 
 
 def measure(options: argparse.Namespace, attack: str | None) -> str:
-    settings = {"foresight": options.foresight} if attack == "cherry-pick" else {}
+    settings = {"interval": options.foresight} if attack == "cherry-pick" else {}
     task = {"task": "text", "task_options": SMALL_TEXT} if options.task == "text" else {}
     skirmish = Skirmish(attack, options.peers, options.steps, settings=settings, **task)
     run, witness = skirmish.simulation.run, skirmish.simulation.hosts[0]

@@ -10,7 +10,7 @@ from swarmgrad.lab.records import open_records, simulated_records
 from swarmgrad.lab.shift import honest_aggregate, shifts
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.rules import evidence, gradients
 from swarmgrad.protocol.types import bitmap
 
 STEPS = 4
@@ -35,14 +35,17 @@ def test_records_hold_the_true_gradients_and_replay_to_the_same_model():
     simulation = simulate()
     run, task = simulation.run, simulation.task
     model = Model(run.optimizer, run.calibration.trainable, task.initial())
+    before = {}
     for record in simulated_records(simulation).steps():
         assert record.step == model.step + 1
+        before[record.step] = model.parameters.copy()
         for part in record.slices:
             assert sorted(given.peer for given in part.inputs) == bitmap.unpack(part.result.contributors)
             assert all(tile.sound for tile in part.tiles)
             for given in part.inputs:
                 record.view.check_signed(given.signed)
-                gradient = task.gradient(model.parameters, run.batch_seed(record.step, given.peer), 1)
+                spec = gradients.owed(record.view, given.peer, part.column, model.state_hash())
+                gradient = task.gradient(before[spec.step], spec.batch_seed, 1)
                 true = record.codec.take(part.column, gradient)
                 assert np.linalg.norm(given.values - true) < 0.5 * np.linalg.norm(true)
         assert np.array_equal(honest_aggregate(record, []), record.aggregate)

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
-from swarmgrad.protocol.rules import cases, evidence, juries, ledger
+from swarmgrad.protocol.rules import cases, evidence, gradients, juries, ledger
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Certificate, Phase, SliceResult, Verdict, encode
-from swarmgrad.protocol.types.statements import Accusation, Charge, Claim, Input, Recipe, Tile, tile_seed
+from swarmgrad.protocol.types.statements import Accusation, Charge, Claim, Recipe, Tile, tile_seed
 
 HASH = bytes(32)
 
@@ -62,10 +62,10 @@ class Courtroom:
 
     def input(self, peer, gradient=None, **changes):
         """A signed input for column 0, and its bytes."""
-        view, step = self.view, self.state.step + 1
+        view, spec = self.view, gradients.due(self.view, peer, HASH, 8)
         values = self.gradient(peer) if gradient is None else gradient
-        blob = Blob.of(bytes(view.codec().encode(values, view.run.batch_seed(step, peer))[0]))
-        given = Input(view.height, step, 0, view.grid.columns, 8, HASH, blob.digest)
+        blob = Blob.of(bytes(view.codec().encode(values, spec.rounding_key)[0]))
+        given = spec.statement(view.height, 0, view.grid.columns, blob.digest)
         return self.sign(peer, replace(given, **changes)), blob
 
     def tile(self, owner, inputs=None, **changes):

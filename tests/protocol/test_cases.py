@@ -40,7 +40,7 @@ def vetoes(court, *entries):
 
 
 def equivocation(court, peer):
-    return Equivocation(court.input(peer)[0], court.input(peer, effort=1)[0])
+    return Equivocation(court.input(peer)[0], court.input(peer, digest=bytes(32))[0])
 
 
 def test_accusations_alone_ban_nobody(court):
@@ -148,10 +148,10 @@ def test_a_statement_can_be_accused_only_while_jurors_hold_its_step(court):
 
 @pytest.mark.parametrize(
     ("odd", "reason"),
-    [({"columns": 1}, "another grid"), *(({"step": step}, "another time") for step in (0, 5, 7))],
+    [({"columns": 1}, "another grid"), *(({"step": step}, "another time") for step in (0, 24, 42))],
 )
 def test_an_ally_cannot_sign_an_input_that_is_dear_to_try(court, odd, reason):
-    court.state.step = 5
+    court.state.step = 40
     refused(court, reason, court.accusation(0, court.input(1, **odd)[0]))
 
 

@@ -15,6 +15,7 @@ from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import Accusation, Attestation, Charge, Holdings, Input, Vote, read
 
 OTHER = b"\1" * 32
+SLICE = Input(1, 1, 0, 2, 8, OTHER, bytes(16), OTHER)
 
 
 def vote(phase=Phase.AUDITED, subject=bytes(32), height=1, round=0):
@@ -40,10 +41,23 @@ def test_two_prevotes_in_one_round_prove_cheating(court, second):
         (vote(), vote(Phase.COMMIT, OTHER)),
         (vote(Phase.WISH), vote(Phase.WISH, OTHER)),
         (Holdings(1, ()), Holdings(1, ((0, bytes(16)),))),
-        (Input(1, 1, 0, 2, 8, OTHER, OTHER), Input(1, 1, 1, 2, 8, OTHER, bytes(32))),
-        (Input(1, 1, 0, 2, 8, OTHER, OTHER), vote()),
+        (SLICE, replace(SLICE, column=1, digest=bytes(32))),
+        (SLICE, replace(SLICE, draw=b"a rival's beacon", digest=bytes(32))),
+        (SLICE, replace(SLICE, state_hash=bytes(32), digest=bytes(32))),
+        (SLICE, vote()),
     ],
-    ids=["same", "heights", "rounds", "phases", "wishes", "reports", "columns", "types"],
+    ids=[
+        "same",
+        "heights",
+        "rounds",
+        "phases",
+        "wishes",
+        "reports",
+        "columns",
+        "batches",
+        "parents",
+        "types",
+    ],
 )
 def test_what_an_honest_process_signs_is_no_equivocation(court, first, second):
     with pytest.raises(Invalid, match="do not conflict"):
@@ -117,7 +131,7 @@ def test_a_liar_cannot_pad_its_input_until_no_block_could_hold_it(court):
     padded = encode([*msgspec.msgpack.decode(signed.body), bytes(1000)])
     with pytest.raises(Invalid, match="malformed"):
         read(replace(signed, body=padded))
-    largest = Input(1 << 48, 1 << 48, 1 << 48, 1024, 8, OTHER, OTHER)
+    largest = Input(1 << 48, 1 << 48, 1 << 48, 1024, 8, OTHER, bytes(16), OTHER)
     assert len(encode(largest)) <= evidence.MAX_INPUT_BYTES
 
 

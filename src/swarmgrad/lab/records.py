@@ -22,7 +22,7 @@ from swarmgrad.numeric.codec import Clipped, Codec
 from swarmgrad.protocol.rules import evidence, ledger
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Signed, SliceResult, Work, parse
+from swarmgrad.protocol.types.blocks import Block, Signed, SliceResult, Work, parse
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Input, Recipe, Tile, read_as, tile_seed
 from swarmgrad.tasks.base import Vector
@@ -121,11 +121,17 @@ class Records:
 
     def steps(self, first: int = 1) -> Iterator[StepRecord]:
         """Each committed step from `first` on. The ledger's certificates are checked on the way."""
+        return (self._step(view, work) for view, work in self.works() if view.state.step + 1 >= first)
+
+    def works(self) -> Iterator[tuple[View, Work]]:
+        """Each step as the ledger has it, after the view in which it was made. This needs no archive."""
+        return ((view, block.work) for view, block in self.blocks() if block.work)
+
+    def blocks(self) -> Iterator[tuple[View, Block]]:
         view = self._genesis
         for commit in commits(max(self._stores, key=lambda store: store.height())):
             block, after = ledger.accept(view, commit)
-            if block.work and block.step >= first:
-                yield self._step(view, block.work)
+            yield view, block
             view.successors.clear()  # Or the first view would keep every later one in memory.
             view = after
 

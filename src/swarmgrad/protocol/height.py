@@ -91,8 +91,9 @@ class Height:
         match statement:
             case Plan() | Proposal() | Vote() if statement.round > stage.round:
                 self._keep_for_its_round(sender, signed, statement)
-            case Input() if blob and place[0] in self._cell.owned:
-                self._cell.owned[place[0]].on_input(signed, statement, blob)
+            case Input() if blob:
+                if owner := self._cell.owned.get(stage.view.dues.row(signed.signer, stage.column)):
+                    owner.on_input(signed, statement, blob)
             case Tile() if blob and stage.training:
                 self._column.on_tile(signed, statement, blob)
                 self.dirty |= self.auditor.active

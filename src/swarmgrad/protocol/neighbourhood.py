@@ -45,6 +45,8 @@ class Neighbourhood:
         ctx, view = self._ctx, self._ctx.view
         self.seated = self._neighbours(view.grid)
         wanted = self.seated | self._court.exhibits.links()
+        if not view.meshed:
+            wanted |= view.dues.partners(ctx.me) | view.later_dues.partners(ctx.me)
         if view.state.next_layout:
             wanted |= self._neighbours(view.grid_for(view.state.next_layout))
         if view.awaits_seat(ctx.me):

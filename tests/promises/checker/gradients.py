@@ -1,7 +1,7 @@
 """The promises about gradients, held against what the witness task was really asked to compute."""
 
 from collections import defaultdict
-from itertools import product, takewhile
+from itertools import takewhile
 
 import numpy as np
 from witness import Bowl
@@ -9,10 +9,39 @@ from witness import Bowl
 from checker.history import HOLDING, Event, History, Life, read_events
 from checker.swarm import Swarm
 from checker.verdict import Verdict
-from swarmgrad.lab.records import open_records
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.lab.records import Records, open_records
+from swarmgrad.node.home import Home
 from swarmgrad.protocol.rules import gradients
+from swarmgrad.protocol.rules.gradients import GradientSpec
+from swarmgrad.protocol.types.statements import DRAW_BYTES
 
 FULL_EFFORT, SETTLING_BLOCKS = 8, 64
+ROUNDS = 8
+"""No trial takes more for one block."""
+
+
+def _batches(swarm: Swarm, records: Records, places: range) -> dict[str, tuple[int, set[int]]]:
+    """For each seed that any block could have made due, committed or not: whose it is, and at which steps."""
+    found: dict[str, tuple[int, set[int]]] = {}
+    keys = {
+        identity.key: identity
+        for identity in (Home(f.parent).identity() for f in swarm.directory.glob("peers/*/key"))
+    }
+
+    def add(step: int, place: int, draw: bytes) -> None:
+        seed = GradientSpec(place, step, b"", FULL_EFFORT, draw).batch_seed
+        found.setdefault(seed.hex(), (place, set()))[1].add(step)
+
+    for view, _ in records.blocks():
+        step, message = view.state.step + 1, view.domain.beacon(view.height, view.state.beacon)
+        leaders = {view.state.members[view.leader(round)].key for round in range(ROUNDS)}
+        draws = [digest(keys[key].bls_sign(message))[:DRAW_BYTES] for key in leaders & keys.keys()]
+        for place in places:
+            add(step, place, view.dues.batch(place).draw)
+            for draw in draws:
+                add(step + 1, place, view.later_dues.batch(place).draw or draw)
+    return found
 
 
 class Notes:
@@ -26,16 +55,22 @@ class Notes:
         self.hashes = history.hashes | {0: calibration[0]["parameters"] if calibration else ""}
         with open_records(swarm.directory) as records:
             # A newcomer's place in the ledger need not be its folder's number, but it is below their count.
-            batches = {
-                records.run.batch_seed(step, place).hex(): {"step": step, "place": place}
-                for step, place in product(range(1, history.last_step + 3), range(max(pids.values()) + 1))
-            }
+            self._batches = _batches(swarm, records, range(max(pids.values()) + 1))
         self.all = [
-            note | {"peer": pids[note["pid"]]} | batches.get(note["seed"], {"step": 0, "place": None})
+            note | {"peer": pids[note["pid"]]} | self._batch_of(note, history)
             for note in notes
             if note["pid"] in pids and note["seed"] not in rehearsed
         ]
         self._founders = history.founders
+
+    def _batch_of(self, note: Event, history: History) -> Event:
+        """An unused batch is due at several steps: this is the one for its parameters, or for its time."""
+        place, steps = self._batches.get(note["seed"], (None, {0}))
+        fitting = [step for step in steps if note["parameters"] == self.hashes.get(step - 1)]
+        if not fitting:
+            life = next(life for life in history.each_life() if life.start["pid"] == note["pid"])
+            fitting = [step for step in steps if _step_at(life, note["time"]) == step - 2]
+        return {"step": min(fitting or steps), "place": place}
 
     def of(self, life: Life) -> list[Event]:
         return [note for note in self.all if note["pid"] == life.start["pid"]]
@@ -96,13 +131,13 @@ def signed(swarm: Swarm, history: History) -> Verdict:
     verdict, hashes = Verdict("signs-its-gradient"), Notes(swarm, history).hashes
     with open_records(swarm.directory) as records:
         for step in records.steps():
-            state = hashes[step.step - 1]
-            parameters = np.fromfile(swarm.states / state, np.float32)
+            current = bytes.fromhex(hashes[step.step - 1])
             for part in step.slices:
                 for given in part.inputs:
                     if given.peer not in history.attackers:
-                        spec = gradients.due(step.view, given.peer, bytes.fromhex(state))
-                        share = np.float32(step.view.effort(given.peer) / FULL_EFFORT)
+                        spec = gradients.owed(step.view, given.peer, part.column, current)
+                        state, share = hashes[spec.step - 1], np.float32(spec.effort / FULL_EFFORT)
+                        parameters = np.fromfile(swarm.states / state, np.float32)
                         slope = Bowl(len(parameters)).slope(parameters, spec.batch_seed)
                         right = step.codec.encode(slope * share, spec.rounding_key)[part.column]
                         verdict.expect(
@@ -114,11 +149,13 @@ def signed(swarm: Swarm, history: History) -> Verdict:
 
 def efforts(swarm: Swarm) -> Verdict:
     """Nobody's part of a batch is used unless the ledger had it, and none grows soon after a change."""
-    verdict, last = Verdict("effort"), {}
+    verdict, last, announced = Verdict("effort"), {}, {}
     with open_records(swarm.directory) as records:
         for step in records.steps():
+            announced[step.step] = step.view.effort
             for given in (given for part in step.slices for given in part.inputs):
-                peer, effort, due = given.peer, given.statement.effort, step.view.effort(given.peer)
+                peer, effort = given.peer, given.statement.effort
+                due = announced[given.statement.step](peer)
                 if min(effort, due) < FULL_EFFORT:
                     verdict.expect(effort == due, f"step {step.step} used effort {effort} of peer {peer}")
             height = step.view.height

@@ -9,11 +9,10 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Received
-from swarmgrad.protocol.rules import cases
+from swarmgrad.protocol.rules import cases, gradients
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Entry, Equivocation, Finding, Signed, Verdict, encode
 from swarmgrad.protocol.types.messages import Want
-from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.protocol.types.statements import Accusation, AnyStatement, Charge, Docket, Input, Tile, read_as
 
 KEPT_BLOCKS = 2 * cases.LIMITATION_BLOCKS
@@ -102,9 +101,8 @@ class Sham(_Petitioner):
 
     def on_height(self) -> None:
         view = self.ctx.view
-        phantom = Input(
-            view.height, view.state.step + 1, 0, view.grid.columns, FULL_EFFORT, bytes(32), bytes(32)
-        )
+        blank = bytes(32)
+        phantom = gradients.due(view, self.ctx.me, blank).statement(view.height, 0, view.grid.columns, blank)
         others = sorted(self.allies & self.ctx.links)
         self.send(self.ctx.random.sample(others, min(2, len(others))), self.sign_as_twin(phantom))
 

@@ -7,6 +7,7 @@ from swarmgrad.lab.attacks.gradients import Drift, Size
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Received
 from swarmgrad.protocol.jobs import Contribute, Contribution, Job, ModelState, SaveBlobs
+from swarmgrad.protocol.rules import gradients
 from swarmgrad.protocol.rules.juries import is_hung
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT
@@ -33,8 +34,8 @@ class Bodyguard(Drift):
     def on_height(self) -> None:
         view = self.ctx.view
         if self.ctx.me == min(self.allies):
-            phantom = Input(
-                view.height, view.state.step + 1, 0, view.grid.columns, FULL_EFFORT, _BLANK, _BLANK
+            phantom = gradients.due(view, self.ctx.me, _BLANK).statement(
+                view.height, 0, view.grid.columns, _BLANK
             )
             self.send([max(self.allies)], self.sign_as_twin(phantom))
 
@@ -72,8 +73,8 @@ class Turnstile(Drift):
 
         def computed(result: Contribution | None) -> None:
             if result and self._state_hash:
-                blob, step, columns = result.inputs[0], view.state.step + 1, view.grid.columns
-                given = Input(view.height, step, 0, columns, FULL_EFFORT, self._state_hash, blob.digest)
+                blob = result.inputs[0]
+                given = result.spec.statement(view.height, 0, view.grid.columns, blob.digest)
                 self.send(self.allies, self.sign_as_twin(given), blob)
 
         if ctx.me == min(self.allies):

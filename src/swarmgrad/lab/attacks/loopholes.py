@@ -14,10 +14,11 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.roles import BadTile
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import ClipTile, Job
+from swarmgrad.protocol.rules import gradients
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed, decode_block, encode
 from swarmgrad.protocol.types.messages import Inspect, Routed
-from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     Accusation,
     Charge,
@@ -131,7 +132,7 @@ class Backdate(Attack):
         view = self.ctx.view
         height, blank = view.height - self.statement_age, bytes(32)
         if height > 0 and view.leader(1) in self.allies:
-            phantom = Input(height, view.state.step + 1, 0, view.grid.columns, FULL_EFFORT, blank, blank)
+            phantom = gradients.due(view, self.ctx.me, blank).statement(height, 0, view.grid.columns, blank)
             self.send([view.leader(1)], Routed(view.leader(1), self.sign_as_twin(phantom)))
 
     def hears(self, received: Received) -> bool:

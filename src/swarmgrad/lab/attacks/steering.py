@@ -46,27 +46,24 @@ class Withhold(Attack):
 
 
 class CherryPick(Attack):
-    """Computes its coming batches in every size, and announces the size that leans most whenever it may."""
+    """Computes its batch in every size, and announces the size that leans most whenever it may."""
 
     punishable: ClassVar[bool] = False
-    foresight: Annotated[int, Meta(ge=1, le=256)] = 16
-    """How many steps it studies, with today's parameters."""
+    interval: Annotated[int, Meta(ge=1, le=256)] = 16
+    """Steps between two choices."""
 
     def start(self) -> None:
         self._choice: int | None = None
         self._wish: Effort | None = None
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        run, direction = scene.view.run, drift_direction(scene.view.run)
+        direction, seed = drift_direction(scene.view.run), scene.spec.batch_seed
 
         def leaning(effort: int) -> float:
-            seeds = (run.batch_seed(scene.step + 1 + ahead, scene.me) for ahead in range(self.foresight))
-            return sum(
-                float(scene.engine.task.contribution(scene.parameters, s, effort) @ direction) for s in seeds
-            )
+            return float(scene.engine.task.contribution(scene.parameters, seed, effort) @ direction)
 
         allowed = [e for e in efforts.LEVELS if efforts.may_change(scene.view.state, scene.me, e)]
-        due = allowed and scene.step % self.foresight == 0
+        due = allowed and scene.step % self.interval == 0
         self._choice = max([scene.effort, *allowed], key=leaning) if due else None
         return honest
 

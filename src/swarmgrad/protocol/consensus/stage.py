@@ -9,10 +9,11 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Expire
 from swarmgrad.protocol.jobs import ModelState
 from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.rules import gradients
 from swarmgrad.protocol.types.blocks import Block, Entry, Equivocation, Signed, encode
 from swarmgrad.protocol.types.messages import Message
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
-from swarmgrad.protocol.types.statements import Input, Statement
+from swarmgrad.protocol.types.statements import Statement
 
 REMEMBERED_PER_SIGNER = 64
 
@@ -57,7 +58,7 @@ class Stage:
         self._outbox: defaultdict[PeerId, list[tuple[Message, Blob | None, int]]] = defaultdict(list)
         self._for_leader: dict[type[Statement], Signed] = {}
         self._signed: dict[tuple[object, ...], tuple[Signed, Statement]] = {}
-        self._input_heads: dict[tuple[int, int], bytes] = {}
+        self._input_heads: dict[tuple[int, PeerId | None], bytes | None] = {}
         self._remembered: Counter[PeerId] = Counter()
 
     @property
@@ -102,24 +103,21 @@ class Stage:
         return (block.state_hash, block.checkpoint) == (self.model.state_hash, self.model.checkpoint)
 
     def admits(self, inputs: Iterable[Signed], column: int) -> bool:
-        """Whether these are inputs to a column at this step, each with its signer's announced effort.
+        """Whether each of these is the input that its signer owes to a column at this step.
 
         Only the digest at an input's end is the signer's to choose, so it needs no decoding.
         """
-        unusual, usual = self.view.state.efforts, self._input_head(column, FULL_EFFORT)
+        efforts, unusual = self.view.state.efforts, self.view.dues.unusual
         for given in inputs:
-            signer = given.signer
-            head = self._input_head(column, self.view.effort(signer)) if signer in unusual else usual
-            if given.body[:-32] != head:
+            peer = given.signer
+            key = column, peer if peer in unusual or peer in efforts else None
+            if key not in self._input_heads:
+                spec = gradients.owed(self.view, peer, column, self.model.state_hash)
+                blank = spec and spec.statement(self.height, column, self.grid.columns, bytes(32))
+                self._input_heads[key] = encode(blank)[:-32] if blank else None
+            if given.body[:-32] != self._input_heads[key]:
                 return False
         return True
-
-    def _input_head(self, column: int, effort: int) -> bytes:
-        if (column, effort) not in self._input_heads:
-            model = self.model.state_hash
-            blank = Input(self.height, self.step, column, self.grid.columns, effort, model, bytes(32))
-            self._input_heads[column, effort] = encode(blank)[:-32]
-        return self._input_heads[column, effort]
 
     def mark(self, name: Mark) -> None:
         """Only the first time counts, so a later round does not move a mark."""

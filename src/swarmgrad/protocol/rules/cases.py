@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import evidence, juries
+from swarmgrad.protocol.rules.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.state import Case, News, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
@@ -79,7 +80,8 @@ def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> N
     require(not state.idle_blocks or age > state.idle_blocks, "a statement from a time without training")
     require(state.recent_columns[-1 - age] == subject.columns, "another grid")
     if not isinstance(subject, Recipe):
-        require(subject.step > 0 and 0 <= state.step + 1 - subject.step <= age, "a step from another time")
+        reach = min(age + RESEND_STEPS, limit) if isinstance(subject, Input) else age
+        require(subject.step > 0 and 0 <= state.step + 1 - subject.step <= reach, "a step from another time")
 
 
 def _punished(state: State, peer: PeerId, subject: Input | Tile | Recipe) -> bool:
@@ -91,8 +93,14 @@ def justifies_veto(view: View, news: Iterable[News]) -> bool:
     opened = [item.case for item in news if item.event == "accused" and item.case]
     # An audit often ends just after its step, and a steady liar is then in the step at hand as well.
     oldest = {Charge.GRADIENT: view.state.step, Charge.TILE: view.state.step + 1}
-    fresh = any(case.heeded and case.step >= oldest[case.charge] for case in opened)
+    fresh = any(case.heeded and _step_used(view, case) >= oldest[case.charge] for case in opened)
     return fresh and view.state.vetoes < MAX_VETOES
+
+
+def _step_used(view: View, case: Case) -> int:
+    """The earliest step that the accused work may have been sent to. A slice can be older than that."""
+    blocks = view.height - evidence.subject_of(accusation_of(case)).height
+    return max(case.step, view.state.step + 1 - blocks)
 
 
 def _ban(state: State, peer: PeerId, reason: str, case: Case | None) -> list[News]:

@@ -10,6 +10,7 @@ from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Clipped
 from swarmgrad.protocol.rules import gradients
+from swarmgrad.protocol.rules.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Equivocation, Finding, Outcome, Signed, require
 from swarmgrad.protocol.types.run import Calibration, PeerId
@@ -109,10 +110,10 @@ def split(bundle: Buffer, count: int) -> list[memoryview]:
 def check_input(view: View, signed: Signed, tile: Tile) -> Input:
     """That an input belongs in a tile."""
     given = read_as(signed, Input)
-    wanted = tile.height, tile.step, tile.column, tile.columns, tile.state_hash
-    require(
-        (given.height, given.step, given.column, given.columns, given.state_hash) == wanted, "a stray input"
-    )
+    placed = (given.height, given.column, given.columns) == (tile.height, tile.column, tile.columns)
+    resent = 0 < tile.step - given.step <= RESEND_STEPS
+    current = (given.step, given.state_hash) == (tile.step, tile.state_hash)
+    require(placed and (current or resent), "a stray input")
     view.check_signed(signed)
     return given
 

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import PeerId
@@ -18,27 +19,38 @@ class GradientSpec:
     """Of the parameters from before `step`."""
     effort: int
     """How many eighths of the batch it covers."""
-    batch_seed: bytes
-    """Draws the batch, and whatever else is random in the task."""
-    rounding_key: bytes
-    """Draws the noise with which the gradient is rounded for the wire."""
+    draw: bytes
+    """The start of the beacon that drew its batch."""
+
+    @property
+    def batch_seed(self) -> bytes:
+        """Draws the batch, and whatever else is random in the task."""
+        return derive("batch", self.draw, self.peer)
+
+    @property
+    def rounding_key(self) -> bytes:
+        """Draws the noise with which the gradient is rounded for the wire."""
+        return self.batch_seed
 
     def statement(self, height: int, column: int, columns: int, digest: bytes) -> Input:
         """What its peer signs for the slice with this digest. `signed` reads the spec back from it."""
-        return Input(height, self.step, column, columns, self.effort, self.state_hash, digest)
+        return Input(height, self.step, column, columns, self.effort, self.state_hash, self.draw, digest)
 
 
 def due(view: View, peer: PeerId, state_hash: bytes, effort: int | None = None) -> GradientSpec:
-    """The gradient that a peer owes to the step being decided, by default at the ledger's effort."""
-    return _spec(view, peer, view.state.step + 1, state_hash, effort or view.effort(peer))
+    """The gradient that a peer computes for the step being decided, by default at the ledger's effort."""
+    step, draw = view.state.step + 1, view.dues.batch(peer).draw
+    return GradientSpec(peer, step, state_hash, effort or view.effort(peer), draw)
+
+
+def owed(view: View, peer: PeerId, column: int, state_hash: bytes) -> GradientSpec | None:
+    """The gradient of which this step accepts a peer's slice in a column: an older one, the new, or none."""
+    if debt := view.dues.debts(peer).get(column):
+        return GradientSpec(peer, debt.step, debt.state_hash, debt.effort, debt.draw)
+    return None if column in view.dues.batch(peer).displaced else due(view, peer, state_hash)
 
 
 def signed(view: View, statement: Signed) -> GradientSpec:
     """The gradient of which a signed `Input` claims to be a slice. `view` may be of a later height."""
     given = read_as(statement, Input)
-    return _spec(view, statement.signer, given.step, given.state_hash, given.effort)
-
-
-def _spec(view: View, peer: PeerId, step: int, state_hash: bytes, effort: int) -> GradientSpec:
-    seed = view.run.batch_seed(step, peer)
-    return GradientSpec(peer, step, state_hash, effort, batch_seed=seed, rounding_key=seed)
+    return GradientSpec(statement.signer, given.step, given.state_hash, given.effort, given.draw)

@@ -7,6 +7,7 @@ from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import cases, efforts, membership
+from swarmgrad.protocol.rules.debts import Lane
 from swarmgrad.protocol.rules.grid import draw_layout
 from swarmgrad.protocol.rules.state import News, State
 from swarmgrad.protocol.rules.view import View
@@ -28,7 +29,15 @@ from swarmgrad.protocol.types.blocks import (
 )
 from swarmgrad.protocol.types.run import PeerId, Run
 from swarmgrad.protocol.types.signing import Domain
-from swarmgrad.protocol.types.statements import Accusation, AuditNote, Effort, Presence, read, read_as
+from swarmgrad.protocol.types.statements import (
+    DRAW_BYTES,
+    Accusation,
+    AuditNote,
+    Effort,
+    Presence,
+    read,
+    read_as,
+)
 
 REDRAW_ROUND = 2
 """Two leaders must have failed before one may give up on a layout."""
@@ -46,6 +55,7 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
     state = State(
         tip=run_id,
         beacon=beacon,
+        draw=beacon[:DRAW_BYTES],
         radius=run.calibration.radius,
         step=run.start,
         hashed_step=run.start - 1,
@@ -166,6 +176,8 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     radius = min(max(wanted * sqrt(grid.columns), state.radius / RADIUS_DRIFT), state.radius * RADIUS_DRIFT)
     state.radius = min(max(radius, calibration.radius_floor), calibration.radius_cap)
     state.step, state.redraws, state.vetoes = state.step + 1, 0, 0
+    settled = view.dues.settle(work, block.state_hash, {peer: view.effort(peer) for peer in grid.place})
+    state.lanes, state.draw = (state.lanes[1], settled), state.beacon[:DRAW_BYTES]
     membership.note_deliveries(view, state, work)
     return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
 
@@ -206,6 +218,9 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     state.vetoes += veto
     if block.work:
         news += _do_work(view, state, block, block.work, vouched=vouched)
+    if block.redraw:
+        # What is owed may be why no step is possible: a batch that fails, or slices lost in a general crash.
+        state.lanes, state.draw = (Lane(), Lane()), state.beacon[:DRAW_BYTES]
     news += cases.summon(view, state, redraw=block.redraw, idle=not (block.work or block.redraw or veto))
     news += membership.reseat(view, state, block)
     after = View(view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.proven)

@@ -5,6 +5,7 @@ from typing import Literal, Self
 
 from msgspec import Struct
 
+from swarmgrad.protocol.rules.debts import Lane
 from swarmgrad.protocol.rules.grid import Layout
 from swarmgrad.protocol.types.blocks import Finding, Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT, Member, PeerId
@@ -99,6 +100,10 @@ class State(Struct, kw_only=True):
     """How many more audits each probationer must pass."""
     invitations: set[bytes] = set()
     efforts: dict[PeerId, tuple[int, int]] = {}
+    draw: bytes
+    """Decides the next step's new batches. It stays through a veto, so that no gradient is wasted."""
+    lanes: tuple[Lane, Lane] = Lane(), Lane()
+    """What is still owed to the next step, and to the one after it."""
 
     layout: Layout
     layout_since: int = 0

@@ -11,6 +11,7 @@ from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Codec
+from swarmgrad.protocol.rules.debts import Dues
 from swarmgrad.protocol.rules.grid import Grid, Layout, grid_of, majority, most_hostile, quorum
 from swarmgrad.protocol.rules.state import News, State
 from swarmgrad.protocol.types import bitmap
@@ -142,6 +143,15 @@ class View:
         return {
             case.accused[0] for case in self.state.cases.values() if case.upheld and case.charge is charge
         }
+
+    @cached_property
+    def dues(self) -> Dues:
+        return Dues(self.state.lanes[0], self.state.step + 1, self.state.draw, self.grid)
+
+    @cached_property
+    def later_dues(self) -> Dues:
+        """Those of the step after, as far as they are known: its new batches are not drawn yet."""
+        return Dues(self.state.lanes[1], self.state.step + 2, b"", self.grid)
 
     def effort(self, peer: PeerId) -> int:
         return self.state.effort_of(peer)[0]

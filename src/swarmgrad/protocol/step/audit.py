@@ -38,6 +38,9 @@ class Audit:
         self._stage, self._court, self._fetcher = stage, court, fetcher
         self._scope, self._passed = scope, passed
         self.target, self.wide = target, wide
+        subject, state_hash = (stage.view, target), stage.model.state_hash
+        self._spec = gradients.owed(*subject, stage.column, state_hash) or gradients.due(*subject, state_hash)
+        """The gradient behind the target's input to my own column, which may be an older step's."""
         self.found: list[HeldTile] = []
         """The tiles of my own column in which I have found the target."""
         self._attempt: Scope | None = None
@@ -60,9 +63,8 @@ class Audit:
         stage = self._stage
         if self._attempt is None:
             self._attempt = self._scope.child()
-            spec = gradients.due(stage.view, self.target, stage.model.state_hash)
             column = None if self.wide else stage.column
-            self._attempt.run(Recompute(spec, column, stage.grid.columns), recomputed)
+            self._attempt.run(Recompute(self._spec, column, stage.grid.columns), recomputed)
 
     def postpone(self) -> None:
         """Drop a recomputation that has not ended. An input that turns up will start it again."""
@@ -104,6 +106,9 @@ class Audit:
         except Invalid:
             # The owner has listed an input that nobody signed, and its bundle will prove the tile wrong.
             return second_audit()
+        if gradients.signed(stage.view, tile.inputs[index]) != self._spec:
+            # A slice of another gradient is left to the auditors in its own column.
+            return second_audit() if thorough else None
         self.recompute()
         self._awaited.append(tile.column)
         return demand(given.digest, 1, compare)

@@ -77,7 +77,7 @@ class Column:
         if not on_grid or signed.signer != grid.owner(tile.row, tile.column):
             return False
         senders = {given.signer for given in tile.inputs}
-        allowed = grid.senders(tile.row, tile.column) - stage.view.benched
+        allowed = stage.view.dues.senders(tile.row, tile.column) - stage.view.benched
         return (
             len(senders) == len(tile.inputs) and senders <= allowed and stage.admits(tile.inputs, tile.column)
         )

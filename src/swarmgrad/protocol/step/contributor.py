@@ -1,15 +1,19 @@
-"""Computing my gradient, and sending each slice of it to my row's owner."""
+"""Computing my gradient, and sending each owner the slice that I owe it."""
 
 from collections.abc import Callable
 from math import inf
 
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.jobs import Contribute, Contribution
-from swarmgrad.protocol.rules import efforts
+from swarmgrad.protocol.rules import efforts, gradients
+from swarmgrad.protocol.rules.debts import is_overdue
+from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Work
 from swarmgrad.protocol.types.messages import Abstain, Submit
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Effort
 
 COMPUTE_BOUND_SHARE = 0.35
@@ -24,6 +28,9 @@ TIMELY_SHARE = 0.5
 HOPEFUL_SHARE = 0.9
 """Where all gradients take most of a step, a full batch could never come back under the share above."""
 
+Slices = dict[int, tuple[GradientSpec, Blob]]
+"""By column."""
+
 
 class Contributor:
     def __init__(self, ctx: Context) -> None:
@@ -31,6 +38,8 @@ class Contributor:
         self._misses = 0
         self._prepared: dict[int, float] = {}
         """The task's seconds for a gradient that I have computed ahead, under its step."""
+        self._sent: dict[tuple[GradientSpec, int], Blob] = {}
+        """Slices that I may have to send again, by gradient and column."""
 
     @property
     def _seconds(self) -> float:
@@ -63,15 +72,23 @@ class Contributor:
 
     def begin(self, stage: Stage, auditing: bool, then: Callable[[], None]) -> None:
         """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
-        ctx, view = self._ctx, stage.view
-        owners = [stage.grid.owner(stage.row, column) for column in range(stage.grid.columns)]
-        if auditing or ctx.me in view.benched:
+        ctx, view, columns = self._ctx, stage.view, range(stage.grid.columns)
+        benched = ctx.me in view.benched
+        debts = {} if benched else self._debts(stage)
+        fresh = [column for column in columns if column not in view.dues.batch(ctx.me).displaced]
+        if auditing or benched or not fresh:
             # This shows that I audit, but not whom: the target may be in any row.
-            stage.post(owners, Abstain(stage.height))
+            stage.post([self._owner(stage, column) for column in columns], Abstain(stage.height))
+            self._send(stage, debts)
             self._misses -= 1
-            if ctx.me not in view.benched:
+            if auditing and not benched:
                 ctx.note("abstained", step=stage.step)
             return then()
+        barren = [self._owner(stage, column) for column in set(columns).difference(fresh, debts)]
+        stage.post(barren, Abstain(stage.height))
+        # The others go with the gradient: a tile of early inputs would hurry its column.
+        overdue = [column for column, (spec, _) in debts.items() if is_overdue(spec.step, stage.step)]
+        self._send(stage, {column: debts.pop(column) for column in overdue})
 
         def computed(result: Contribution | None) -> None:
             if result and result.seconds:
@@ -81,12 +98,31 @@ class Contributor:
                 ctx.note("computed", step=stage.step, effort=result.spec.effort, seconds=seconds)
             if result and stage.scope.open:
                 stage.mark("gradient")
-                for column, (owner, blob) in enumerate(zip(owners, result.inputs, strict=True)):
-                    given = result.spec.statement(stage.height, column, len(owners), blob.digest)
-                    stage.post([owner], ctx.sign(given), blob)
+                slices = {column: (result.spec, result.inputs[column]) for column in fresh}
+                self._sent |= {(spec, column): blob for column, (spec, blob) in slices.items()}
+                self._send(stage, debts | slices)
                 then()
 
         return stage.scope.run(Contribute(view, ctx.me, view.effort(ctx.me)), computed, even_if_closed=True)
+
+    def _debts(self, stage: Stage) -> Slices:
+        """Those that this step accepts and that I still hold. I forget whatever is owed no longer."""
+        view, me = stage.view, self._ctx.me
+        owed = {(debt.step, c) for dues in (view.dues, view.later_dues) for c, debt in dues.debts(me).items()}
+        self._sent = {(spec, c): blob for (spec, c), blob in self._sent.items() if (spec.step, c) in owed}
+        return {
+            column: (spec, blob)
+            for (spec, column), blob in self._sent.items()
+            if spec == gradients.owed(view, me, column, stage.model.state_hash)
+        }
+
+    def _owner(self, stage: Stage, column: int) -> PeerId:
+        return stage.grid.owner(stage.view.dues.row(self._ctx.me, column), column)
+
+    def _send(self, stage: Stage, slices: Slices) -> None:
+        for column, (spec, blob) in slices.items():
+            given = spec.statement(stage.height, column, stage.grid.columns, blob.digest)
+            stage.post([self._owner(stage, column)], self._ctx.sign(given), blob)
 
     def learn(self, work: Work) -> None:
         """Shrink my batch while computing it is what makes me late, and grow it when there is room."""

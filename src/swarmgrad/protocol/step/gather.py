@@ -62,8 +62,13 @@ class Gather:
         ctx = self._ctx
         return peer != ctx.me and (ctx.is_tardy(self._duty, peer) or ctx.is_silent(peer))
 
-    def arrive(self, peer: PeerId) -> None:
-        """Also call this after the close: it is how a tardy peer is found punctual again."""
+    def arrive(self, peer: PeerId, *, head_start: bool = False) -> None:
+        """Also call this after the close: it is how a tardy peer is found punctual again.
+
+        A peer with a `head_start` says nothing of how long the others need, so it does not start the clock.
+        """
+        if head_start and peer in self._missing:
+            self._others -= peer != self._ctx.me
         if peer not in self._arrived and (self._deadline is None or self._ctx.now <= self._deadline):
             self._ctx.forgive(self._duty, peer, struck=self.closed)
         self._arrived.add(peer)

@@ -4,6 +4,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
 from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS
+from swarmgrad.protocol.rules.debts import is_overdue
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Inspect
@@ -19,9 +20,11 @@ class TileOwner:
     def __init__(self, stage: Stage, row: int) -> None:
         self._stage, self._row = stage, row
         ctx = stage.ctx
-        self._senders = stage.grid.senders(row, stage.column) - stage.view.benched
+        self._senders = stage.view.dues.senders(row, stage.column) - stage.view.benched
+        # A guest's link is made for the occasion, and may not come up at all.
+        awaited = self._senders & (stage.grid.senders(row, stage.column) | ctx.links | {ctx.me})
         self._inputs: dict[PeerId, tuple[Signed, Blob]] = {}
-        self.gather = Gather(ctx, stage.scope, "input", sorted(self._senders), INPUT_SLACK, self._clip)
+        self.gather = Gather(ctx, stage.scope, "input", sorted(awaited), INPUT_SLACK, self._clip)
         self._auditors = stage.grid.tile_auditors(row, stage.column, stage.view.state.beacon)
         self._asked: dict[PeerId, float] = {}
         self._tile: Signed | None = None
@@ -36,7 +39,7 @@ class TileOwner:
         stage.verify(signed, given)
         if not self.gather.closed:
             self._inputs.setdefault(signed.signer, (signed, blob))
-        self.gather.arrive(signed.signer)
+        self.gather.arrive(signed.signer, head_start=is_overdue(given.step, stage.step))
 
     def _clip(self) -> None:
         stage, ctx = self._stage, self._stage.ctx

@@ -33,6 +33,8 @@ Columns = Annotated[int, Meta(ge=1, le=MAX_COLUMNS)]
 Eighths = Annotated[int, Meta(ge=1, le=FULL_EFFORT)]
 FINGERPRINT_BYTES = 16
 Fingerprint = Annotated[bytes, Meta(min_length=FINGERPRINT_BYTES, max_length=FINGERPRINT_BYTES)]
+DRAW_BYTES = 16
+Draw = Annotated[bytes, Meta(min_length=DRAW_BYTES, max_length=DRAW_BYTES)]
 TileList = Annotated[tuple[tuple[Count, Fingerprint], ...], Meta(max_length=1 << 14)]
 """Rows with the start of their signed tile's digest. Full digests bind the result, in `Recipe`."""
 
@@ -77,7 +79,7 @@ class Statement(Record, tag=True, frozen=True):
     height: Count
 
     @property
-    def slot(self) -> tuple[int, ...] | None:
+    def slot(self) -> tuple[int | bytes, ...] | None:
         """An honest process signs at most one statement of a type for each height and slot."""
         return None
 
@@ -86,15 +88,19 @@ class Input(Statement, frozen=True):
     """One quantized slice of my gradient."""
 
     step: Count
+    """For which it was computed. A slice that is sent again keeps its step, and gets a new height."""
     column: Count
     columns: Columns
     effort: Eighths
     state_hash: Digest
+    draw: Draw
+    """The start of the beacon that drew its batch."""
     digest: Digest
 
     @property
-    def slot(self) -> tuple[int, ...]:
-        return (self.column,)
+    def slot(self) -> tuple[int | bytes, ...]:
+        """Only two values for one slice conflict. Rival blocks ask for other slices at one height."""
+        return self.step, self.column, self.columns, self.effort, self.state_hash, self.draw
 
 
 class Tile(Statement, frozen=True):
