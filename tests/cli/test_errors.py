@@ -2,21 +2,25 @@
 
 import asyncio
 import errno
+import json
 import os
 import pty
 import shutil
 import subprocess
 import sys
 import time
+from importlib.metadata import version
 from pathlib import Path
 from types import SimpleNamespace
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.cli.main import main
 from swarmgrad.errors import DiskError, UserError, describe
 from swarmgrad.node.compute import workers
+from swarmgrad.node.home import Home
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.storage.store import Store
 
@@ -182,3 +186,12 @@ def test_a_peer_that_starts_or_runs_on_a_full_disk_says_so_and_carries_on(collec
     finally:
         peer.kill(), holder.kill()
         peer.wait(), holder.wait()
+
+
+def test_a_volunteer_learns_which_versions_the_founder_has(collective, cli):
+    collective.found()
+    home = Home(collective.folder / "organizer")
+    assert json.loads(cli("status", home.path, "--json"))["libraries"] == {"numpy": version("numpy")}
+    home.save_run(replace(home.run(), libraries={"numpy": "1.0"}).encode())
+    told = collective.join("organizer").takes_part().output
+    assert f"The founder has numpy 1.0, and this machine has {version('numpy')}." in told

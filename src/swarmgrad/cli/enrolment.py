@@ -16,7 +16,7 @@ from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.setup.invitations import Invite, check_admission, read_invite
 from swarmgrad.protocol.types.run import Run, decode_run
 from swarmgrad.tasks.custom import check_code, import_factory
-from swarmgrad.tasks.extras import require
+from swarmgrad.tasks.extras import NUMERIC_LIBRARIES, installed_version, require
 from swarmgrad.tasks.registry import BUILT_IN
 from swarmgrad.terminal import confirm, say
 
@@ -116,6 +116,9 @@ def _ask_consent(run: Run) -> None:
 
 def _check_installation(run: Run, device: str) -> None:
     """A peer that finds out later would have used up its invitation, and would hold a seat idle."""
+    for library in run.libraries.keys() & NUMERIC_LIBRARIES:
+        if (mine := installed_version(library)) != (founders := run.libraries[library]):
+            say(f"The founder has {library} {founders[:40]}, and this machine has {mine}.")
     if run.task.name in BUILT_IN:
         require(*_LIBRARIES.get(run.task.name, ()))
         if run.task.name in _LIBRARIES and device != "cpu":

@@ -1,10 +1,25 @@
 """The large libraries that only some tasks need."""
 
+import sys
+from importlib.metadata import PackageNotFoundError, version
 from importlib.util import find_spec
 
 from swarmgrad.errors import UserError
 
 EXTRA_THAT_INSTALLS = {"torch": "torch", "transformers": "hf", "pyarrow": "hf"}
+NUMERIC_LIBRARIES = ("numpy", "torch", "torchvision", "transformers", "tokenizers")
+
+
+def installed_version(library: str) -> str:
+    try:
+        return version(library)
+    except PackageNotFoundError:
+        return "none"
+
+
+def loaded_versions() -> dict[str, str]:
+    """Of the libraries that this process has imported, and that may change a task's results."""
+    return {library: installed_version(library) for library in NUMERIC_LIBRARIES if library in sys.modules}
 
 
 def require(*modules: str) -> None:

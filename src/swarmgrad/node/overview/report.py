@@ -111,6 +111,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     run_id: str
     task: str
     floats: int
+    libraries: dict[str, str]
+    """The founder's versions."""
     me: int | None
     running: bool
     condition: Condition

@@ -132,6 +132,7 @@ class Watcher:
             run_id=view.domain.run_id.hex(),
             task=view.run.task.name,
             floats=view.run.calibration.floats,
+            libraries=view.run.libraries,
             me=me,
             running=process is not None,
             condition=condition,

@@ -20,6 +20,7 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types.run import FORMAT, Member, Origin, Rules, Run, TaskSpec
 from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.calibrate import calibrate
+from swarmgrad.tasks.extras import loaded_versions
 from swarmgrad.tasks.local_steps import require_smooth
 from swarmgrad.tasks.registry import least_floats, load_task
 from swarmgrad.tasks.table import with_table
@@ -82,6 +83,8 @@ def found(
     run = Run(
         FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, charter.optimizer,
         charter.precision, charter.rules, blobs[0].digest, inviter, tuple(founders), origin,
+        # Members found a successor each by themselves, and their versions must not make it differ.
+        {} if inherited else loaded_versions(),
     )  # fmt: skip
     return run, [] if task.portable_initial and not run.start else blobs
 

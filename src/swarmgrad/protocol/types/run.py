@@ -112,6 +112,8 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
     """The key that signs invitations."""
     founders: tuple[Member, ...]
     origin: Origin | None = None
+    libraries: dict[str, str] = {}
+    """The founder's version of each library that the task used. It is advice, and no peer is held to it."""
 
     @property
     def start(self) -> int:
