@@ -7,6 +7,10 @@ class UserError(Exception):
     """Something that the person running swarmgrad can fix. The message is one line and says how."""
 
 
+class Diverged(UserError):
+    """Training has blown up, and more steps would not mend the model."""
+
+
 class Invalid(Exception):
     """Bytes from another peer, or from a damaged ledger, break a rule of the protocol."""
 

@@ -1,10 +1,8 @@
 """`swarmgrad export`: write the latest parameters that a peer holds."""
 
-import shutil
-import tempfile
+import json
 from argparse import ArgumentParser, Namespace
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
@@ -15,7 +13,8 @@ from swarmgrad.cli.options import add_folder
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.storage.files import sync_directory
+from swarmgrad.node.storage.drafts import atomically
+from swarmgrad.tasks.base import Vector
 from swarmgrad.terminal import say
 
 
@@ -38,17 +37,14 @@ def run(arguments: Namespace) -> None:
         view = reader.view()
         model = reader.latest_model(view)
     state_hash = model.state_hash().hex()
-    with _atomically(target) as draft:
+    with atomically(target) as draft:
         if as_folder:
             draft.mkdir()
             task.export(model.parameters, draft)
         else:
-            tensors = {
-                name: np.require(array, None, "C") for name, array in task.tensors(model.parameters).items()
-            }
             facts = {"run": reader.run_id.hex(), "step": str(model.step), "state_hash": state_hash}
             try:
-                save_file(tensors, draft, {"format": "pt", **facts})
+                _write(task.tensors(model.parameters), {"format": "pt", **facts}, draft)
             except SafetensorError as error:
                 raise UserError(f"cannot write {target} ({error}): check the disk's free space") from error
     say(f"Wrote step {model.step}, with state hash {state_hash}, to {arguments.file}")
@@ -72,18 +68,11 @@ def _check_target(target: Path, home: Home, *, as_folder: bool) -> None:
             raise UserError(f"{target} holds something other than a model: choose another name") from None
 
 
-@contextmanager
-def _atomically(target: Path) -> Iterator[Path]:
-    """A path to write at, which replaces `target` once all of it is on disk."""
-    with tempfile.TemporaryDirectory(prefix=".export-", dir=target.parent) as folder:
-        draft = Path(folder, "draft")
-        yield draft
-        # safetensors makes its files private, although a model is for sharing.
-        ordinary = Path(folder, "ordinary")
-        ordinary.touch()
-        written = (*draft.rglob("*"), draft)
-        for path in filter(Path.is_file, written):
-            shutil.copymode(ordinary, path)
-        sync_directory(draft.parent, written)
-        draft.replace(target)
-    sync_directory(target.parent)
+def _write(tensors: dict[str, Vector], facts: dict[str, str], path: Path) -> None:
+    save_file({name: np.require(array, None, "C") for name, array in tensors.items()}, path, facts)
+    # safetensors writes the facts in a random order, and two exports of one step should be the same file.
+    with path.open("r+b") as file:
+        size = int.from_bytes(file.read(8), "little")
+        header = json.loads(file.read(size)) | {"__metadata__": facts}
+        file.seek(8)
+        file.write(json.dumps(header, separators=(",", ":"), ensure_ascii=False).encode().ljust(size))

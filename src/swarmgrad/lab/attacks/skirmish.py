@@ -2,9 +2,11 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import count
 from typing import Any
 
-from swarmgrad.lab.attacks import parts_for
+from swarmgrad.errors import UserError
+from swarmgrad.lab.attacks import check_attack, parts_for
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.protocol.effects import Effect, Note
@@ -38,6 +40,13 @@ class Skirmish:
 
     def __post_init__(self) -> None:
         self.attackers = set(range(self.peers - most_hostile(self.peers), self.peers))
+        if self.attack is not None:
+            check_attack(self.attack, self.settings)
+            if not self.attackers:
+                least = next(peers for peers in count(1) if most_hostile(peers))
+                raise UserError(f"15% of {self.peers} peers is nobody: give an attack {least} peers or more")
+        elif self.settings:
+            raise UserError("there are settings but no attack to take them: name one")
         self.finished: set[int] = set()
         self.banned: dict[int, str] = {}
         self.suspended: dict[int, str] = {}
