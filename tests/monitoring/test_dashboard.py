@@ -134,11 +134,14 @@ def test_the_page_shows_strangers_text_as_text(page, serve, recording, home):
     expect(page.locator("#peers tr")).to_have_count(20)
     assert page.locator("#name").text_content() == recording.name
     assert page.locator("#peers .address").nth(1).text_content() == recording.address
+    expect(page.locator("main > :first-child")).to_contain_text("of its work was used")
+    expect(page.locator("#leaders tr").first).to_contain_text("Peer ")
     assert (page.locator("img").count(), page.locator("script").count()) == (1, 1)
     for width in (1280, 390):
         page.set_viewport_size({"width": width, "height": 800})
         page.locator("#loss svg").hover()
         assert page.evaluate("document.documentElement.scrollWidth") <= width
+        assert page.locator(".scroll").first.evaluate("box => box.scrollWidth <= box.clientWidth")
 
 
 def test_the_page_follows_the_run_and_opens_evidence(page, serve, recording, tmp_path):

@@ -2,10 +2,12 @@
 
 import argparse
 import json
+import shlex
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import closing
 from datetime import timedelta
+from pathlib import Path
 
 import msgspec
 
@@ -15,7 +17,7 @@ from swarmgrad.node.overview.report import Ban, Overview, PeerRow
 from swarmgrad.node.overview.watcher import Watcher
 from swarmgrad.terminal import inert
 
-LISTED_PEERS = 32
+LISTED_PEERS, LEADERS = 32, 5
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -30,19 +32,20 @@ def run(arguments: argparse.Namespace) -> None:
         # Unlike msgspec, this escapes every character that a terminal might obey.
         print(json.dumps(msgspec.to_builtins(overview)))
     else:
-        print(render(overview))
+        print(render(overview, arguments.home))
 
 
-def render(overview: Overview) -> str:
+def render(overview: Overview, home: Path) -> str:
     sections = [
         [f"{label:<10}{text}" for label, text in _summary(overview)],
         list(_peer_table(overview)),
+        list(_leaderboard(overview)),
         [
             f"Open case {case.case[:16]}: {case.charge}, against peer {case.accused[0]}, "
             f"by peer {case.accuser} at block {case.opened}"
             for case in overview.cases
         ],
-        *(list(_ban(ban)) for ban in overview.bans),
+        *(list(_ban(ban, home)) for ban in overview.bans),
     ]
     return "\n\n".join("\n".join(map(inert, lines)) for lines in sections if lines)
 
@@ -55,6 +58,11 @@ def _span(seconds: float) -> str:
 
 def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
     yield "Run", f"{overview.name} ({overview.task}, {overview.floats:,} floats, id {overview.run_id[:12]})"
+    if mine := overview.contribution:
+        pace = "" if mine.gradient_seconds is None else f", {_span(mine.gradient_seconds)} a gradient"
+        yield "Your work", f"{mine.used:.0%} used in its last {mine.steps} steps{pace}"
+        if mine.advice:
+            yield "", f"That is low, because {mine.advice}."
     who = "This peer" if overview.me is None else f"Peer {overview.me}"
     reason = overview.reason and f" ({overview.reason})"
     process = ", not running" if not overview.running and overview.condition != "stopped" else ""
@@ -62,7 +70,11 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
     progress = f"{overview.step:,} of {overview.steps:,}, block {overview.height:,}"
     if overview.last_commit_time:
         progress += f", {_span(max(0, overview.time - overview.last_commit_time))} ago"
+    if overview.condition == "training" and overview.seconds_left:
+        progress += f", {_span(overview.seconds_left)} left"
     yield "Step", progress
+    if not overview.running:
+        yield "", "The figures are old: they are those of this peer's last block."
     if overview.losses:
         (first_step, first), (last_step, last) = overview.losses[0], overview.losses[-1]
         now = f"{last:.4f} at step {last_step:,}" if overview.loss is not None else "not finite"
@@ -87,7 +99,7 @@ def _peer_table(overview: Overview) -> Iterator[str]:
 
     yield "Peer   Standing   Seat    Used  Audits  Address"
     for row in sorted(sorted(overview.peers, key=rank)[:LISTED_PEERS], key=lambda row: row.peer):
-        name = f"{row.peer}{'*' * (row.peer == overview.me)}"
+        name = _number(row, overview)
         seat = "{},{}".format(*row.seat) if row.seat else "-"
         used = "-" if row.used is None else f"{row.used:.0%}"
         yield f"{name:<7}{row.standing:<11}{seat:<7}{used:>5}{row.audited:>8}  {row.address or '(dials out)'}"
@@ -97,10 +109,24 @@ def _peer_table(overview: Overview) -> Iterator[str]:
         yield f"and {len(overview.peers) - LISTED_PEERS:,} more, which --json lists"
 
 
-def _ban(ban: Ban) -> Iterator[str]:
+def _leaderboard(overview: Overview) -> Iterator[str]:
+    ranked = sorted((row for row in overview.peers if row.batches), key=lambda row: -row.batches)
+    if ranked:
+        yield f"Rank   Peer   {'Tokens' if overview.batch_tokens else 'Batches':>15} in audited steps"
+    for rank, row in enumerate(ranked, 1):
+        if rank <= LEADERS or row.peer == overview.me:
+            amount = row.batches * (overview.batch_tokens or 1)
+            yield f"{rank:<7}{_number(row, overview):<7}{amount:>15,.0f}"
+
+
+def _number(row: PeerRow, overview: Overview) -> str:
+    return f"{row.peer}{'*' * (row.peer == overview.me)}"
+
+
+def _ban(ban: Ban, home: Path) -> Iterator[str]:
     yield f"Peer {ban.peer} was banned at step {ban.step:,}, block {ban.height:,}: {ban.reason}"
     if ban.case:
-        yield f"  case       {ban.case}: {ban.charge}, brought by peer {ban.accuser}"
+        yield f"  case       {ban.case}: {ban.charge}, by peer {ban.accuser} against peer {ban.accused}"
     for quote in ban.statements:
         place = f"{quote.kind} by peer {quote.signer} at block {quote.fields['height']:,}"
         yield f"  statement  {quote.digest}: {place}"
@@ -108,4 +134,6 @@ def _ban(ban: Ban) -> Iterator[str]:
         yield f"  exhibit    {exhibit}"
     if ban.signers:
         size = f" of {ban.jury}" if ban.jury else ""
-        yield f"  jury       {len(ban.signers)}{size} signed: {', '.join(map(str, ban.signers))}"
+        needed = f", {ban.votes_needed} needed" if ban.votes_needed else ""
+        yield f"  jury       {len(ban.signers)}{size} signed{needed}: {', '.join(map(str, ban.signers))}"
+    yield f"  check it   swarmgrad verify {shlex.quote(str(home))}"

@@ -5,6 +5,7 @@ import { count, element, figure, percent, plural, size, span } from "./text.js";
 
 const POLL_MILLISECONDS = 1000;
 const PATIENCE_MILLISECONDS = 15000;
+const LEADERS = 5;
 const PHASES = {
   apply: "Saving the last block and applying its step",
   gradient: "Computing this peer's gradient",
@@ -35,10 +36,30 @@ function meter(share) {
   return element("span", "meter", bar);
 }
 
+function ownWork({ contribution: mine, running }) {
+  if (!mine) return [element("h2", "", "This machine"), quiet("It has not yet taken part in a step.")];
+  const pace = mine.gradient_seconds === null ? "" : ` A gradient takes it ${span(mine.gradient_seconds)}.`;
+  return [
+    element("h2", "", "This machine"),
+    element("p", "", element("b", "", percent(mine.used)), ` of its work ${running ? "is" : "was"} used `, meter(mine.used)),
+    quiet(`Over its last ${plural(mine.steps, "step")}.${pace}`),
+    ...(mine.advice ? [element("p", "notice", `That is low, because ${mine.advice}.`)] : []),
+  ];
+}
+
+function leaders({ peers, me, batch_tokens: tokens }) {
+  const ranked = peers.filter((row) => row.batches > 0).sort((a, b) => b.batches - a.batches);
+  return ranked.flatMap((row, place) => {
+    const amount = element("td", "number", count(Math.round(row.batches * (tokens ?? 1))));
+    const who = element("td", "", `Peer ${row.peer}`, row.peer === me ? quiet(" you") : null);
+    return place < LEADERS || row.peer === me ? [element("tr", "", element("td", "", String(place + 1)), who, amount)] : [];
+  });
+}
+
 function figures(seen) {
   const { losses, audits, radius, step_seconds: seconds } = seen;
   const standing = (name) => seen.peers.filter((row) => row.standing === name).length;
-  const left = seen.condition === "training" && seconds ? `, ${span((seen.steps - seen.step) * seconds)} left` : "";
+  const left = seen.condition === "training" && seen.seconds_left ? `, ${span(seen.seconds_left)} left` : "";
   const loss = seen.loss?.toPrecision(4) ?? (losses.length ? "not finite" : "–");
   return [
     ["Step", count(seen.step), `of ${count(seen.steps)}${left}`, meter(seen.step / seen.steps)],
@@ -53,26 +74,22 @@ function figures(seen) {
 }
 
 function phaseItem([phase, seconds]) {
-  const item = element("li", phase, `${phase} `, quiet(span(seconds)));
-  item.title = PHASES[phase];
-  return item;
+  return element("li", phase, `${phase} `, quiet(span(seconds)));
 }
 
 function peerRow(row, me) {
-  const suspensions = Object.entries(row.suspended).map(([role, until]) => {
-    const mark = badge("suspended", `suspended ${role}`);
-    mark.title = `Until block ${count(until)}`;
-    return mark;
-  });
+  const suspensions = Object.entries(row.suspended).map(([role, until]) =>
+    badge("suspended", `suspended ${role} until block ${count(until)}`),
+  );
   const number = element("td", "", String(row.peer), row.peer === me ? quiet(" you") : null);
   number.title = `Key ${row.key}`;
   return element(
     "tr",
     "",
     number,
-    element("td", "", badge(row.standing), suspensions),
-    element("td", "", row.seat ? row.seat.join(", ") : quiet("–")),
-    element("td", "address", row.address ? element("bdi", "", row.address) : quiet("dials out")),
+    element("td", "standing", badge(row.standing), suspensions),
+    element("td", "optional", row.seat ? row.seat.join(", ") : quiet("–")),
+    element("td", "address optional", row.address ? element("bdi", "", row.address) : quiet("dials out")),
     element("td", "used", row.used === null ? quiet("–") : [meter(row.used), percent(row.used)]),
     element("td", "number", count(row.audited)),
   );
@@ -101,19 +118,26 @@ function statement(quote) {
 function ban(record) {
   const rows = [["Statement", record.statements.map(statement)]];
   if (record.case) {
-    const votes = `${record.signers.length}${record.jury ? ` of ${record.jury}` : ""} signed`;
-    rows.unshift(["Charge", `${record.charge}, brought by peer ${record.accuser}`]);
+    const needed = record.votes_needed ? `, ${record.votes_needed} needed` : "";
+    const votes = `${record.signers.length}${record.jury ? ` of ${record.jury}` : ""} signed${needed}`;
+    rows.unshift(["Charge", `${record.charge}, by peer ${record.accuser} against peer ${record.accused}`]);
     rows.push(["Exhibits", record.exhibits.map(digest)], ["Case", digest(record.case)]);
     rows.push(["Jury", votes, quiet(`: peers ${record.signers.join(", ")}`)]);
   }
+  rows.push(["Check it", element("code", "", "swarmgrad verify"), quiet(" on any peer's folder")]);
   const when = quiet(`step ${count(record.step)}, block ${count(record.height)}`);
   const title = element("h3", "", badge("banned"), `Peer ${record.peer}: ${record.reason}`, when);
   return element("article", "", title, pairs(rows));
 }
 
-function happening({ time, event, peer, reason }) {
-  const clock = element("time", "quiet", new Date(1000 * time).toLocaleTimeString([], { hourCycle: "h23" }));
-  clock.title = new Date(1000 * time).toLocaleString();
+function moment(time) {
+  const date = new Date(1000 * time);
+  const day = date.toDateString() === new Date().toDateString() ? {} : { month: "short", day: "numeric" };
+  return date.toLocaleTimeString([], { hourCycle: "h23", ...day });
+}
+
+function happening({ time, step, event, peer, reason }) {
+  const clock = element("time", "quiet", time === null ? `step ${count(step)}` : moment(time));
   const text = `${peer === null ? "" : `peer ${peer} `}${event}`;
   return element("li", "", clock, element("span", "", text, reason ? quiet(": ", element("bdi", "", reason)) : null));
 }
@@ -136,6 +160,7 @@ function draw(seen) {
   const texts = {
     name: seen.name,
     about: `${seen.task} · ${count(seen.floats)} floats · run ${seen.run_id.slice(0, 12)}${who}`,
+    unit: `${seen.batch_tokens ? "tokens" : "batches"} in audited steps`,
     grid: `grid of ${seen.rows} × ${seen.columns}, quorum ${seen.quorum}`,
     resources:
       seen.running && resources
@@ -146,8 +171,14 @@ function draw(seen) {
   document.title = `Step ${count(seen.step)} · ${seen.name} · swarmgrad`;
   document.querySelector("main").hidden = false;
   for (const [id, text] of Object.entries(texts)) fill(id, text, () => [text]);
-  notify(seen.reason && `${condition[0].toUpperCase()}${condition.slice(1)}: ${seen.reason}`);
-  fill("condition", condition, () => [badge(condition)]);
+  const old = seen.running || !seen.last_commit_time ? "" : `These figures are old: this peer's last block came ${span(Math.max(1, seen.time - seen.last_commit_time))} ago.`;
+  document.querySelector("main").classList.toggle("old", !seen.running);
+  notify(seen.reason ? `${condition[0].toUpperCase()}${condition.slice(1)}: ${seen.reason}` : old);
+  const unused = condition === "training" && Boolean(seen.contribution?.advice);
+  fill("condition", [condition, unused], () => [unused ? badge("waiting", "mostly unused") : badge(condition)]);
+  fill("own", [seen.contribution, seen.running], () => ownWork(seen));
+  fill("leaders", [seen.peers, seen.me], () => leaders(seen));
+  fill("legend", PHASES, (phases) => [pairs(Object.entries(phases))]);
   fill("figures", seen, figures);
   fill("phases", seen.phases, (phases) => Object.entries(phases).map(phaseItem));
   fill("peers", seen.peers, (rows) => rows.map((row) => peerRow(row, seen.me)));

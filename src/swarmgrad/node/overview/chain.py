@@ -8,6 +8,7 @@ from msgspec import Struct
 from swarmgrad.crypto.keys import TrustingVerifier
 from swarmgrad.node.compute.history import commits, latest_view
 from swarmgrad.node.overview.bans import BanFinder
+from swarmgrad.node.overview.credit import Credit
 from swarmgrad.node.overview.log import RECENT_STEPS
 from swarmgrad.node.overview.report import Audits, OpenCase, PeerRow, Radius, Standing
 from swarmgrad.node.storage.store import Store
@@ -44,6 +45,8 @@ class Chain:
         self.bans = BanFinder()
         self.juries: dict[int, int] = {}
         """The size of the jury that banned each peer, where the replay saw it."""
+        self.votes_needed: dict[int, int] = {}
+        self._credit = Credit()
         self._recent: deque[_Summary] = deque(maxlen=RECENT_STEPS)
 
     def refresh(self, store: Store) -> None:
@@ -57,6 +60,7 @@ class Chain:
         self._recent += [_summarize(b, b.work) for b in blocks if b.work and b.height <= view.state.height]
         self.view = view
         self.bans.refresh(store, view)
+        self._credit.refresh(store, view.state.height, len(view.state.members))
 
     def _replay(self, store: Store) -> View:
         view = self.view
@@ -66,6 +70,7 @@ class Chain:
             for news in view.news:
                 if news.event == "banned" and news.case:
                     self.juries[news.peer] = len(news.case.panels[-1])
+                    self.votes_needed[news.peer] = votes_needed(news.case, news.case.panels[-1])
         return view
 
     def gradients(self) -> float | None:
@@ -94,10 +99,11 @@ class Chain:
         state, recent = self.view.state, self._recent
         audited = Counter(peer for summary in recent for peer in summary.audited)
         used = [0.0] * len(state.members)
-        for summary in recent:
+        steps: dict[int, int] = {}
+        for age, summary in enumerate(reversed(recent), 1):
             for peer, share in summary.shares.items():
                 if peer < len(used):
-                    used[peer] += share
+                    used[peer], steps[peer] = used[peer] + share, age
         roles = {role: state.suspended(role) for role in state.suspensions}
         return [
             PeerRow(
@@ -107,11 +113,17 @@ class Chain:
                 self._standing(peer),
                 self.view.grid.place.get(peer),
                 {role: state.suspensions[role][peer].until for role in roles if peer in roles[role]},
-                used[peer] / len(recent) if recent else None,
+                used[peer] / self._steps_due(peer, used[peer], steps.get(peer, 0)) if recent else None,
                 audited[peer],
+                self._credit.batches(peer),
             )
             for peer in map(PeerId, range(len(state.members)))
         ]
+
+    def _steps_due(self, peer: PeerId, used: float, since_first: int) -> int:
+        """The recent steps that count for a peer: for a newcomer, only those since its first."""
+        is_new = peer >= len(self.view.run.founders) and 0 < self._credit.batches(peer) <= used + 1e-6
+        return since_first if is_new else len(self._recent)
 
     def cases(self) -> list[OpenCase]:
         return [

@@ -11,6 +11,7 @@ from typing import BinaryIO
 import msgspec
 
 from swarmgrad.node.events import Event, parse_events
+from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import Condition, Happening, Resources, Step
 from swarmgrad.node.overview.timing import Stopwatch
 
@@ -63,6 +64,8 @@ class Log:
         self._condition: tuple[Condition, str] = "starting", ""
         self._paused = ""
         self._progress_time = 0.0
+        self._catching_up = False
+        self.own_work = OwnWork()
         self.pid: int | None = None
         """The process that wrote the latest lines."""
         self.refusal = ""
@@ -134,20 +137,24 @@ class Log:
             if self.loss is not None:
                 self.curve.add(int(event["step"]), self.loss)
             return
+        self.own_work.observe(event)
         if name == "started":
             self.pid = event.get("pid")
         if name in ("committed", "resumed"):
             self._progress_time = float(event["time"])
         if name == "committed":
             self.last_commit_time = float(event["time"])
-            self._condition = ("training", "") if event["marks"] else ("starting", "catching up")
+            self._catching_up = not event["marks"]
+            self._condition = ("starting", "catching up") if self._catching_up else ("training", "")
         if step := self._stopwatch.observe(event):
             self.steps.append(step)
         if name == "applied":
             self.resources = msgspec.convert(event, Resources)
         elif name not in _ROUTINE:
             reason = event.get("reason") or event.get("charge") or ""
-            self._note(msgspec.convert({"peer": None} | event | {"reason": reason}, Happening))
+            # The ledger's news follows its block's "committed" line, and both name the height.
+            old = {"time": None} if self._catching_up and "height" in event and "peer" in event else {}
+            self._note(msgspec.convert({"peer": None} | event | {"reason": reason} | old, Happening))
             if name == "banned" and event.get("jury"):
                 self.juries[event["peer"]] = int(event["jury"])
 

@@ -18,6 +18,18 @@ class Step(Struct, frozen=True):
     phases: dict[str, float]
 
 
+class Contribution(Struct, frozen=True):
+    """This machine's recent work."""
+
+    used: float
+    """The share of it that the swarm used."""
+    steps: int
+    """How many steps that covers."""
+    gradient_seconds: float | None
+    advice: str
+    """Why the share is low, and what to do. Empty if it is not."""
+
+
 class Resources(Struct, frozen=True):
     """The peer's process at its last step. The counters start again when it restarts."""
 
@@ -28,10 +40,12 @@ class Resources(Struct, frozen=True):
 
 
 class Happening(Struct, frozen=True):
-    time: float
+    time: float | None
+    """None for what this peer learnt while it caught up, since blocks do not say when they were made."""
     event: str
     peer: int | None
     reason: str
+    step: int | None = None
 
 
 class PeerRow(Struct, frozen=True):
@@ -45,9 +59,11 @@ class PeerRow(Struct, frozen=True):
     suspended: dict[str, int]
     """The height at which it regains each role that it has lost."""
     used: float | None
-    """The share of recent slices that took its gradient."""
+    """The share of recent slices that took its gradient, since it first contributed."""
     audited: int
     """Recent recorded audits that its gradient passed."""
+    batches: float
+    """Its batches in all committed steps."""
 
 
 class Audits(Struct, frozen=True):
@@ -99,9 +115,11 @@ class Ban(Struct, frozen=True, kw_only=True):
     case: str | None = None
     charge: str | None = None
     accuser: int | None = None
+    accused: int | None = None
     exhibits: list[str] = []
     jury: int | None = None
     """No block records a jury's size, so it is unknown if neither the log nor a short replay has it."""
+    votes_needed: int | None = None
     signers: list[int] = []
 
 
@@ -113,7 +131,10 @@ class Overview(Struct, frozen=True, kw_only=True):
     floats: int
     libraries: dict[str, str]
     """The founder's versions."""
+    batch_tokens: int | None
+    """In a whole batch, for a task on text."""
     me: int | None
+    contribution: Contribution | None
     running: bool
     condition: Condition
     reason: str
@@ -128,6 +149,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     """The whole log, thinned to a few hundred points."""
     step_seconds: float | None
     """The mean of the last few steps, which `phases` adds up to."""
+    seconds_left: float | None
+    """By the median step, which a pause does not move."""
     phases: dict[str, float]
     recent_steps: list[Step]
     gradients: float | None

@@ -37,15 +37,20 @@ class Stopwatch:
     def __init__(self) -> None:
         self._step: int | None = None
         self._since: float | None = None
+        self._excused = 0
 
     def observe(self, event: Event) -> Step | None:
         if event["event"] == "started":
             self._step = self._since = None
+        elif event["event"] == "abstained":
+            self._excused = event["step"]
         elif event["event"] == "resumed":
             self._step, self._since = event["step"], event["time"]
         elif event["event"] == "committed" and (event["step"] != self._step or event["step"] == 0):
             since, self._step, self._since = self._since, event["step"], event["time"]
             if since is not None and event["marks"] and event["step"]:
                 seconds = max(0.0, event["time"] - since)
-                return Step(event["step"], seconds, split(seconds, event["marks"]))
+                # A gradient that is not ready by the commit has no mark, and has run all along.
+                unfinished = {} if event["step"] == self._excused else {"gradient": seconds}
+                return Step(event["step"], seconds, split(seconds, unfinished | event["marks"]))
         return None

@@ -2,7 +2,7 @@
 
 import time
 from contextlib import suppress
-from statistics import fmean
+from statistics import fmean, median
 from typing import NamedTuple
 
 import psutil
@@ -12,9 +12,11 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.overview.chain import Chain
 from swarmgrad.node.overview.log import Log
-from swarmgrad.node.overview.report import Condition, Overview
+from swarmgrad.node.overview.report import Ban, Condition, Overview
 from swarmgrad.node.overview.timing import PHASES
+from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.types.run import TaskSpec
 
 AVERAGED_STEPS = 20
 
@@ -40,6 +42,11 @@ def _find_process(home: Home) -> _Process | None:
         return None
 
 
+def batch_tokens(task: TaskSpec) -> int | None:
+    batch, context = task.options.get("batch"), task.options.get("context")
+    return batch * context if isinstance(batch, int) and isinstance(context, int) else None
+
+
 class Watcher:
     """Each `look` reads only what is new. It writes nothing, and takes no lock that a peer would wait for.
 
@@ -51,6 +58,7 @@ class Watcher:
         self._home = home
         self._store: Store | None = None
         self._opened_as: object = None
+        self._settings = Settings()
         self._begin()
 
     def _begin(self) -> None:
@@ -84,6 +92,8 @@ class Watcher:
             self._begin()
         self._chain.refresh(store)
         self._log.refresh()
+        with suppress(UserError, OSError):
+            self._settings = self._home.settings()
 
     def look(self) -> Overview:
         try:
@@ -94,6 +104,12 @@ class Watcher:
             self._refresh()
         return self._describe(_find_process(self._home))
 
+    @property
+    def _last_step(self) -> int:
+        """`swarmgrad local` may go on past the steps that the run was founded with."""
+        view = self._chain.view
+        return max(self._settings.stop_at or view.run.steps, view.state.step)
+
     def _condition(self, process: _Process | None, me: int | None) -> tuple[Condition, str]:
         view = self._chain.view
         condition, reason = self._log.condition(time.time())
@@ -103,7 +119,7 @@ class Watcher:
             return condition, reason
         if me is not None and me in self._chain.bans.found:
             return "banned", self._chain.bans.found[me].reason
-        if view.state.step >= view.run.steps:
+        if view.state.step >= self._last_step:
             return "finished", ""
         if process is None:
             return "stopped", ""
@@ -121,30 +137,38 @@ class Watcher:
                 return "waiting", f"{voters} of the {needed} peers that the run needs have joined"
         return condition, reason
 
+    def _with_trial(self, ban: Ban) -> Ban:
+        jury = self._chain.juries.get(ban.peer, self._log.juries.get(ban.peer))
+        accused = next(quote.signer for quote in ban.statements if quote.kind != "Accusation")
+        return replace(ban, accused=accused, jury=jury, votes_needed=self._chain.votes_needed.get(ban.peer))
+
     def _describe(self, process: _Process | None) -> Overview:
         chain, log, view = self._chain, self._log, self._chain.view
         me = next((peer for peer, member in enumerate(view.state.members) if member.key == self._key), None)
         condition, reason = self._condition(process, me)
         steps = list(log.steps)[-AVERAGED_STEPS:]
-        juries = log.juries | chain.juries
+        usual = median(step.seconds for step in steps) if steps else None
         return Overview(
             name=view.run.name,
             run_id=view.domain.run_id.hex(),
             task=view.run.task.name,
             floats=view.run.calibration.floats,
             libraries=view.run.libraries,
+            batch_tokens=batch_tokens(view.run.task),
             me=me,
+            contribution=log.own_work.summary(usual, self._settings, benched=me in view.benched),
             running=process is not None,
             condition=condition,
             reason=reason,
             time=time.time(),
             last_commit_time=log.last_commit_time,
             step=view.state.step,
-            steps=view.run.steps,
+            steps=self._last_step,
             height=view.state.height,
             loss=log.loss,
             losses=log.curve.points(),
             step_seconds=fmean(step.seconds for step in steps) if steps else None,
+            seconds_left=usual and usual * (self._last_step - view.state.step),
             phases={phase: fmean(step.phases[phase] for step in steps) for phase in PHASES if steps},
             recent_steps=list(log.steps),
             gradients=chain.gradients(),
@@ -156,6 +180,6 @@ class Watcher:
             quorum=view.quorum,
             peers=chain.peers(),
             cases=chain.cases(),
-            bans=[replace(ban, jury=juries.get(peer)) for peer, ban in chain.bans.found.items()],
+            bans=[self._with_trial(ban) for ban in chain.bans.found.values()],
             happenings=list(log.happenings),
         )

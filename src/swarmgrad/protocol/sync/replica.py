@@ -199,7 +199,8 @@ class Replica:
             return self.advance()
         self.model = model
         used = sum(bitmap.count(result.contributors) for result in work.slices) / len(work.slices)
-        ctx.note("applied", step=step, state_hash=model.state_hash.hex(), gradients=used, radius=work.radius)
+        share, name = work.share_of(ctx.me) if ctx.seated else None, model.state_hash.hex()
+        ctx.note("applied", step=step, state_hash=name, gradients=used, share=share, radius=work.radius)
         self._vault.forget(lambda old, _: old <= step)
         self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
         if stripes.due(ctx.view.run, step):

@@ -1,0 +1,61 @@
+"""How much of this machine's recent work the swarm used, and what to do if that is little."""
+
+from collections import deque
+from statistics import fmean, median
+
+from swarmgrad.node.events import Event
+from swarmgrad.node.overview.report import Contribution
+from swarmgrad.node.settings import Settings
+
+STEPS = 20
+LEAST_STEPS = 5
+"""An audit or a restart costs anybody a step or two, so fewer say nothing."""
+LOW_SHARE = 0.5
+SLOW_SHARE = 0.7
+"""A gradient that takes this share of a step leaves too little time to send it."""
+
+
+class OwnWork:
+    """Counts the steps since this process began to take part, except those in which it audited instead."""
+
+    def __init__(self) -> None:
+        self._shares: deque[float] = deque(maxlen=STEPS)
+        self._seconds: deque[float] = deque(maxlen=STEPS)
+        self._excused: deque[int] = deque(maxlen=STEPS)
+        self._since: int | None = None
+
+    def observe(self, event: Event) -> None:
+        match event["event"]:
+            case "started":
+                self._since = None
+            case "resumed":
+                self._since = int(event["step"])
+                self._shares.clear()
+            case "abstained":
+                self._excused.append(event["step"])
+            case "computed":
+                self._seconds.append(float(event["seconds"]))
+            case "applied" | "replayed" if self._since is not None and event["step"] > self._since:
+                if event.get("share") is not None and event["step"] not in self._excused:
+                    self._shares.append(float(event["share"]))
+
+    def summary(
+        self, step_seconds: float | None, settings: Settings, *, benched: bool
+    ) -> Contribution | None:
+        if not self._shares:
+            return None
+        used, seconds = fmean(self._shares), median(self._seconds) if self._seconds else None
+        if used >= LOW_SHARE or len(self._shares) < LEAST_STEPS:
+            advice = ""
+        elif benched:
+            advice = "an audit has set its gradients aside: if that recurs, test this machine's hardware"
+        elif seconds is None or seconds > SLOW_SHARE * (step_seconds or 0):
+            faster = (
+                "more --threads, or a GPU with --device cuda" if settings.device == "cpu" else "a faster GPU"
+            )
+            advice = f"its gradients take too long to compute: close other programs, or use {faster}"
+        elif settings.upload_mbit:
+            advice = f"its gradients arrive too late: raise --upload-mbit from {settings.upload_mbit:g}"
+        else:
+            advice = "its gradients arrive too late: stop other uploads, or use a faster connection"
+        return Contribution(used, len(self._shares), seconds, advice)
