@@ -122,7 +122,7 @@ class Shell:
                 await self.transport.listen(*split_address(self.settings.listen))
             self.note("started", pid=os.getpid(), height=self.peer.ctx.view.state.height)
             self.feed(fx.Start())
-            shards = random.sample(sorted(self._shard_digests), len(self._shard_digests))
+            shards = random.SystemRandom().sample(sorted(self._shard_digests), len(self._shard_digests))
             if shards:
                 threading.Thread(
                     target=self._shelf.stock, args=(shards, self.settings.disk_bytes), daemon=True

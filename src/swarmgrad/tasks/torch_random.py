@@ -10,21 +10,22 @@ from torch import Tensor
 from torch.nn import functional
 
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.tasks.generators import seeded_generators, torch_seed
 
 
 @contextmanager
 def seeded(seed: bytes, device: torch.device) -> Iterator[None]:
-    """Seed torch's generators for the length of the block, and make dropout portable.
+    """Seed the usual generators for the length of the block, and make dropout portable.
 
     Torch draws dropout masks with a different generator on x86, on ARM and on each kind of GPU, so an
     auditor would get another gradient from the same seed. `functional.dropout` is replaced, rather than the
     `nn.Dropout` layers, because many attention layers call it directly.
     """
-    number = int.from_bytes(derive("torch", seed)[:8], "little")
     original = functional.dropout
-    with torch.random.fork_rng(devices=[]):
+    with seeded_generators(seed):
         # `torch.manual_seed` also records a stack trace for each kind of device that is not in use.
-        (torch.default_generator if device.type == "cpu" else torch).manual_seed(number)
+        if device.type != "cpu":
+            torch.manual_seed(torch_seed(seed))
         functional.dropout = _portable_dropout
         try:
             yield

@@ -40,7 +40,7 @@ class Loopback:
     def __init__(self) -> None:
         self._ports: dict[int, int] = {}
         self._claims = ExitStack()
-        self._candidates = iter(random.sample(LOOPBACK_PORTS, len(LOOPBACK_PORTS)))
+        self._candidates = iter(random.SystemRandom().sample(LOOPBACK_PORTS, len(LOOPBACK_PORTS)))
 
     def holds(self, number: int) -> bool:
         return True

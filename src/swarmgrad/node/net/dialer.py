@@ -71,7 +71,7 @@ class Dialer:
                 except Exception as error:
                     context = {"message": "dial_failed raised", "exception": error}
                     asyncio.get_running_loop().call_exception_handler(context)
-            delay_s = backoff_s * random.uniform(0.5, 1)
+            delay_s = backoff_s * random.SystemRandom().uniform(0.5, 1)
             backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 
     async def _try_once(self, key: bytes, address: str) -> str:

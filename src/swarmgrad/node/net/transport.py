@@ -257,7 +257,7 @@ class Transport:
         self._dialer.closed(link)
         if self._links.get(link.key) is link:
             del self._links[link.key]
-            self._redial(link.key, pause_s=random.uniform(0.02, 0.1))
+            self._redial(link.key, pause_s=random.SystemRandom().uniform(0.02, 0.1))
             self._report_down(link.key)
 
     def _report_down(self, key: bytes) -> None:
