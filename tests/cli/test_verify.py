@@ -20,7 +20,7 @@ from swarmgrad.node.inspect.retrial import Ban, retry
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules.state import State
-from swarmgrad.protocol.types.blocks import decode_block, decode_commit, encode
+from swarmgrad.protocol.types.blocks import Finding, decode_block, decode_commit, encode
 
 STEPS = 70
 
@@ -67,14 +67,18 @@ def test_a_sound_home_is_recomputed_in_full_and_left_untouched(original, cli):
     before = {path: path.read_bytes() for path in original.rglob("*") if path.is_file()}
     report = verify(Home(original))
     assert report.replayed == list(range(1, STEPS + 1)) and report.checkpoints == [32, 64]
-    gaps = {ban.news.reason: ban.gap for ban in report.bans}
-    assert gaps["wrong gradient"] > 0.1 and gaps["false accusation"] == 0
+    findings = {ban.news.reason: ban.finding for ban in report.bans}
+    assert findings == {"wrong gradient": Finding.GUILTY, "false accusation": Finding.INNOCENT}
     assert "Not recomputed" not in cli("verify", original)
     assert before == {path: path.read_bytes() for path in original.rglob("*") if path.is_file()}
 
 
-@pytest.mark.parametrize("pattern", ["aggregate.17.*", "checkpoint.32.*", "evidence.*"])
+@pytest.mark.parametrize("pattern", ["aggregate.17.*", "checkpoint.32.*"])
 def test_any_change_to_a_pack_is_a_fault(home, cli, pattern):
+    assert_any_change_is_a_fault(home, cli, pattern)
+
+
+def assert_any_change_is_a_fault(home, cli, pattern):
     path = next(home.glob(f"packs/{pattern}"))
     data = path.read_bytes()
     for offset in (0, 7, 8, len(data) // 2, -81, -41, -40, -33, -32, -1):
@@ -198,9 +202,9 @@ def test_a_checkpoint_taken_over_two_steps_needs_the_second_ones_aggregate(colle
     assert "step 8 is missing" in cli("verify", home, fails=True)
 
 
-def test_a_ban_without_its_exhibits_is_said_to_rest_on_the_jury(home, cli):
-    remove(home, "evidence")
-    assert cli("verify", home).count("resting on the jury's certificate alone") == 2
+def test_a_ban_for_an_exact_gradient_is_proved_from_the_ledger_and_the_parameters(home, cli):
+    assert not list(home.glob("packs/evidence.*"))
+    assert cli("verify", home).count("recomputed the disputed gradient") == 2
 
 
 def test_a_verdict_that_the_evidence_contradicts_is_a_fault(original):
@@ -231,6 +235,9 @@ def test_each_other_kind_of_ban_is_proved_again(collective, cli, attack, reason,
         unjust = Ban(replace(ban.news, reason="false accusation"), ban.height, ban.state)
         with closing(Reader(home)) as reader, pytest.raises(Invalid, match="does not support the ban"):
             retry(unjust, reader, reader.view(), None)
+        assert_any_change_is_a_fault(home.path, cli, "evidence.*")
+        remove(home.path, "evidence")
+        assert "resting on the jury's certificate alone" in cli("verify", home.path)
 
 
 def exported(path):

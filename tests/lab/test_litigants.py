@@ -5,7 +5,7 @@ import pytest
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.protocol.effects import Note
 from swarmgrad.protocol.types.blocks import Verdict
-from swarmgrad.tasks import calibrate, thresholds
+from swarmgrad.tasks.synthetic import SyntheticTask
 
 LITIGANT = "swarmgrad.lab.attacks.litigants:"
 
@@ -28,7 +28,7 @@ def test_a_sham_case_lets_no_liar_back_in_before_its_trial(seed):
 
 
 def test_allies_cannot_keep_a_jury_at_work_with_true_charges(monkeypatch):
-    monkeypatch.setattr(calibrate, "EXACT", thresholds.SMOOTH)
+    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     options = {"floats": 4096}
     skirmish = Skirmish(LITIGANT + "Turnstile", 20, 60, gradient_seconds=1, task_options=options).run()
     entries = [entry for block in skirmish.checker.blocks for entry in block.entries]

@@ -6,9 +6,11 @@ from swarmgrad.protocol.disputes.exhibits import Exhibits
 from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.jobs import Recompute
 from swarmgrad.protocol.rules import juries
+from swarmgrad.tasks.synthetic import SyntheticTask
 
 
-def test_a_hung_jury_recomputes_nothing_until_it_has_the_exhibit():
+def test_a_hung_jury_recomputes_nothing_until_it_has_the_exhibit(monkeypatch):
+    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     skirmish = Skirmish("sham", peers=20, steps=30, gradient_seconds=1.0, task_options={"floats": 2000})
     hung_at_each_attempt = []
 
@@ -27,7 +29,7 @@ def test_a_hung_jury_recomputes_nothing_until_it_has_the_exhibit():
 def test_an_exhibit_that_comes_after_the_jury_has_hung_still_convicts(monkeypatch):
     collect, held_back = Exhibits.collect, []
     monkeypatch.setattr(Exhibits, "collect", lambda *arguments: held_back.append(arguments))
-    swarm = WatchedSwarm(20, hostile=[19], attack="sign-flip")
+    swarm = WatchedSwarm(20, hostile=[19], attack="bad-tile")
 
     def hung():
         return [case for case in swarm.checker.view.state.cases.values() if len(case.panels) > 1]

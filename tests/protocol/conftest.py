@@ -14,6 +14,7 @@ from swarmgrad.protocol.rules import cases, evidence, gradients, juries, ledger
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Certificate, Phase, SliceResult, Verdict, encode
 from swarmgrad.protocol.types.statements import Accusation, Charge, Claim, Recipe, Tile, tile_seed
+from swarmgrad.tasks.synthetic import SyntheticTask
 
 HASH = bytes(32)
 
@@ -117,3 +118,9 @@ def court():
 @pytest.fixture
 def large_court():
     return Courtroom(200)
+
+
+@pytest.fixture
+def inexact_court():
+    with patch.object(SyntheticTask, "bit_reproducible", False):
+        return Courtroom(20)

@@ -53,10 +53,10 @@ def test_accusations_alone_ban_nobody(court):
     ("gross", "finding", "news"),
     [
         (True, Finding.GUILTY, [("banned", 1)]),
-        (True, Finding.SLOPPY, [("suspended", 1), ("suspended", 0)]),
+        (True, Finding.UNCOMPUTABLE, [("suspended", 1), ("suspended", 0)]),
         (True, Finding.INNOCENT, [("banned", 0)]),
         (False, Finding.GUILTY, [("banned", 1)]),
-        (False, Finding.SLOPPY, [("suspended", 1)]),
+        (False, Finding.UNCOMPUTABLE, [("suspended", 1)]),
         (False, Finding.INNOCENT, [("suspended", 0)]),
     ],
 )
@@ -109,7 +109,7 @@ def test_one_imprecise_input_is_punished_once(court):
     given = court.input(1)[0]
     first, second = (court.accusation(accuser, given, gross=False) for accuser in (0, 2))
     court.commit(first, second)
-    assert decide(court, first, Finding.SLOPPY) == [("suspended", 1)]
+    assert decide(court, first, Finding.UNCOMPUTABLE) == [("suspended", 1)]
     assert not court.state.cases
     for repeated in first, second:
         refused(court, "has been punished", repeated)
@@ -118,22 +118,22 @@ def test_one_imprecise_input_is_punished_once(court):
 def test_two_verdicts_in_one_block_suspend_once(court):
     first, second = accuse(court, gross=False), accuse(court, 2, gross=False)
     court.wait(juries.WIDENING_BLOCKS, idle=True)
-    verdicts = [court.verdict(made, Finding.SLOPPY) for made in (first, second)]
+    verdicts = [court.verdict(made, Finding.UNCOMPUTABLE) for made in (first, second)]
     assert all(verdict.final for verdict in verdicts)
     assert court.commit(*verdicts) == [("suspended", 1)]
 
 
 def test_a_small_gap_can_be_charged_exactly_when_a_tile_could_take_the_input(court):
-    decide(court, accuse(court, gross=False), Finding.SLOPPY)
+    decide(court, accuse(court, gross=False), Finding.UNCOMPUTABLE)
     while 1 in court.view.benched:
         refused(court, "has been punished", court.accusation(0, court.input(1)[0], gross=False))
         court.wait(1)
-    assert decide(court, accuse(court, gross=False), Finding.SLOPPY) == [("suspended", 1)]
+    assert decide(court, accuse(court, gross=False), Finding.UNCOMPUTABLE) == [("suspended", 1)]
 
 
 def test_a_suspension_pardons_no_gross_lie(court):
     lie = court.input(1, effort=1)[0]
-    decide(court, accuse(court, gross=False), Finding.SLOPPY)
+    decide(court, accuse(court, gross=False), Finding.UNCOMPUTABLE)
     court.commit(accusation := court.accusation(2, lie))
     assert decide(court, accusation, Finding.GUILTY) == [("banned", 1)]
 
@@ -369,7 +369,7 @@ def test_one_step_cannot_be_vetoed_without_end(court):
     assert results == [True] * cases.MAX_VETOES + [False]
 
 
-@pytest.mark.parametrize("finding", [Finding.INNOCENT, Finding.SLOPPY, None])
+@pytest.mark.parametrize("finding", [Finding.INNOCENT, Finding.UNCOMPUTABLE, None])
 def test_a_veto_that_comes_to_nothing_ends_vetoes_for_a_while(court, finding):
     accusation = accuse(court)
     court.wait(cases.OVERDUE_BLOCKS) if finding is None else decide(court, accusation, finding)

@@ -1,7 +1,5 @@
 """Each condition of each checker, met by an attempt to frame an honest peer or to hide a lie."""
 
-from math import inf
-
 import msgspec
 import numpy as np
 import pytest
@@ -9,7 +7,8 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.rules import claims, evidence
+from swarmgrad.protocol.rules.claims import check
 from swarmgrad.protocol.types.blocks import Equivocation, Finding, Phase, encode
 from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import Accusation, Attestation, Charge, Holdings, Input, Vote, read
@@ -106,7 +105,7 @@ def test_an_accusation_holds_nothing_that_its_charge_does_not_need(court):
     (given, _), (tile, _), (_, recipe, _) = court.input(1), court.tile(1), court.claim(1)
     with pytest.raises(Invalid, match="needless recipe"):
         form(court, given, recipe=recipe)
-    with pytest.raises(Invalid, match="no small gaps"):
+    with pytest.raises(Invalid, match="be uncomputable"):
         form(court, tile, Charge.TILE, gross=False)
     with pytest.raises(Invalid, match="no such column"):
         form(court, resigned(court, given, column=court.view.grid.columns))
@@ -164,7 +163,8 @@ def test_a_slice_is_judged_only_by_the_recipe_that_was_signed(court):
             form(court, claim, Charge.SLICE, recipe=odd)
 
 
-def test_exhibits_are_fixed_by_the_accused_and_not_by_the_accuser(court):
+def test_exhibits_are_fixed_by_the_accused_and_not_by_the_accuser(inexact_court):
+    court = inexact_court
     (given, blob), (tile, bundle), (claim, recipe, tiles) = court.input(1), court.tile(1), court.claim(1)
     for accusation, blobs in [
         (Accusation(1, Charge.GRADIENT, given), [blob]),
@@ -172,21 +172,21 @@ def test_exhibits_are_fixed_by_the_accused_and_not_by_the_accuser(court):
         (Accusation(1, Charge.SLICE, claim, recipe=recipe), tiles),
     ]:
         assert evidence.exhibits(court.view, accusation) == [(blob.digest, blob.size) for blob in blobs]
-        assert evidence.measure(court.view, accusation, blobs, court.audited(1)) == 0
+        assert check(claims.Claim(court.view, accusation, blobs, court.audited(1))) is Finding.INNOCENT
 
 
-def tile_gap(court, tile, bundle):
-    return evidence.measure(court.view, Accusation(1, Charge.TILE, tile), [bundle])
+def is_right(court, tile, bundle):
+    return check(claims.Claim(court.view, Accusation(1, Charge.TILE, tile), [bundle])) is Finding.INNOCENT
 
 
 @pytest.mark.parametrize("lie", [{"digest": OTHER}, {"spread": 1.0}, {"norm": 1.0}])
 def test_each_part_of_an_outcome_is_checked(court, lie):
     tile, bundle = court.tile(1)
-    assert tile_gap(court, resigned(court, tile, outcome=replace(read(tile).outcome, **lie)), bundle) == inf
+    assert not is_right(court, resigned(court, tile, outcome=replace(read(tile).outcome, **lie)), bundle)
     claim, recipe, tiles = court.claim(1)
     result = read(claim).result
     false = resigned(court, claim, result=replace(result, outcome=replace(result.outcome, **lie)))
-    assert evidence.measure(court.view, Accusation(1, Charge.SLICE, false, recipe=recipe), tiles) == inf
+    assert not evidence.is_right(court.view, Accusation(1, Charge.SLICE, false, recipe=recipe), tiles)
 
 
 @pytest.mark.parametrize(
@@ -194,24 +194,27 @@ def test_each_part_of_an_outcome_is_checked(court, lie):
     [{"height": 2}, {"step": 2}, {"column": 1}, {"columns": 9}, {"state_hash": OTHER}, {"digest": OTHER}],
 )
 def test_an_owner_answers_for_an_input_that_does_not_belong(court, stray):
-    assert tile_gap(court, *court.tile(1, [court.input(3), court.input(4, **stray)])) == inf
+    assert not is_right(court, *court.tile(1, [court.input(3), court.input(4, **stray)]))
 
 
 def test_an_owner_answers_for_an_input_that_nobody_signed(court):
     signed, blob = court.input(4)
     for false in court.sign(4, read(signed), by=1), replace(signed, body=b"junk"), court.sign(4, vote()):
-        assert tile_gap(court, *court.tile(1, [court.input(3), (false, blob)])) == inf
+        assert not is_right(court, *court.tile(1, [court.input(3), (false, blob)]))
 
 
 def test_an_owner_is_not_blamed_for_a_liar_s_input(court):
     lie = court.input(4, -1000 * court.gradient(4))
-    assert tile_gap(court, *court.tile(1, [court.input(3), lie])) == 0
+    assert is_right(court, *court.tile(1, [court.input(3), lie]))
 
 
-def test_a_gradient_is_judged_against_its_signer_s_batch(court):
+@pytest.mark.parametrize("exact", [True, False])
+def test_a_gradient_is_judged_against_its_signer_s_batch(court, inexact_court, exact):
+    court = court if exact else inexact_court
+    expected = court.input(1)[1].digest if exact else court.audited(1)
+
     def finding(signed, blob):
-        gap = evidence.measure(court.view, Accusation(1, Charge.GRADIENT, signed), [blob], court.audited(1))
-        return evidence.finding_for(gap, court.view.run.calibration)
+        return check(claims.Claim(court.view, Accusation(1, Charge.GRADIENT, signed), [blob], expected))
 
     assert finding(*court.input(1)) is Finding.INNOCENT
     for lie in -court.gradient(1), court.gradient(2), court.gradient(1) + np.float32(0.01):
@@ -220,7 +223,11 @@ def test_a_gradient_is_judged_against_its_signer_s_batch(court):
     assert finding(court.input(1, digest=rerolled.digest)[0], rerolled) is Finding.GUILTY
 
 
-def test_a_gap_on_a_threshold_gets_the_milder_finding(court):
-    calibration = replace(court.view.run.calibration, suspend_gap=0.01, ban_gap=0.1)
-    findings = [evidence.finding_for(gap, calibration) for gap in (0.01, 0.011, 0.1, 0.11)]
-    assert findings == [Finding.INNOCENT, Finding.SLOPPY, Finding.SLOPPY, Finding.GUILTY]
+def test_an_exact_input_is_wrong_if_one_bit_is(court):
+    signed, blob = court.input(1)
+    assert evidence.exhibits(court.view, Accusation(1, Charge.GRADIENT, signed)) == []
+    for place in range(0, blob.size, 7):
+        data = bytearray(blob.data)
+        data[place] ^= 1
+        lie = Accusation(1, Charge.GRADIENT, court.input(1, digest=Blob.of(bytes(data)).digest)[0])
+        assert check(claims.Claim(court.view, lie, expected=blob.digest)) is Finding.GUILTY

@@ -53,7 +53,10 @@ def run(arguments: Namespace) -> None:
     )
     say(f"Founded {founded.name!r} ({home.run_blob().digest.hex()[:12]}) in {home.path}.")
     say(f"It trains {measured.trainable:,} parameters for {founded.steps:,} steps.")
-    say(f"Audits suspend above a gap of {measured.suspend_gap:.1g}, and ban above {measured.ban_gap:.1g}.")
+    if measured.exact:
+        say("Its gradients are exact, so an audit finds a lie of any size.")
+    else:
+        say(f"Its gradients are not exact, so audits allow each block to be {measured.suspend_gap:.1%} off.")
     memory, disk = capacity.memory_needed(founded), capacity.history_needed(founded)
     say(f"A peer needs {capacity.amount(memory)} of memory beside libraries, frozen weights and activations.")
     say(f"It needs {capacity.amount(disk)} of disk beside the data.")

@@ -3,14 +3,16 @@
 from argparse import ArgumentParser, Namespace
 from collections.abc import Iterable
 from itertools import groupby
-from math import isfinite
 
 from swarmgrad.cli.options import add_folder
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.retrial import Ban
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.migration.procedure import check_old_ledger
+from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.terminal import say
+
+_FINDINGS = {Finding.INNOCENT: "right", Finding.UNCOMPUTABLE: "undefined", Finding.GUILTY: "wrong"}
 
 
 def configure(parser: ArgumentParser) -> None:
@@ -42,11 +44,10 @@ def run(arguments: Namespace) -> None:
 def _grounds(ban: Ban) -> str:
     if ban.obstacle:
         return f"not recomputed, so resting on the jury's certificate alone ({ban.obstacle})"
-    if ban.gap is None:
+    if ban.finding is None:
         return "checked both signatures"
-    if ban.disputed_input and isfinite(ban.gap):
-        return f"recomputed the disputed gradient, whose gap is {ban.gap:.2g}"
-    return f"recomputed the disputed work, which is {'wrong' if ban.gap else 'right'}"
+    subject = "gradient" if ban.disputed_input else "work"
+    return f"recomputed the disputed {subject}, which is {_FINDINGS[ban.finding]}"
 
 
 def _ranges(numbers: Iterable[int]) -> str:

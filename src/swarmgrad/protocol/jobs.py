@@ -4,16 +4,14 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import ClassVar, Generic, TypeVar
 
-import numpy as np
-from numpy.typing import NDArray
-
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.rules.claims import Claim, Expected, Failure
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.blocks import Commit, Outcome, Record, Signed, Work
+from swarmgrad.protocol.types.blocks import Commit, Finding, Outcome, Record, Signed, Work
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Accusation, Certified, Input, Recipe
+from swarmgrad.protocol.types.statements import Certified, Recipe
 
 R = TypeVar("R")
 CHUNK_BYTES = 4 << 20
@@ -44,7 +42,7 @@ class Contribution:
 
 
 @dataclass(frozen=True)
-class Contribute(Job[Contribution | None]):
+class Contribute(Job[Contribution | Failure | None]):
     """Compute my gradient and cut it into inputs. None if the model has moved on."""
 
     queue = Queue.MODEL
@@ -54,10 +52,10 @@ class Contribute(Job[Contribution | None]):
 
 
 @dataclass(frozen=True)
-class Recompute(Job[NDArray[np.float32] | None]):
-    """Compute another peer's gradient, and keep one column of it, or else all as the rows of a matrix.
+class Recompute(Job[dict[int, Expected] | None]):
+    """Compute another peer's gradient, and say what its input to one column, or to each, should be.
 
-    None if I do not hold the parameters that it started from, or they no longer match their hash.
+    None if memory ran out, or the parameters that it started from are gone or no longer match their hash.
     """
 
     queue = Queue.MODEL
@@ -68,25 +66,28 @@ class Recompute(Job[NDArray[np.float32] | None]):
 
 
 @dataclass(frozen=True)
-class Wobble(Job[float | None]):
-    """How far tiny nudges move an input's `gradient`, relative to its length. None as for `Recompute`."""
+class Unsteady:
+    """This machine has given two results for one computation."""
 
-    queue = Queue.MODEL
-    deferrable = True
-    spec: GradientSpec
-    given: Input
-    gradient: NDArray[np.float32]
-    enough: float
+    reason: str
 
 
 @dataclass(frozen=True)
-class Reproduce(Job[Blob | None]):
-    """Make an input of mine again, for a jury to which nobody shows it. None as for `Recompute`."""
+class Check(Job[Finding | Unsteady]):
+    """`claims.check`. A tile or a slice that fails it is computed again at once."""
+
+    queue = Queue.MATH
+    claim: Claim
+
+
+@dataclass(frozen=True)
+class Confirm(Job[Finding | Unsteady | None]):
+    """Compute the gradient behind an input that has failed `Check` again. None as for `Recompute`."""
 
     queue = Queue.MODEL
     deferrable = True
     spec: GradientSpec
-    given: Input
+    claim: Claim
 
 
 @dataclass(frozen=True)
@@ -120,17 +121,6 @@ class ClipSlice(Job[Clipping]):
     view: View
     recipe: Recipe
     tiles: list[Blob]
-
-
-@dataclass(frozen=True)
-class Measure(Job[float]):
-    """`evidence.measure`."""
-
-    queue = Queue.MATH
-    view: View
-    accusation: Accusation
-    blobs: list[Blob]
-    gradient: NDArray[np.float32] | None = None
 
 
 @dataclass(frozen=True)

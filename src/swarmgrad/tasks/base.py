@@ -39,8 +39,6 @@ class Task(ABC):
     """True promises the same gradient bytes on every machine. Audits then allow no difference."""
     portable_initial: bool = False
     """True promises the same bytes from `initial` on every machine, so that nobody need store them."""
-    has_kinks: bool = False
-    """True says that rounding can make a gradient jump, where that is too rare for calibration to find."""
 
     @abstractmethod
     def initial(self) -> Vector:

@@ -7,7 +7,7 @@ import numpy as np
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
-from swarmgrad.protocol.disputes.weighing import WOBBLE_MARGIN
+from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN, WOBBLE_MARGIN
 from swarmgrad.protocol.types.run import FULL_EFFORT, Calibration
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.sketch import (
@@ -15,12 +15,13 @@ from swarmgrad.tasks.sketch import (
     Summary,
     length,
     relative_distance,
+    signed_chunks,
     sketch,
     summarize,
     vector_digest,
 )
-from swarmgrad.tasks.thresholds import EXACT, measure_thresholds, wobble
 from swarmgrad.tasks.twin import Twin
+from swarmgrad.tasks.wobble import nudged, typical
 
 BATCHES = 4
 BATCHES_FOR_FEW_FLOATS = 32
@@ -33,12 +34,18 @@ REPEAT_TOLERANCE = 1e-5
 TWIN_TOLERANCE = 0.05
 """Between machines, a kink can move a gradient this far."""
 REFERENCE_FLOATS = 512
+LEAST_TOLERANCE, MOST_TOLERANCE = 1e-3, 1e-2
+TOLERANCE_MARGIN = 20
+"""The tolerance is this many times the difference that calibration has seen between two processors."""
+MOST_WOBBLE = 0.2
+"""Audits allow for a gradient's wobble, so one that wobbles more than this would hide any lie."""
+CONTROL_BATCHES = 3
 
 
 def calibrate(
     task: Task, seed: int, *, initial: Vector | None = None, twin: Twin | None = None
 ) -> Calibration:
-    """Measure the first radius and the audit thresholds, or refuse a task that auditors could not repeat.
+    """Measure the first radius and the audits' tolerance, or refuse a task that auditors could not repeat.
 
     `initial` saves a call of `task.initial()`. `twin` repeats one gradient as another machine would, which
     exposes randomness in the factory and rounding errors that no test within one process can.
@@ -61,11 +68,8 @@ def calibrate(
     seen = _check_repeats(task, initial, _batch(seed, 0), gradients[0], twin)
 
     radius = _radius([gradient.sketch for gradient in gradients])
-    thresholds = EXACT
-    if not task.bit_reproducible:
-        thresholds = measure_thresholds(
-            lambda at: _gradient(task, at, _batch(seed, 0)).sketch, initial, trainable, seen, task.has_kinks
-        )
+    tolerance = 0.0 if task.bit_reproducible else _tolerance(task, initial, trainable, _batch(seed, 0), seen)
+    probes = gradients[0], _gradient(task, _weathered(initial, trainable), _batch(seed, 0))
     return Calibration(
         floats=len(initial),
         trainable=trainable,
@@ -73,33 +77,64 @@ def calibrate(
         radius=radius,
         radius_floor=radius * RADIUS_FLOOR,
         radius_cap=radius * RADIUS_CAP,
-        suspend_gap=thresholds.suspend_gap,
-        ban_gap=thresholds.ban_gap,
-        reference=_reference(gradients[0]),
-        kinked=thresholds.kinked,
+        suspend_gap=tolerance,
+        references=tuple(map(_reference, probes)),
     )
 
 
 def self_test(task: Task, initial_parameters: Vector, calibration: Calibration, seed: int) -> None:
     """Refuse to take part from a machine whose honest gradients would fail an audit."""
     remedy = "use the founder's library versions, and the cpu device if another one fails"
-    own = _reference(_gradient(task, initial_parameters, _batch(seed, 0)))
-    if own == calibration.reference:
-        return
-    if task.bit_reproducible or len(own) != len(calibration.reference):
-        raise UserError(f"this machine does not reproduce the run's reference gradient: {remedy}")
-    difference, allowed = _distance(own, calibration.reference), calibration.suspend_gap
-    if calibration.kinked and difference > allowed:
+    trainable, batch = calibration.trainable, _batch(seed, 0)
+    for weathered, reference in enumerate(calibration.references):
+        point = _weathered(initial_parameters, trainable) if weathered else initial_parameters
+        own = _reference(_gradient(task, point, batch))
+        if own == reference:
+            continue
+        if calibration.exact or len(own) != len(reference):
+            raise UserError(f"this machine does not reproduce the run's reference gradient: {remedy}")
+        difference, allowed = _distance(own, reference), calibration.suspend_gap
+        if difference > allowed:
+            others = (_reference(_gradient(task, near, batch)) for near in nudged(point, trainable))
+            allowed += WOBBLE_MARGIN * max(_distance(other, own) for other in others)
+        if not difference <= allowed:
+            raise UserError(
+                f"this machine's gradient is {difference:.1e} off the run's reference, and audits allow "
+                f"{allowed:.1e}: {remedy}"
+            )
 
-        def moved_by(point: Vector) -> float:
-            return _distance(_reference(_gradient(task, point, _batch(seed, 0))), own)
 
-        allowed += WOBBLE_MARGIN * wobble(moved_by, initial_parameters, calibration.trainable)
-    if not difference <= allowed:
-        raise UserError(
-            f"this machine's gradient is {difference:.1e} off the run's reference, and audits allow "
-            f"{allowed:.1e}: {remedy}"
-        )
+def proven_batches(seed: int) -> list[bytes]:
+    """The seeds of batches that had a finite gradient when the run with this seed was founded."""
+    return [_batch(seed, number) for number in range(CONTROL_BATCHES)]
+
+
+def _weathered(initial: Vector, trainable: int) -> Vector:
+    """Parameters like those of a model in training, and the same bytes on every machine.
+
+    A layer that starts at or near zero hides the layers behind it, so here none is small. No sign changes.
+    """
+    point = initial.copy()
+    weights = point[:trainable]
+    least = np.float32(2.0 ** round(math.log2(typical(weights) / 8)))
+    for span, signs in signed_chunks("weathered", trainable):
+        moved = weights[span] * (1 + signs / np.float32(16))
+        weights[span] = np.copysign(np.maximum(np.abs(moved), least), np.where(moved == 0, signs, moved))
+    return point
+
+
+def _tolerance(task: Task, initial: Vector, trainable: int, batch: bytes, seen: float) -> float:
+    """`seen` is how far another processor's gradient was from this one's."""
+    tolerance = min(max(LEAST_TOLERANCE, TOLERANCE_MARGIN * seen), MOST_TOLERANCE)
+    own = _gradient(task, initial, batch)
+    wobble = max(_gradient(task, near, batch).difference(own) for near in nudged(initial, trainable))
+    if not wobble <= MOST_WOBBLE:
+        cause = f"a change of the parameters' last digits moves its gradient by {wobble:.0%}"
+    elif ACCUSER_MARGIN * seen > tolerance + WOBBLE_MARGIN * wobble:
+        cause = f"another processor's gradient is {seen:.1%} off"
+    else:
+        return tolerance
+    raise UserError(f"audits could not tell a lie from rounding in this task, because {cause}")
 
 
 def _batch(seed: int, number: int) -> bytes:
@@ -107,6 +142,8 @@ def _batch(seed: int, number: int) -> bytes:
 
 
 def _reference(gradient: Summary) -> bytes:
+    if not np.isfinite(gradient.sketch).all():
+        return b""  # Machines differ in the bytes of a NaN.
     return gradient.digest or gradient.sketch.reshape(-1, REFERENCE_FLOATS).sum(0).astype("<f4").tobytes()
 
 

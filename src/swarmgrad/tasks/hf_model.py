@@ -122,8 +122,6 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         first_data_shard = self._first_tensor_shard + _shard_count(sum(self._manifest.tensor_bytes.values()))
         corpus = Corpus(setup.shards[first_data_shard:], setup.machine.shard, options.context + 1)
         super().__init__(setup, self._pretrained, corpus, options.batch)
-        # Rounding can send a token to another expert.
-        self.has_kinks = any("expert" in name or "moe" in name for name, _ in self._model.named_modules())
 
     def logits(self, model: PreTrainedModel, tokens: Tensor) -> Tensor:
         scores: Tensor = forward(model, tokens).logits

@@ -14,7 +14,6 @@ from msgspec import structs
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
-from swarmgrad.protocol.types.run import Calibration
 from swarmgrad.tasks.base import Task, Vector
 
 GAIN = 2
@@ -26,18 +25,11 @@ def outer_optimizer(plain: OptimizerSpec) -> OptimizerSpec:
     return structs.replace(plain, name="sgd", momentum=0.7, weight_decay=0.0)
 
 
-def require_smooth(calibration: Calibration) -> None:
-    """Each step would magnify the jump that a kink made in the one before, until an honest peer is blamed."""
-    if calibration.kinked:
-        raise UserError("local steps cannot be audited in a model with kinks, like ReLU: remove local_steps")
-
-
 class LocalSteps(Task):
     def __init__(self, inner: Task, count: int, rate: float) -> None:
         if inner.buffer_floats:
             raise UserError("local steps do not suit a model with running statistics: remove local_steps")
         self._inner, self._count, self._rate = inner, count, rate
-        self.has_kinks = inner.has_kinks
 
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
         point, path, squares = parameters.copy(), np.zeros_like(parameters), np.zeros_like(parameters)

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from dataclasses import replace
-from math import inf
 from typing import Any
 
 import numpy as np
@@ -16,6 +15,7 @@ from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.peer import Memory, Peer
 from swarmgrad.protocol.rules import cases
+from swarmgrad.protocol.rules.claims import Claim
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.step.planner import Planner
@@ -131,14 +131,12 @@ class HostileEngine(Engine):
         attack = self.peer.attack
         if attack is None:
             return super().perform(job)
-        if (
-            attack.covers
-            and isinstance(job, jobs.Measure)
-            and (gap := _partisan_gap(job, attack)) is not None
-        ):
-            return gap
+        if attack.covers and isinstance(job, jobs.Check | jobs.Confirm):
+            finding = _partisan_finding(job.claim, attack)
+            if finding is not None:
+                return finding
         result = super().perform(job)
-        if isinstance(job, jobs.Contribute) and result:
+        if isinstance(job, jobs.Contribute) and isinstance(result, jobs.Contribution):
             inputs = [Blob.of(data) for data in attack.inputs([b.data for b in result.inputs], job.view)]
             if self._bent or [blob.digest for blob in inputs] != [blob.digest for blob in result.inputs]:
                 attack.lied = True
@@ -148,12 +146,12 @@ class HostileEngine(Engine):
         return reported
 
 
-def _partisan_gap(job: jobs.Measure, attack: Attack) -> float | None:
+def _partisan_finding(claim: Claim, attack: Attack) -> Finding | None:
     """Allies are innocent, and whoever they have brought to trial is guilty."""
-    if job.accusation.statement.signer in attack.allies:
-        return 0.0
-    theirs = (case for case in job.view.state.cases.values() if case.accuser in attack.allies)
-    return inf if any(cases.accusation_of(case) == job.accusation for case in theirs) else None
+    if claim.accusation.statement.signer in attack.allies:
+        return Finding.INNOCENT
+    theirs = (case for case in claim.view.state.cases.values() if case.accuser in attack.allies)
+    return Finding.GUILTY if any(cases.accusation_of(case) == claim.accusation for case in theirs) else None
 
 
 class Workshop:

@@ -226,7 +226,7 @@ class Simulation:
         host.working[job.queue] = request
         seconds = host.profile.disk_seconds if job.queue is jobs.Queue.DISK else 0.001
         cached = isinstance(job, jobs.Contribute) and host.engine and host.engine.prepared(job)
-        if isinstance(job, jobs.Contribute | jobs.Recompute) and not cached:
+        if isinstance(job, jobs.Contribute | jobs.Recompute | jobs.Confirm) and not cached:
             effort = job.effort if isinstance(job, jobs.Contribute) else job.spec.effort
             seconds = host.profile.gradient_seconds * effort / FULL_EFFORT
         self._clock.later(host, seconds * self.random.uniform(0.9, 1.2), self._finish, host, request)

@@ -6,34 +6,33 @@ from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import cached_property, singledispatchmethod
 from itertools import islice
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import checkpoints
+from swarmgrad.node.compute.calculator import Calculator, NoGradient
 from swarmgrad.node.compute.history import PROMISES, SNAPSHOT, History, commits
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.compute.versions import Version, Versions
 from swarmgrad.node.storage.store import Store
-from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import jobs
-from swarmgrad.protocol.rules import cases, evidence, gradients, ledger
+from swarmgrad.protocol.rules import cases, claims, evidence, gradients, ledger
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Work, encode
+from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Finding, Work, encode
 from swarmgrad.protocol.types.messages import MAX_COMMITS
 from swarmgrad.protocol.types.run import Run
-from swarmgrad.protocol.types.statements import tile_seed
+from swarmgrad.protocol.types.statements import Charge, tile_seed
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.calibrate import self_test
-from swarmgrad.tasks.sketch import relative_distance
-from swarmgrad.tasks.thresholds import wobble
 
 SNAPSHOT_BLOCKS = 32
+R = TypeVar("R")
 
 
 class Engine:
@@ -50,6 +49,7 @@ class Engine:
         self._load_task, self._files = load_task, files
         self.history = History(store, run, lambda: regenerate(self.task, run))
         self._keeper = Keeper(store, run, self.history, disk_bytes)
+        self._calculator = Calculator(run, lambda: self.task, lambda *arguments: self.gradient(*arguments))
         self._versions: Versions | None = None
         self.task_cpu_seconds = 0.0
         self._tested = False
@@ -66,10 +66,13 @@ class Engine:
     @contextmanager
     def _in_task(self) -> Iterator[None]:
         start = time.thread_time()
-        yield
-        self.task_cpu_seconds += time.thread_time() - start
+        try:
+            yield
+        finally:
+            self.task_cpu_seconds += time.thread_time() - start
 
     def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
+        """One call of the task, in its own buffer, which its next call overwrites."""
         with self._in_task():
             return self.task.contribution(parameters, spec.batch_seed, spec.effort)
 
@@ -92,20 +95,23 @@ class Engine:
         return last if same and last and len(last.inputs) == job.view.grid.columns else None
 
     @perform.register
-    def _contribute(self, job: jobs.Contribute) -> jobs.Contribution | None:
+    def _contribute(self, job: jobs.Contribute) -> jobs.Contribution | claims.Failure | None:
         if (version := self._origin(job)) is None:
             return None
         if ready := self.prepared(job):
             return replace(ready, seconds=0)
         spec, start = _spec_of(job, version), time.monotonic()
-        gradient = self.own_gradient(job.view, spec, version.parameters)
+        try:
+            gradient = self.own_gradient(job.view, spec, version.parameters)
+        except NoGradient as error:
+            return error.failure
         seconds = time.monotonic() - start
         inputs = job.view.codec().encode(gradient, spec.rounding_key)
         self._last = jobs.Contribution(spec, [Blob.of(data) for data in inputs], seconds)
         return self._last
 
     def own_gradient(self, view: View, spec: GradientSpec, parameters: Vector) -> Vector:
-        return self.gradient(parameters, spec)
+        return self._calculator.gradient(parameters, spec)
 
     @perform.register
     def _pin(self, job: jobs.Pin) -> None:
@@ -113,48 +119,29 @@ class Engine:
             self._versions.pin(job.step - 1)
 
     @perform.register
-    def _recompute(self, job: jobs.Recompute) -> Vector | None:
-        gradient = self._gradient_of(job.spec)
-        if gradient is None:
-            return None
-        codec = Codec(len(gradient), job.columns, self.run.precision)
-        return codec.take_all(gradient) if job.column is None else codec.take(job.column, gradient)
+    def _recompute(self, job: jobs.Recompute) -> dict[int, claims.Expected] | None:
+        expect = self._calculator.expect
+        return self._at_origin(job.spec, lambda at: expect(at, job.spec, job.columns, job.column))
 
     @perform.register
-    def _reproduce(self, job: jobs.Reproduce) -> Blob | None:
-        given = job.given
-        gradient = self._gradient_of(job.spec)
-        if gradient is None:
-            return None
-        codec = Codec(len(gradient), given.columns, self.run.precision)
-        return Blob.of(codec.encode(gradient, job.spec.rounding_key)[given.column])
+    def _check(self, job: jobs.Check) -> Finding | jobs.Unsteady:
+        finding, charge = claims.check(job.claim), job.claim.accusation.charge
+        if finding is Finding.INNOCENT or charge is Charge.GRADIENT or claims.check(job.claim) is finding:
+            return finding
+        return jobs.Unsteady(f"two computations of one {charge.name.lower()} differed")
 
     @perform.register
-    def _wobble(self, job: jobs.Wobble) -> float | None:
-        given, calibration = job.given, self.run.calibration
-        parameters = self._parameters_before(job.spec)
-        if parameters is None:
-            return None
-        codec = Codec(calibration.floats, given.columns, self.run.precision)
+    def _confirm(self, job: jobs.Confirm) -> Finding | jobs.Unsteady | None:
+        return self._at_origin(job.spec, lambda at: self._calculator.confirm(at, job.claim))
 
-        def moved_by(point: Vector) -> float:
-            nudged = codec.take(given.column, self.gradient(point, job.spec))
-            return relative_distance(nudged, job.gradient)
-
-        return wobble(moved_by, parameters, calibration.trainable, job.enough)
-
-    def _parameters_before(self, spec: GradientSpec) -> Vector | None:
+    def _at_origin(self, spec: GradientSpec, work: Callable[[Vector], R]) -> R | None:
+        """Do some work on the parameters that a gradient started from, if I hold them."""
         version = self._versions.recall(spec.step - 1) if self._versions else None
-        return version.parameters if version and version.state_hash == spec.state_hash else None
-
-    def _gradient_of(self, spec: GradientSpec) -> Vector | None:
-        """In the task's own buffer, which its next call overwrites."""
-        parameters = self._parameters_before(spec)
-        if parameters is None:
+        if version is None or version.state_hash != spec.state_hash:
             return None
-        gradient = self.gradient(parameters, spec)
+        result = work(version.parameters)
         # Memory that has gone bad since its hash was taken would make every honest peer look guilty.
-        return gradient if _hash_of(parameters) == spec.state_hash else None
+        return result if _hash_of(version.parameters) == spec.state_hash else None
 
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
@@ -172,10 +159,6 @@ class Engine:
         clipped = evidence.cook(job.view, job.recipe, job.tiles)
         outcome = evidence.outcome_of(clipped)
         return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [])
-
-    @perform.register
-    def _measure(self, job: jobs.Measure) -> float:
-        return evidence.measure(job.view, job.accusation, job.blobs, job.gradient)
 
     @perform.register
     def _preview(self, job: jobs.Preview) -> None:

@@ -2,10 +2,13 @@
 
 from dataclasses import dataclass, replace
 
-from swarmgrad.errors import UserError
+from swarmgrad.errors import UserError, describe
+from swarmgrad.node.compute.calculator import Calculator
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.rules import cases, evidence, gradients
+from swarmgrad.protocol.jobs import Unsteady
+from swarmgrad.protocol.rules import cases, claims, evidence, gradients
+from swarmgrad.protocol.rules.claims import Claim
 from swarmgrad.protocol.rules.state import News, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding, require
@@ -19,8 +22,8 @@ class Ban:
     height: int
     state: State
     """As the jury knew it, before that block."""
-    gap: float | None = None
-    """How wrong the disputed work is, if this machine measured it."""
+    finding: Finding | None = None
+    """This machine's own, if it has computed the disputed work."""
     obstacle: str = ""
     """Why it could not, in which case the ban rests on the jury's certificate."""
 
@@ -38,11 +41,11 @@ class Ban:
 
 
 def retry(ban: Ban, reader: Reader, view: View, model: Model | None) -> None:
-    """Fill in the gap or the obstacle. `model` is at `ban.needs_step`, if that step is held.
+    """Fill in the finding or the obstacle. `model` is at `ban.needs_step`, if that step is held.
 
     A ban without a case is for two signed versions of a message, which its block holds and proves.
     """
-    case, run = ban.news.case, reader.run
+    case = ban.news.case
     if case is None:
         return
     view = replace(view, state=ban.state)
@@ -52,24 +55,42 @@ def retry(ban: Ban, reader: Reader, view: View, model: Model | None) -> None:
     if len(blobs) < len(wanted):
         ban.obstacle = "this peer does not hold the exhibits"
         return
-    gradient = None
-    if given:
-        if model is None or model.state_hash() != given.state_hash:
-            ban.obstacle = f"this peer does not hold the parameters from before step {given.step}"
-            return
+    claim = Claim(view, accusation, blobs)
+    if given is None:
+        ban.finding = claims.check(claim)
+    elif model is None or model.state_hash() != given.state_hash:
+        ban.obstacle = f"this peer does not hold the parameters from before step {given.step}"
+        return
+    else:
         try:
-            if first := reader.history.checkpoint(run.start):
-                self_test(reader.task, first.parameters, run.calibration, run.seed)
-            spec = gradients.signed(view, accusation.statement)
-            whole = reader.task.contribution(model.parameters, spec.batch_seed, spec.effort)
-            gradient = view.codec(given.columns).take(given.column, whole)
+            ban.finding = _judge_gradient(claim, given, reader, model)
         except UserError as error:
             ban.obstacle = str(error)
             return
-    ban.gap = evidence.measure(view, accusation, blobs, gradient)
-    # Machines differ, so only the opposite finding refutes a jury. Exact arithmetic has no other.
     opposite = Finding.GUILTY if ban.news.reason == "false accusation" else Finding.INNOCENT
     require(
-        evidence.finding_for(ban.gap, run.calibration) is not opposite,
+        ban.finding is not opposite,
         f"the evidence does not support the ban of peer {ban.news.peer} in block {ban.height}",
     )
+
+
+def _judge_gradient(claim: Claim, given: Input, reader: Reader, model: Model) -> Finding:
+    """As a juror does. Raises `UserError` if this machine cannot be trusted to."""
+    run, task = reader.run, reader.task
+    if first := reader.history.checkpoint(run.start):
+        self_test(task, first.parameters, run.calibration, run.seed)
+    calculator = Calculator(
+        run, lambda: task, lambda at, spec: task.contribution(at, spec.batch_seed, spec.effort)
+    )
+    spec = gradients.signed(claim.view, claim.accusation.statement)
+    result = None
+    if results := calculator.expect(model.parameters, spec, given.columns, given.column):
+        claim = replace(claim, expected=results[given.column])
+        if claims.check(claim) is Finding.INNOCENT:
+            return Finding.INNOCENT
+        result = calculator.confirm(model.parameters, claim)
+    if result is None:
+        raise UserError(describe(MemoryError()))
+    if isinstance(result, Unsteady):
+        raise UserError(result.reason)
+    return result

@@ -62,19 +62,19 @@ def _accusation(store: Store, verdict: Verdict, height: int) -> Signed:
     raise Invalid(f"the verdict at height {height} has no accusation: run `swarmgrad verify`")
 
 
-def _sentences(store: Store, view: View, block: Block, verdict: Verdict) -> Iterator[Ban]:
+def _sentences(store: Store, view: View, block: Block, verdict: Verdict) -> Iterator[tuple[Ban, bool]]:
     signed = _accusation(store, verdict, block.height)
     accusation = read_as(signed, Accusation)
     reason = cases.grounds_for_ban(accusation.charge, verdict.finding, gross=accusation.gross)
     if not reason:
         return
-    if verdict.finding is Finding.GUILTY:
+    if verdict.finding is not Finding.INNOCENT:
         statements = [item for item in (accusation.statement, accusation.attestation) if item]
         culprits = [item.signer for item in statements]
     else:
         statements, culprits = [signed, accusation.statement], [signed.signer]
     for peer in culprits:
-        yield Ban(
+        ban = Ban(
             peer=peer,
             height=block.height,
             step=block.step,
@@ -86,20 +86,23 @@ def _sentences(store: Store, view: View, block: Block, verdict: Verdict) -> Iter
             exhibits=[digest.hex() for digest, _ in evidence.exhibits(view, accusation)],
             signers=list(bitmap.unpack(verdict.certificate.signers)),
         )
+        yield ban, cases.proves_intent(view.run, accusation.charge, verdict.finding)
 
 
-def _bans_in(store: Store, view: View, block: Block) -> Iterator[Ban]:
+def _bans_in(store: Store, view: View, block: Block) -> Iterator[tuple[Ban, bool]]:
+    """Each offence, and whether one is enough for a ban."""
     for entry in block.entries:
         if isinstance(entry, Verdict) and entry.final:
             yield from _sentences(store, view, block, entry)
         elif isinstance(entry, Equivocation):
-            yield Ban(
+            ban = Ban(
                 peer=entry.first.signer,
                 height=block.height,
                 step=block.step,
                 reason=cases.EQUIVOCATION,
                 statements=[quote(entry.first), quote(entry.second)],
             )
+            yield ban, True
 
 
 class BanFinder:
@@ -111,12 +114,16 @@ class BanFinder:
 
     def refresh(self, store: Store, view: View) -> None:
         state = view.state
-        while self._read < state.height and not state.banned <= self.found.keys():
+        unexplained = state.banned - self.found.keys()
+        while self._read < state.height and unexplained:
             records = store.records(self._read + 1, min(PAGE, state.height - self._read))
             for record in records:
                 # An entry's tag is stored as text, and looking for it costs far less than decoding.
                 if any(tag in record for tag in _TAGS):
-                    for ban in _bans_in(store, view, _block(record)):
-                        self.found.setdefault(ban.peer, ban)
+                    for ban, at_once in _bans_in(store, view, _block(record)):
+                        # An offence that bans only when it is repeated gives way to any later one.
+                        if ban.peer in unexplained:
+                            self.found[ban.peer] = ban
+                            unexplained -= {ban.peer} if at_once else set()
             self._read += len(records) or state.height
         self._read = state.height

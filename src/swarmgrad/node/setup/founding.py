@@ -21,7 +21,6 @@ from swarmgrad.protocol.types.run import FORMAT, Member, Origin, Rules, Run, Tas
 from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.extras import loaded_versions
-from swarmgrad.tasks.local_steps import require_smooth
 from swarmgrad.tasks.registry import least_floats, load_task
 from swarmgrad.tasks.table import with_table
 from swarmgrad.tasks.twin import Twin
@@ -73,8 +72,6 @@ def found(
     spec = with_table(spec, task, shards)
     twin = None if spec.name == "synthetic" else Twin(spec, shards)
     calibration = calibrate(task, charter.seed, initial=initial, twin=twin)
-    if spec.local_steps > 1:
-        require_smooth(calibration)
     if spec.shards:
         # Until others have fetched them these are the only copies, and the run can never take other ones.
         sync_directory(shards, (shards / shard.hex() for shard in spec.shards))

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.numeric.codec import Floats
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.disputes.exhibits import Exhibits
 from swarmgrad.protocol.disputes.juror import Juror, recomputation
@@ -14,6 +13,7 @@ from swarmgrad.protocol.disputes.weighing import weigh
 from swarmgrad.protocol.jobs import SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import cases, evidence, ledger
+from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN, Claim, Expected
 from swarmgrad.protocol.types.blocks import Finding, Signed
 from swarmgrad.protocol.types.statements import Accusation, Charge, Tile, read_as
 
@@ -32,7 +32,7 @@ class Court:
         accusation: Accusation,
         blobs: list[Blob],
         if_innocent: Callable[[], None] | None = None,
-        gradient: Floats | None = None,
+        expected: Expected | None = None,
     ) -> None:
         """Check a would-be accusation, and make it only if I could not be wrong about it."""
         ctx = self._ctx
@@ -44,11 +44,14 @@ class Court:
                 # Jurors will come for the exhibits, and a case without them counts against me.
                 for blob in blobs:
                     ctx.hold(blob, ctx.view.height + 2)
-                ctx.forever.run(SaveBlobs("evidence", ctx.view.height, blobs), lambda _: self.file(made))
+                if blobs:
+                    ctx.forever.run(SaveBlobs("evidence", ctx.view.height, blobs), lambda _: self.file(made))
+                else:
+                    self.file(made)
             elif if_innocent:
                 if_innocent()
 
-        weigh(ctx.forever, ctx.view, accusation, blobs, gradient, found, evidence.ACCUSER_MARGIN)
+        weigh(ctx, ctx.forever, Claim(ctx.view, accusation, blobs, expected, ACCUSER_MARGIN), found)
 
     def file(self, accusation: Accusation) -> None:
         self.carry(self._ctx.sign(accusation))
@@ -96,9 +99,11 @@ class Court:
                 part = evidence.split(bundle.data, len(tile.inputs))[suspect]
                 accusation = Accusation(tile.height, Charge.GRADIENT, tile.inputs[suspect])
 
-                def recomputed(gradient: Floats | None) -> None:
-                    if gradient is not None:
-                        self.examine(accusation, [Blob.of(part)], gradient=gradient)
+                blobs = [Blob.of(part)] if evidence.exhibits(ctx.view, accusation) else []
+
+                def recomputed(results: dict[int, Expected] | None) -> None:
+                    if results:
+                        self.examine(accusation, blobs, expected=results[tile.column])
 
                 ctx.forever.run(recomputation(ctx.view, accusation), recomputed)
 

@@ -38,7 +38,7 @@ class Exhibits:
         """Either a holder or a juror may be unable to take calls, and jurors pass exhibits on."""
         state, me, peers = self._ctx.view.state, self._ctx.me, set[PeerId]()
         for case in state.cases.values():
-            jurors = juries.called(case)
+            jurors = juries.called(case) if evidence.has_exhibits(self._ctx.view, case.charge) else ()
             for holder in _parties(case)[: 1 + juries.is_hung(state, case)]:
                 hidden = not state.members[holder].address
                 if me == holder:
@@ -127,4 +127,7 @@ class Exhibits:
             else:
                 self._fetcher.get_all(wanted, scope, fetched, sources or _parties(case))
 
-        scope.run(ReadBlobs([digest for digest, _ in wanted]), looked)
+        if wanted:
+            scope.run(ReadBlobs([digest for digest, _ in wanted]), looked)
+        else:
+            scope.after(0, partial(then, []))

@@ -2,15 +2,16 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from math import ceil
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.numeric.codec import Floats
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.disputes.exhibits import Exhibits
 from swarmgrad.protocol.disputes.weighing import weigh
-from swarmgrad.protocol.jobs import Pin, Recompute, Reproduce, SaveBlobs
+from swarmgrad.protocol.jobs import Pin, Recompute
 from swarmgrad.protocol.rules import cases, gradients, juries
+from swarmgrad.protocol.rules.claims import Claim, Expected
 from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding
@@ -29,9 +30,7 @@ class _Trial:
     accusation: Accusation
     scope: Scope
     blobs: list[Blob] | None = None
-    shown: bool = False
-    """I have had the exhibits, or have tried to make them again."""
-    gradient: Floats | None = None
+    expected: Expected | None = None
     attempted: int = -1
     """The number of juries that had been drawn when I last began to recompute."""
     ballots: dict[Finding, Ballot] = field(default_factory=dict)
@@ -76,28 +75,19 @@ class Juror:
         self._may_work = False
         for key in list(self._trials):
             case = state.cases.get(key)
-            if case is None or not (ctx.me in juries.judges(case) or self._must_defend(case)):
+            if case is None or ctx.me not in juries.judges(case):
                 self._trials.pop(key).scope.close()
         for key, case in state.cases.items():
-            if key not in self._trials and (ctx.me in juries.called(case) or self._must_defend(case)):
+            if key not in self._trials and ctx.me in juries.called(case):
                 self._open(key, case)
-            if (trial := self._trials.get(key)) is None:
-                continue
-            trial.case = case
-            if Finding.GUILTY in trial.ballots and len(case.panels) > 1 and not case.gross:
-                # A liar can put its gap on the threshold, where machines agree only on the lesser finding.
-                self._cast(trial, Finding.SLOPPY)
-
-    def _must_defend(self, case: Case) -> bool:
-        """My accuser may be hiding the exhibit, to escape its ban. I can make my own input again."""
-        mine = case.charge is Charge.GRADIENT and case.accused[0] == self._ctx.me
-        return mine and juries.is_hung(self._ctx.view.state, case)
+            if trial := self._trials.get(key):
+                trial.case = case
 
     def _open(self, key: bytes, case: Case) -> None:
         trial = self._trials[key] = _Trial(key, case, cases.accusation_of(case), self._ctx.forever.child())
 
         def obtained(blobs: list[Blob]) -> None:
-            trial.blobs, trial.shown = blobs, True
+            trial.blobs = blobs
             self._weigh(trial)
             self.work()
 
@@ -105,14 +95,11 @@ class Juror:
             self._ctx.forever.run(Pin(case.step))
         self._exhibits.collect(case, trial.scope, obtained)
 
-    def _needs_defence(self, trial: _Trial) -> bool:
-        return self._must_defend(trial.case) and not trial.shown
-
     def _is_due(self, trial: _Trial) -> bool:
         """Only a case that benches the accused is begun without its exhibit, and only until it hangs."""
         case, ctx = trial.case, self._ctx
         # A recomputation can mean a replay, so one that fails is repeated only with the next jury.
-        untried = trial.gradient is None and trial.attempted < len(case.panels)
+        untried = trial.expected is None and trial.attempted < len(case.panels)
         promising = (case.benches or case.upheld) and not juries.is_hung(ctx.view.state, case)
         ready = trial.blobs is not None or promising
         return case.charge is Charge.GRADIENT and untried and ready and ctx.me in juries.judges(case)
@@ -120,24 +107,24 @@ class Juror:
     def _next(self) -> _Trial | None:
         if self.busy:
             return None
-        due = [trial for trial in self._trials.values() if self._needs_defence(trial) or self._is_due(trial)]
+        due = [trial for trial in self._trials.values() if self._is_due(trial)]
         # An examiner is one of three, and a juror one of thirty.
         return min(due, key=lambda trial: (not self._is_urgent(trial), bool(trial.case.panels)), default=None)
 
     def _is_urgent(self, trial: _Trial) -> bool:
         return bool(trial.case.panels) and juries.is_urgent(self._ctx.view.state, trial.case)
 
-    def plan(self, *, pressed: bool, auditing: bool) -> bool:
+    def plan(self, *, one_gradient_fits: bool, auditing: bool) -> bool:
         """Call as a height begins. Returns whether I give up my gradient, other than for `auditing`.
 
-        A `pressed` peer has time for one gradient in a step, and an `auditing` one has spent it.
+        Where only `one_gradient_fits` in a step, an `auditing` peer has spent it.
         """
         view, trial = self._ctx.view, self._next()
         # After a veto my own gradient is ready, so there is time for another.
-        if not pressed or view.state.vetoes or len(view.grid.voters) < MIN_ROTA_VOTERS:
+        if not one_gradient_fits or view.state.vetoes or len(view.grid.voters) < MIN_ROTA_VOTERS:
             self._may_work = True
             # If I gave it up before the veto, it would now come too late.
-            return pressed and view.redoing and self._skipped == view.state.step
+            return one_gradient_fits and view.redoing and self._skipped == view.state.step
         on_rota = trial is not None and (
             self._overdue or (view.height + self._ctx.me) % _rota_blocks(view) == 0
         )
@@ -158,36 +145,28 @@ class Juror:
         scope = self._working = trial.scope.child()
         self._may_work = False
 
-        def recomputed(gradient: Floats | None) -> None:
+        def recomputed(results: dict[int, Expected] | None) -> None:
             scope.close()
-            trial.gradient = gradient
+            trial.expected = next(iter(results.values())) if results else None
             self._weigh(trial)
             self.work()
 
-        def reproduced(blob: Blob | None) -> None:
-            scope.close()
-            if blob and blob.digest == read_as(trial.accusation.statement, Input).digest:
-                self._ctx.forever.run(SaveBlobs("evidence", trial.case.opened, [blob]))
-
-        if self._needs_defence(trial):
-            trial.shown = True
-            signed = trial.accusation.statement
-            scope.run(Reproduce(gradients.signed(self._ctx.view, signed), read_as(signed, Input)), reproduced)
-        else:
-            trial.attempted = len(trial.case.panels)
-            scope.run(recomputation(self._ctx.view, trial.accusation), recomputed)
+        trial.attempted = len(trial.case.panels)
+        scope.run(recomputation(self._ctx.view, trial.accusation), recomputed)
 
     def _weigh(self, trial: _Trial) -> None:
-        view, accusation, blobs, gradient = self._ctx.view, trial.accusation, trial.blobs, trial.gradient
-        if blobs is None or (accusation.charge is Charge.GRADIENT and gradient is None):
+        view, accusation, blobs, expected = self._ctx.view, trial.accusation, trial.blobs, trial.expected
+        if blobs is None or (accusation.charge is Charge.GRADIENT and expected is None):
             return
-        trial.blobs = trial.gradient = None
+        trial.blobs = trial.expected = None
         if accusation.charge is Charge.WITHHOLDING:
             self._cast(trial, Finding.INNOCENT)
             self._on_answer(accusation, blobs[0])
         else:
             trial.attempted = cases.TERMS  # No later jury needs me to recompute it.
-            weigh(trial.scope, view, accusation, blobs, gradient, lambda found: self._cast(trial, found))
+            weigh(
+                self._ctx, trial.scope, Claim(view, accusation, blobs, expected), partial(self._cast, trial)
+            )
 
     def _cast(self, trial: _Trial, finding: Finding) -> None:
         ctx = self._ctx

@@ -1,43 +1,31 @@
-"""From an accusation's exhibits to a finding, for an auditor and a juror alike."""
+"""From a claim to a finding, for an auditor and a juror alike."""
 
 from collections.abc import Callable
 
-from swarmgrad.crypto.hashing import Blob
-from swarmgrad.numeric.codec import Floats
-from swarmgrad.protocol.context import Scope
-from swarmgrad.protocol.jobs import Measure, Wobble
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.jobs import Check, Confirm, Unsteady
 from swarmgrad.protocol.rules import gradients
-from swarmgrad.protocol.rules.evidence import finding_for
-from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.rules.claims import Claim
 from swarmgrad.protocol.types.blocks import Finding
-from swarmgrad.protocol.types.statements import Accusation, Input, read_as
-
-WOBBLE_MARGIN = 1.5
+from swarmgrad.protocol.types.statements import Charge
 
 
-def weigh(
-    scope: Scope,
-    view: View,
-    accusation: Accusation,
-    blobs: list[Blob],
-    gradient: Floats | None,
-    then: Callable[[Finding], None],
-    margin: float = 1,
-) -> None:
-    """The gap must be `margin` times a threshold. There is no finding if I no longer hold the parameters."""
-    calibration, signed = view.run.calibration, accusation.statement
+def weigh(ctx: Context, scope: Scope, claim: Claim, then: Callable[[Finding], None]) -> None:
+    """Work is found wrong only if two computations agree on that.
 
-    def measured(gap: float) -> None:
-        finding = finding_for(gap / margin, calibration)
-        if finding is not Finding.SLOPPY or not calibration.kinked or gradient is None:
-            return then(finding)
-        excuse = (gap / margin - calibration.suspend_gap) / WOBBLE_MARGIN
+    There is no finding if they do not, or if I no longer hold the parameters.
+    """
 
-        def wobbled(wobble: float | None) -> None:
-            if wobble is not None:
-                then(Finding.INNOCENT if wobble >= excuse else Finding.SLOPPY)
+    def confirmed(result: Finding | Unsteady | None) -> None:
+        if isinstance(result, Unsteady):
+            ctx.note("unsteady", reason=result.reason)
+        elif result is not None:
+            then(result)
 
-        spec = gradients.signed(view, signed)
-        return scope.run(Wobble(spec, read_as(signed, Input), gradient, excuse), wobbled)
+    def checked(result: Finding | Unsteady) -> None:
+        if result is Finding.INNOCENT or claim.accusation.charge is not Charge.GRADIENT:
+            confirmed(result)
+        else:
+            scope.run(Confirm(gradients.signed(claim.view, claim.accusation.statement), claim), confirmed)
 
-    scope.run(Measure(view, accusation, blobs, gradient), measured)
+    scope.run(Check(claim), checked)

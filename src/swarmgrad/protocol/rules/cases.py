@@ -11,7 +11,7 @@ from swarmgrad.protocol.rules.state import Case, News, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Equivocation, Finding, Signed, Verdict, require
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import PeerId, Run
 from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Recipe, Tile, read_as
 
 LIMITATION_BLOCKS = 32
@@ -28,6 +28,11 @@ WARY_BLOCKS = 64
 WATCH_BLOCKS = 8192
 """A cheat rarely comes alone, so peers audit more for this long after one is found."""
 MAX_VETOES = 6
+BANNING_OFFENCE = 3
+"""An offence that an honest machine could commit costs a suspension, until it is the peer's third.
+
+An honest peer stops computing gradients for good at its second, and so never comes to that.
+"""
 
 EQUIVOCATION = "two versions of one message"
 _NAMES = {Charge.GRADIENT: "wrong gradient", Charge.TILE: "wrong tile", Charge.SLICE: "wrong slice"}
@@ -47,7 +52,8 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     _check_recent(state, subject, CHALLENGE_BLOCKS - 1 if challenge else LIMITATION_BLOCKS)
     require(target != accuser and target not in state.banned, "nobody to accuse")
     require(not challenge or target not in state.suspended("owner"), "this owner is suspended already")
-    require(accusation.gross or not _punished(state, target, subject), "this statement has been punished")
+    grave = accusation.gross and proves_intent(view.run, accusation.charge, Finding.GUILTY)
+    require(grave or not _punished(state, target, subject.height), "this statement has been punished")
     view.check_signed(signed)
     accused = evidence.check_form(view, accusation)
 
@@ -84,8 +90,8 @@ def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> N
         require(subject.step > 0 and 0 <= state.step + 1 - subject.step <= reach, "a step from another time")
 
 
-def _punished(state: State, peer: PeerId, subject: Input | Tile | Recipe) -> bool:
-    return subject.height <= state.judged.get(peer, 0)
+def _punished(state: State, peer: PeerId, height: int) -> bool:
+    return height <= state.judged.get(peer, 0)
 
 
 def justifies_veto(view: View, news: Iterable[News]) -> bool:
@@ -117,12 +123,19 @@ def equivocate(view: View, state: State, proof: Equivocation) -> list[News]:
 
 
 def grounds_for_ban(charge: Charge, finding: Finding, *, gross: bool) -> str:
-    """Why a verdict bans the accused if guilty, and otherwise the accuser. Empty if it bans nobody."""
+    """The accuser's offence if the finding is innocent, and otherwise the accused's. Empty for none."""
     if charge is Charge.WITHHOLDING:
         return ""
     if finding is Finding.GUILTY:
         return _NAMES[charge]
-    return "false accusation" if finding is Finding.INNOCENT and gross else ""
+    if finding is Finding.UNCOMPUTABLE:
+        return "a gradient for a batch that has none"
+    return "false accusation" if gross else ""
+
+
+def proves_intent(run: Run, charge: Charge, finding: Finding) -> bool:
+    """Whether no sound machine could have done what a jury has found, so that one offence is a ban."""
+    return charge is not Charge.GRADIENT or (run.calibration.exact and finding is not Finding.UNCOMPUTABLE)
 
 
 def rule(view: View, state: State, verdict: Verdict) -> list[News]:
@@ -145,36 +158,49 @@ def rule(view: View, state: State, verdict: Verdict) -> list[News]:
     if verdict.finding is not Finding.INNOCENT:
         state.juror_debt -= case.sitting
     grounds = grounds_for_ban(case.charge, verdict.finding, gross=case.gross)
-    if verdict.finding is Finding.GUILTY:
-        if case.charge is not Charge.SLICE:
-            # An old lie counts for less, or a line of trials would keep everybody auditing while it drains.
-            since = min(state.height, evidence.subject_of(accusation_of(case)).height + OVERDUE_BLOCKS)
-            state.alert_until = max(state.alert_until, since + ALERT_BLOCKS)
-            if not view.watching:
-                # A sham may have been meant to cover these lies. Once in a watch, vetoes get another chance.
-                state.wary_until = min(state.wary_until, view.state.height)
-            state.watch_until = state.height + WATCH_BLOCKS
-        return [news for peer in case.accused for news in _ban(state, peer, grounds, case)]
-    _doubt(state, case)
-    if verdict.finding is Finding.SLOPPY:
-        # Without a price for overstating, a pair of allies could veto every step with one imprecise input.
-        return _suspend_contributor(state, case) + (
-            _discredit(state, case, "it overstated") if case.gross else []
-        )
+    accusation, finding = accusation_of(case), verdict.finding
+    dated = evidence.subject_of(accusation).height
+    news: list[News] = []
+    if finding is not Finding.GUILTY:
+        _doubt(state, case)
+    elif case.charge is not Charge.SLICE:
+        # An old lie counts for less, or a line of trials would keep everybody auditing while it drains.
+        state.alert_until = max(state.alert_until, min(state.height, dated + OVERDUE_BLOCKS) + ALERT_BLOCKS)
+        if not view.watching:
+            # A sham may have been meant to cover these lies. Once in a watch, vetoes get another chance.
+            state.wary_until = min(state.wary_until, view.state.height)
+        state.watch_until = state.height + WATCH_BLOCKS
     if grounds:
-        return _ban(state, case.accuser, grounds, case)
-    # A small gap may be the accuser's own rounding error, so claiming one never risks a ban.
-    return _discredit(state, case, "jurors did not find the gap")
+        culprits, dated = (
+            ((case.accuser,), accusation.height) if finding is Finding.INNOCENT else (case.accused, dated)
+        )
+        for peer in culprits:
+            if proves_intent(view.run, case.charge, finding):
+                news += _ban(state, peer, grounds, case)
+            else:
+                news += _count_offence(state, peer, dated, grounds, case)
+    # Without a price for overstating, a pair of allies could veto every step with one bad batch.
+    lost = finding is Finding.INNOCENT or (finding is Finding.UNCOMPUTABLE and case.gross)
+    if lost and case.accuser not in state.banned:
+        news += _discredit(state, case, "jurors did not find what it charged")
+    return news
 
 
-def _suspend_contributor(state: State, case: Case) -> list[News]:
-    peer = case.accused[0]
-    if _punished(state, peer, evidence.subject_of(accusation_of(case))):
+def offences(state: State, peer: PeerId) -> int:
+    term = state.suspensions.get("contributor", {}).get(peer)
+    return term.count if term else 0
+
+
+def _count_offence(state: State, peer: PeerId, height: int, grounds: str, case: Case) -> list[News]:
+    """`height` dates the offence. All that a peer signed before it could learn of one counts as that one."""
+    if _punished(state, peer, height):
         return []
+    if offences(state, peer) + 1 >= BANNING_OFFENCE:
+        return _ban(state, peer, grounds, case)
     state.suspend(peer, "contributor")
     # No tile takes its inputs until then. Trying them would let two allies keep a jury at work for nothing.
     state.judged[peer] = state.suspensions["contributor"][peer].until
-    return [News("suspended", peer, "contributor: its gradient was imprecise", case)]
+    return [News("suspended", peer, f"contributor: {grounds}", case)]
 
 
 def _discredit(state: State, case: Case, reason: str) -> list[News]:
@@ -198,13 +224,13 @@ def _expire(state: State, case: Case) -> list[News]:
     return [News("suspended", case.accused[0], "owner: it did not answer a challenge", case)]
 
 
-def _is_settled(state: State, case: Case) -> bool:
+def _is_settled(run: Run, state: State, case: Case) -> bool:
     """Another case has brought all that this one asks for."""
     peer = case.accused[0]
-    lesser = not case.gross and peer in state.judged
-    return peer in state.banned or (
-        lesser and _punished(state, peer, evidence.subject_of(accusation_of(case)))
-    )
+    grave = case.gross and proves_intent(run, case.charge, Finding.GUILTY)
+    if peer in state.banned or grave or peer not in state.judged:
+        return peer in state.banned
+    return _punished(state, peer, evidence.subject_of(accusation_of(case)).height)
 
 
 def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[News]:
@@ -217,7 +243,7 @@ def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[News]:
     state.idle_blocks = state.idle_blocks + 1 if idle else 0
     voters = sorted(view.grid.voters - state.banned) if state.cases else []
     for key, case in list(state.cases.items()):
-        if _is_settled(state, case):
+        if _is_settled(view.run, state, case):
             del state.cases[key]
         elif case.panels and not redraw:
             aged = replace(case, age=case.age + 1)

@@ -1,19 +1,14 @@
-"""Pure checkers for accusations. Auditors, jurors and `swarmgrad verify` all call the same ones."""
+"""The form of an accusation, the exhibits that it needs, and the arithmetic of tiles and slices."""
 
 from collections.abc import Sequence
-from math import inf, sqrt
-
-import numpy as np
-from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Clipped
-from swarmgrad.protocol.rules import gradients
 from swarmgrad.protocol.rules.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.blocks import Equivocation, Finding, Outcome, Signed, require
-from swarmgrad.protocol.types.run import Calibration, PeerId
+from swarmgrad.protocol.types.blocks import Equivocation, Outcome, Signed, require
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     Accusation,
     Attestation,
@@ -27,10 +22,6 @@ from swarmgrad.protocol.types.statements import (
     tile_seed,
 )
 
-GAP_FLOOR = 0.003
-"""A gradient shorter than this share of the first radius is judged as if it were that long."""
-ACCUSER_MARGIN = 3
-"""An honest peer accuses only on a gap this many times wider than a jury needs."""
 MAX_INPUT_BYTES = 160
 """No encoding of an `Input` is longer. A tile with a longer one could outgrow the block that accuses it."""
 
@@ -71,7 +62,7 @@ def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
     """The cheap checks, which bound what a trial can cost. Returns the accused."""
     subject, signed = subject_of(accusation), accusation.statement
     require(subject.column < subject.columns, "no such column")
-    require(accusation.gross or accusation.charge is Charge.GRADIENT, "exact arithmetic has no small gaps")
+    require(accusation.gross or accusation.charge is Charge.GRADIENT, "only a gradient can be uncomputable")
     require(accusation.recipe is None or accusation.charge is Charge.SLICE, "a needless recipe")
     if isinstance(subject, Tile):
         require(accusation.suspect < len(subject.inputs) <= 3 * subject.columns + 3, "an impossible tile")
@@ -91,8 +82,15 @@ def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
     return signed.signer, accusation.attestation.signer
 
 
+def has_exhibits(view: View, charge: Charge) -> bool:
+    """An exact gradient needs none: the digest that its peer has signed is right or wrong by itself."""
+    return charge is not Charge.GRADIENT or not view.run.calibration.exact
+
+
 def exhibits(view: View, accusation: Accusation) -> list[tuple[bytes, int]]:
     """The digest and size of each blob that a juror needs."""
+    if not has_exhibits(view, accusation.charge):
+        return []
     subject = subject_of(accusation)
     codec = view.codec(subject.columns)
     if isinstance(subject, Input):
@@ -137,27 +135,10 @@ def cook(view: View, recipe: Recipe, tiles: Sequence[Blob]) -> Clipped:
     )
 
 
-def measure(
-    view: View, accusation: Accusation, blobs: Sequence[Blob], gradient: NDArray[np.float32] | None = None
-) -> float:
-    """How wrong the accused is: 0 or infinity for exact arithmetic, and the gap for a gradient.
-
-    `blobs` are the exhibits. For a gradient, `gradient` is that column of the checker's recomputation.
-    """
+def is_right(view: View, accusation: Accusation, blobs: Sequence[Blob]) -> bool:
+    """Whether a tile or a slice is what its exhibits give, bit for bit."""
     subject = subject_of(accusation)
     if isinstance(subject, Tile):
-        return 0.0 if _tile_is_right(view, subject, blobs[0]) else inf
-    if isinstance(subject, Recipe):
-        claimed = read_as(accusation.statement, Claim).result.outcome
-        return 0.0 if outcome_of(cook(view, subject, blobs)) == claimed else inf
-    if gradient is None:
-        raise ValueError("a gradient can only be checked against a recomputation")
-    floor = GAP_FLOOR * view.run.calibration.radius / sqrt(subject.columns)
-    seed = gradients.signed(view, accusation.statement).rounding_key
-    return view.codec(subject.columns).gap(subject.column, gradient, blobs[0].data, seed, floor)
-
-
-def finding_for(gap: float, calibration: Calibration) -> Finding:
-    if gap > calibration.ban_gap:
-        return Finding.GUILTY
-    return Finding.SLOPPY if gap > calibration.suspend_gap else Finding.INNOCENT
+        return _tile_is_right(view, subject, blobs[0])
+    claimed = read_as(accusation.statement, Claim).result.outcome
+    return outcome_of(cook(view, _recipe(accusation), blobs)) == claimed

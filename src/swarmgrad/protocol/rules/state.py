@@ -54,7 +54,7 @@ class Case(Struct, frozen=True):
 
     @property
     def upheld(self) -> bool:
-        return self.hearing in (Finding.SLOPPY, Finding.GUILTY)
+        return self.hearing in (Finding.UNCOMPUTABLE, Finding.GUILTY)
 
 
 class Suspension(Struct, frozen=True):
@@ -121,7 +121,7 @@ class State(Struct, kw_only=True):
     suspensions: dict[Role, dict[PeerId, Suspension]] = {}
     cases: dict[bytes, Case] = {}
     judged: dict[PeerId, int] = {}
-    """For each peer, the height up to which small gaps in its inputs can cost it nothing more."""
+    """For each peer, the height up to which offences short of a ban can cost it nothing more."""
     juror_debt: int = 0
     """Jurors called beyond the allowance. Those who find against the accused are taken off again."""
     alert_until: int = 0

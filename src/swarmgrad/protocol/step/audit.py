@@ -5,13 +5,13 @@ from functools import partial
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.numeric.codec import Floats
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.context import Scope
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.jobs import Recompute
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import evidence, gradients
+from swarmgrad.protocol.rules.claims import Expected
 from swarmgrad.protocol.step.column import HeldTile
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import PeerId
@@ -44,20 +44,19 @@ class Audit:
         self.found: list[HeldTile] = []
         """The tiles of my own column in which I have found the target."""
         self._attempt: Scope | None = None
-        self._gradient: dict[int, Floats] | None = None
+        self._gradient: dict[int, Expected] | None = None
         """By column."""
         self._awaited: list[int] = []
         """The columns whose inputs I have asked for and not yet received."""
         self._ended = False
-        self._inputs: list[tuple[int, Signed, Blob]] = []
-        """Received and not yet compared, each with its column."""
+        self._inputs: list[tuple[int, Signed, list[Blob]]] = []
+        """Not yet compared, each with its column and its exhibits."""
         self._withheld: dict[bytes, Accusation] = {}
         """The challenge to make for each blob that I have asked for, should it never come."""
 
     def recompute(self) -> None:
-        def recomputed(gradient: Floats | None) -> None:
-            if gradient is not None:
-                self._gradient = dict(enumerate(gradient)) if self.wide else {stage.column: gradient}
+        def recomputed(gradient: dict[int, Expected] | None) -> None:
+            self._gradient = gradient
             self._compare()
 
         stage = self._stage
@@ -93,9 +92,9 @@ class Audit:
         def second_audit() -> None:
             demand(tile.bundle, len(tile.inputs), partial(self._court.reaudit, held.signed, attestation))
 
-        def compare(blob: Blob) -> None:
+        def compare(*blobs: Blob) -> None:
             self._awaited.remove(tile.column)
-            self._inputs.append((tile.column, tile.inputs[index], blob))
+            self._inputs.append((tile.column, tile.inputs[index], list(blobs)))
             self.recompute()
             self._compare()
             if thorough:
@@ -111,22 +110,23 @@ class Audit:
             return second_audit() if thorough else None
         self.recompute()
         self._awaited.append(tile.column)
+        if not evidence.has_exhibits(stage.view, Charge.GRADIENT):
+            return compare()
         return demand(given.digest, 1, compare)
 
     def _compare(self) -> None:
         while self._gradient is not None and self._inputs:
-            column, signed, blob = self._inputs.pop()
+            column, signed, blobs = self._inputs.pop()
             self._court.examine(
                 Accusation(self._stage.height, Charge.GRADIENT, signed),
-                [blob],
+                blobs,
                 self._passed if column == self._stage.column else None,
                 self._gradient[column],
             )
             if not (self.wide or self._inputs):
                 self._attempt = self._gradient = None
         if self._ended and self._gradient:
-            # Copies, since a view would keep the whole gradient in memory.
-            self._gradient = {column: self._gradient[column].copy() for column in self._awaited}
+            self._gradient = {column: self._gradient[column] for column in self._awaited}
 
     def end(self) -> None:
         """No more tiles will turn up, so keep only the columns whose inputs are still to come."""

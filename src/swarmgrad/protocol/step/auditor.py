@@ -63,14 +63,6 @@ class Auditor:
     def may_overrun(self) -> bool:
         return self.plan.may_overrun
 
-    @property
-    def replaces_gradient(self) -> bool:
-        return self.plan.replaces_gradient
-
-    @property
-    def pressed(self) -> bool:
-        return self.plan.one_gradient_fits
-
     def review(self) -> None:
         """Call at the start, and whenever tiles arrive or the round changes."""
         if not self.active:
@@ -98,7 +90,7 @@ class Auditor:
         reachable = stage.grid.row_members[stage.row] if wide and not stage.view.meshed else stage.grid.place
         peers = set(reachable) - stage.view.benched
         unlikely = stage.ctx.down | (
-            stage.view.on_duty | stage.view.quiet if self.replaces_gradient else set()
+            stage.view.on_duty | stage.view.quiet if self.plan.replaces_gradient else set()
         )
         target = self._choose(peers)
         if target is not None and target in unlikely:

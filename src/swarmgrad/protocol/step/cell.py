@@ -51,13 +51,14 @@ class Cell:
 
     def begin(self) -> None:
         stage, contributor, juror = self._stage, self._contributor, self._juror
-        auditing, pressed = self.auditor.replaces_gradient, stage.training and self.auditor.pressed
-        judging = juror.plan(pressed=pressed, auditing=auditing)
+        plan = self.auditor.plan
+        auditing, one_gradient_fits = plan.replaces_gradient, stage.training and plan.one_gradient_fits
+        judging = juror.plan(one_gradient_fits=one_gradient_fits, auditing=auditing)
         if stage.training:
             self.column.write_off()
             contributor.begin(stage, auditing or judging, self._contributed)
         juror.work()
-        self.auditor.judging = pressed and juror.busy and not auditing
+        self.auditor.judging = one_gradient_fits and juror.busy and not auditing
 
     def _contributed(self) -> None:
         self._arm_fallback(self._stage.ctx.step_seconds)

@@ -8,6 +8,7 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.jobs import Contribute, Contribution
 from swarmgrad.protocol.rules import efforts, gradients
+from swarmgrad.protocol.rules.claims import Failure
 from swarmgrad.protocol.rules.debts import is_overdue
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.view import View
@@ -61,8 +62,8 @@ class Contributor:
         ctx, start = self._ctx, self._ctx.now
         seated = ctx.me in after.grid.place and ctx.me not in after.benched
 
-        def computed(result: Contribution | None) -> None:
-            if result and result.seconds:
+        def computed(result: Contribution | Failure | None) -> None:
+            if isinstance(result, Contribution) and result.seconds:
                 ctx.pace.record("gradient", (ctx.now - start) / result.spec.effort)
                 self._prepared = {after.state.step + 1: result.seconds}
 
@@ -90,7 +91,18 @@ class Contributor:
         overdue = [column for column, (spec, _) in debts.items() if is_overdue(spec.step, stage.step)]
         self._send(stage, {column: debts.pop(column) for column in overdue})
 
-        def computed(result: Contribution | None) -> None:
+        def skip(failure: Failure) -> None:
+            """I sign nothing and get no other batch, so to feign this gains no more than silence does."""
+            ctx.note("skipped", step=stage.step, reason=failure.reason)
+            if stage.scope.open:
+                stage.post([self._owner(stage, column) for column in fresh], Abstain(stage.height))
+                self._send(stage, debts)
+                self._misses -= 1
+                then()
+
+        def computed(result: Contribution | Failure | None) -> None:
+            if isinstance(result, Failure):
+                return skip(result)
             if result and result.seconds:
                 ctx.pace.record("gradient", stage.elapsed / result.spec.effort)
             ahead = self._prepared.pop(stage.step, 0)
@@ -102,6 +114,7 @@ class Contributor:
                 self._sent |= {(spec, column): blob for column, (spec, blob) in slices.items()}
                 self._send(stage, debts | slices)
                 then()
+            return None
 
         return stage.scope.run(Contribute(view, ctx.me, view.effort(ctx.me)), computed, even_if_closed=True)
 

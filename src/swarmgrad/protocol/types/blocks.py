@@ -113,7 +113,8 @@ class Work(Record, frozen=True):
 
 class Finding(IntEnum):
     INNOCENT = 0
-    SLOPPY = 1
+    UNCOMPUTABLE = 1
+    """The accused has signed a gradient for a batch that raises an error, or whose gradient is not finite."""
     GUILTY = 2
 
 

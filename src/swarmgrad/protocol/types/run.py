@@ -66,11 +66,14 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     radius_floor: float
     radius_cap: float
     suspend_gap: float
-    ban_gap: float
-    reference: bytes = b""
-    """A sample of one gradient, against which a newcomer tests its machine."""
-    kinked: bool = False
-    """Rounding can make a gradient jump, so a lesser gap counts only beyond that gradient's wobble."""
+    """How far each block of an input may be from a juror's own, relative to its length. 0 if exact."""
+    references: tuple[bytes, ...] = ()
+    """Samples of one batch's gradient at two points, against which a newcomer tests its machine."""
+
+    @property
+    def exact(self) -> bool:
+        """Every machine computes the same bytes for a gradient, so audits compare digests."""
+        return self.suspend_gap == 0
 
 
 class Rules(Struct, frozen=True, forbid_unknown_fields=True):

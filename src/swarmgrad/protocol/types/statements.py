@@ -200,7 +200,7 @@ class Accusation(Statement, frozen=True):
     charge: Charge
     statement: Signed
     gross: bool = True
-    """I claim a gap that is wide enough for a ban, and stake my own membership on it."""
+    """I have found the work wrong, and stake my membership on that. Otherwise its batch failed for me."""
     attestation: Signed | None = None
     recipe: Recipe | None = None
     suspect: Count = 0

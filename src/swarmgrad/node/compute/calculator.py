@@ -1,0 +1,154 @@
+"""Asks the task for gradients, and never takes one failure or one odd result at its word."""
+
+import errno
+import gc
+import math
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.errors import DiskError, UserError, describe
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.protocol.jobs import Unsteady
+from swarmgrad.protocol.rules import claims, gradients
+from swarmgrad.protocol.rules.claims import Claim, Expected, Failure
+from swarmgrad.protocol.rules.gradients import GradientSpec
+from swarmgrad.protocol.types.blocks import Finding
+from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.statements import Input, read_as
+from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.tasks.calibrate import proven_batches
+from swarmgrad.tasks.sketch import relative_distance
+from swarmgrad.tasks.wobble import nudged
+
+MEMORY_WAITS = (0.0, 0.5, 2.0)
+"""Seconds before each further attempt at a gradient for which there was no memory."""
+NOT_FINITE = "the gradient is not finite"
+WIDEST_JUMP = 0.5
+"""As a share of a slice. No kink has moved a gradient by a fifth of this, so wider gaps get no nudges."""
+
+
+class Diverged(UserError):
+    """No batch has a finite gradient at the run's present parameters."""
+
+
+class NoGradient(Exception):
+    def __init__(self, failure: Failure) -> None:
+        self.failure = failure
+
+
+class Calculator:
+    def __init__(
+        self, run: Run, task: Callable[[], Task], compute: Callable[[Vector, GradientSpec], Vector]
+    ) -> None:
+        """`compute` calls the task once."""
+        self._run, self._task, self._compute = run, task, compute
+
+    def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
+        """A finite gradient, in the task's own buffer. Raises `NoGradient` if this batch has none."""
+        compute = partial(self._compute, parameters, spec)
+        result = _attempt(compute)
+        if isinstance(result, Failure) and not result.for_memory:
+            result = _attempt(compute)
+        if not isinstance(result, Failure):
+            return result
+        if not result.for_memory:
+            self._blame_batch(parameters, spec, result)
+        raise NoGradient(result)
+
+    def _blame_batch(self, parameters: Vector, spec: GradientSpec, failure: Failure) -> None:
+        """If the batches that worked for the founder fail too, the machine or the model is at fault."""
+        for seed in proven_batches(self._run.seed):
+            control = _attempt(partial(self._task().gradient, parameters, seed, 1.0))
+            if not isinstance(control, Failure) or control.for_memory:
+                return
+        if failure.reason == NOT_FINITE:
+            raise Diverged(
+                f"the model has diverged: no gradient is finite at step {spec.step}. "
+                "Found a run with a lower learning rate"
+            )
+        raise UserError(f"every batch fails on this machine at step {spec.step} ({failure.reason})")
+
+    def expect(
+        self, parameters: Vector, spec: GradientSpec, columns: int, column: int | None
+    ) -> dict[int, Expected] | None:
+        """What the inputs for one column, or for all, should be. None if there was no memory to find out."""
+        wanted = range(columns) if column is None else [column]
+        try:
+            gradient = self.gradient(parameters, spec)
+        except NoGradient as error:
+            return None if error.failure.for_memory else dict.fromkeys(wanted, error.failure)
+        codec = Codec(len(gradient), columns, self._run.precision)
+        if not self._run.calibration.exact:
+            return {index: codec.take(index, gradient) for index in wanted}
+        inputs = codec.encode(gradient, spec.rounding_key)
+        return {index: digest(inputs[index]) for index in wanted}
+
+    def confirm(self, parameters: Vector, claim: Claim) -> Finding | Unsteady | None:
+        """Compute a gradient again whose input has failed `claims.check`, before anybody acts on that."""
+        signed, first = claim.accusation.statement, claim.expected
+        spec, given = gradients.signed(claim.view, signed), read_as(signed, Input)
+        if (results := self.expect(parameters, spec, given.columns, given.column)) is None:
+            return None
+        if not self._agree(first, results[given.column]):
+            return Unsteady(f"two computations of one gradient of step {spec.step} differed")
+        if isinstance(first, np.ndarray) and claims.slice_gap(claim, first) < claim.margin * WIDEST_JUMP:
+            return self._allow_for_wobble(parameters, claim, spec, first)
+        return claims.check(claim)
+
+    def _agree(self, first: Expected | None, second: Expected) -> bool:
+        if isinstance(first, np.ndarray) and isinstance(second, np.ndarray):
+            return relative_distance(second, first) <= self._run.calibration.suspend_gap
+        return type(first) is type(second) and (isinstance(first, Failure) or first == second)
+
+    def _allow_for_wobble(
+        self, parameters: Vector, claim: Claim, spec: GradientSpec, values: Vector
+    ) -> Finding | None:
+        given, wobble = read_as(claim.accusation.statement, Input), np.zeros_like(values)
+        codec = claim.view.codec(given.columns)
+        for point in nudged(parameters, self._run.calibration.trainable):
+            if isinstance(gradient := _attempt(partial(self._compute, point, spec)), Failure):
+                return None
+            np.maximum(wobble, np.abs(codec.take(given.column, gradient) - values), out=wobble)
+            if claims.check(replace(claim, wobble=wobble)) is Finding.INNOCENT:
+                return Finding.INNOCENT
+        return Finding.GUILTY
+
+
+def _attempt(compute: Callable[[], Vector]) -> Vector | Failure:
+    """Memory may come free, so its lack alone is waited out."""
+    result = _once(compute)
+    for seconds in MEMORY_WAITS:
+        if not (isinstance(result, Failure) and result.for_memory):
+            break
+        gc.collect()
+        time.sleep(seconds)
+        result = _once(compute)
+    return result
+
+
+def _once(compute: Callable[[], Vector]) -> Vector | Failure:
+    try:
+        gradient = compute()
+    except (UserError, DiskError):
+        raise
+    except Exception as error:
+        if _is_out_of_memory(error):
+            return Failure(describe(MemoryError()), for_memory=True)
+        return Failure(f"the task raised {type(error).__name__}: {error}")
+    finite = math.isfinite(gradient.min()) and math.isfinite(gradient.max())
+    return gradient if finite else Failure(NOT_FINITE)
+
+
+def _is_out_of_memory(error: Exception) -> bool:
+    """PyTorch has a type of its own for a device's memory, and only a sentence for the host's."""
+    return (
+        isinstance(error, MemoryError)
+        or (isinstance(error, OSError) and error.errno == errno.ENOMEM)
+        or type(error).__name__ == "OutOfMemoryError"
+        or (isinstance(error, RuntimeError) and "DefaultCPUAllocator" in str(error))
+    )

@@ -1,0 +1,36 @@
+"""Tells a lie from what rounding does to the gradient of a task that is not exact.
+
+Rounding moves most of a gradient by a millionth. But where terms cancel it is all that is left, and where a
+model has kinks (ReLU, max-pooling, a choice of experts) it now and then tips an activation over one. Whatever
+rounding can do, a larger nudge of the parameters does too, so an honest difference is no wider than the
+*wobble* of that very gradient under nudges. The constants come from journal/audit-thresholds.md.
+"""
+
+import math
+from collections.abc import Iterator
+from itertools import product
+
+import numpy as np
+
+from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.sketch import signed_chunks
+
+NUDGE = 1e-5
+"""Relative to each parameter, and about a hundred times what rounding does."""
+DIRECTIONS = 3
+"""One direction misses about one in a hundred of the kinks that rounding crosses."""
+
+
+def nudged(parameters: Vector, trainable: int) -> Iterator[Vector]:
+    """Points on both sides of `parameters`, in one buffer that each overwrites."""
+    weights, point = parameters[:trainable], parameters.copy()
+    least = np.float32(typical(weights) / 10)
+    for direction, side in product(range(DIRECTIONS), (NUDGE, -NUDGE)):
+        for span, signs in signed_chunks(f"wobble {direction}", trainable):
+            point[span] = weights[span] + np.float32(side) * signs * (np.abs(weights[span]) + least)
+        yield point
+
+
+def typical(weights: Vector) -> float:
+    """Their root mean square, or 1 if all are zero."""
+    return math.sqrt(np.einsum("i,i", weights, weights, dtype=np.float64) / len(weights)) or 1.0
