@@ -1,6 +1,6 @@
 """How much held-out loss does each precision cost, against the plain mean in fp32 on the same batches?
 
-    python benchmarks/precision.py TEXT --peers 16 --bits 444 334 --seeds 3 --jobs 8
+    python benchmarks/precision.py TEXT --peers 16 --bits 444 344 --seeds 3 --jobs 8
 
 The peers are simulated in one process for each run. They use the real codec, optimizer and `text` task.
 """

@@ -16,7 +16,7 @@ SHOWN = ("downloading", "loaded", "joined", "resumed")
 def scenario(mbit: float) -> str:
     """The first event restarts the founders without a disk budget."""
     return (
-        "[precision]\nslice_bits = 2\n[rules]\ncheckpoint_steps = 8\n"
+        "[precision]\nslice_bits = 3\n[rules]\ncheckpoint_steps = 8\n"
         + table("peer", gradient_seconds=GRADIENT_SECONDS)
         + table("peer", number=PEERS, download_mbit=mbit)
         + table("event", action="restart", numbers=list(range(PEERS)), step=3)

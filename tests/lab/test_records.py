@@ -46,8 +46,8 @@ def test_records_hold_the_true_gradients_and_replay_to_the_same_model():
                 record.view.check_signed(given.signed)
                 spec = gradients.owed(record.view, given.peer, part.column, model.state_hash())
                 gradient = task.gradient(before[spec.step], spec.batch_seed, 1)
-                true = record.codec.take(part.column, gradient)
-                assert np.linalg.norm(given.values - true) < 0.5 * np.linalg.norm(true)
+                true = record.codec.encode(gradient, spec.batch_seed)[part.column]
+                assert np.array_equal(given.values, record.codec.decode("input", part.column, true))
         assert np.array_equal(honest_aggregate(record, []), record.aggregate)
         model.apply(record.codec, [part.packed for part in record.slices], record.radius)
     assert model.state_hash() == simulation.hosts[0].engine.model.state_hash()

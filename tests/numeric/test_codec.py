@@ -47,29 +47,78 @@ def test_a_short_vector_is_still_spread_over_the_columns(columns):
     assert max(codec.take(j, vector).sum() for j in range(columns)) <= 1.1 * 1000 / columns
 
 
-@pytest.mark.parametrize("bits", [1, 3, 8])
-@pytest.mark.parametrize("power", [1, 9], ids=["even", "spiky"])
-def test_rounding_is_unbiased(bits, power):
-    codec, gradient = Codec(512, 1, Precision(input_bits=bits)), normal(512) ** power
+def mixed_scales(floats):
+    return normal(floats) * np.float32(10) ** np.resize(np.float32([4, 0, -3, 0, -6, 1, 0]), floats)
+
+
+def sparse_rows(floats):
+    return normal(floats) * np.resize(np.repeat(np.float32([0, 1, 0, 0, 1e-2]), 12), floats)
+
+
+SHAPES = {
+    "even": normal,
+    "constant": lambda floats: np.ones(floats, np.float32),
+    "heavy tails": lambda floats: normal(floats) / normal(floats, 1),
+    "mixed scales": mixed_scales,
+    "sparse rows": sparse_rows,
+}
+
+
+@pytest.mark.parametrize("bits", [3, 4, 8])
+@pytest.mark.parametrize("shape", SHAPES)
+def test_the_rounding_of_each_value_is_unbiased(bits, shape):
+    codec, gradient = Codec(512, 1, Precision(input_bits=bits)), SHAPES[shape](512)
     errors = np.array(
         [codec.decode("input", 0, item) - gradient for item in pack_all(codec, [gradient] * 900)]
     )
-    chance, last_tick = 1 / 30, 2.0 ** (bits - 13)
-    assert norm(errors.mean(axis=0)) < 1.3 * np.hypot(chance, last_tick) * norm(errors, axis=1).mean()
+    chance, polynomials = errors.std(axis=0) / 30, 2e-4 * abs(gradient)
+    assert (abs(errors.mean(axis=0)) <= 4.5 * chance + polynomials).all()
 
 
-@pytest.mark.parametrize("bits", range(1, 9))
-@pytest.mark.parametrize("shape", ["even", "spiky", "constant"])
-def test_rounding_error_is_that_of_uniform_noise(bits, shape):
-    """The largest of 128 normal values has a mean square of 8.2, and uniform noise a variance of 1/12."""
-    gradient = {
-        "even": normal(20_000),
-        "spiky": normal(20_000) ** 5,
-        "constant": np.ones(20_000, np.float32),
-    }[shape]
-    codec = Codec(20_000, 1, Precision(input_bits=bits))
-    error = codec.decode("input", 0, codec.encode(gradient, b"")[0]) - codec.take(0, gradient)
-    assert (norm(error) / norm(gradient)) ** 2 < 1.1 * 8.2 * (2 / (2**bits - 1)) ** 2 / 12
+@pytest.mark.parametrize(("bits", "variance"), [(3, 0.3), (4, 0.06), (5, 0.013), (6, 0.003), (8, 0.00018)])
+def test_rounding_noise_is_as_documented(bits, variance):
+    codec, gradient = Codec(2**16, 1, Precision(input_bits=bits)), normal(2**16)
+    error = codec.decode("input", 0, codec.encode(gradient, b"")[0]) - gradient
+    assert np.mean((error / gradient) ** 2) < 1.05 * variance
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_at_every_stage_small_values_keep_their_sign_and_about_their_size_and_zeros_stay_zero(shape):
+    codec, gradient = Codec(4096, 1, Precision()), SHAPES[shape](4096)
+    inputs = pack_all(codec, [gradient] * 6)
+    tiles = [codec.tile(0, inputs[row::2], NO_LIMIT, b"%d" % row).data for row in range(2)]
+    final = codec.slice(0, tiles, [3, 3], NO_LIMIT, b"").data
+    small = (gradient != 0) & (abs(gradient) <= np.quantile(abs(gradient[gradient != 0]), 0.1))
+    for stage, packed in ("input", inputs[0]), ("tile", tiles[0]), ("slice", final):
+        values = codec.decode(stage, 0, packed)
+        assert np.array_equal(np.sign(values), np.sign(gradient))
+        assert np.mean((values[small] / gradient[small] - 1) ** 2) < (3 if shape == "mixed scales" else 0.7)
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_carried_errors_do_not_add_up(shape):
+    codec, gradient = Codec(4096, 1, Precision()), SHAPES[shape](4096)
+    inputs = pack_all(codec, [gradient]) * 3
+    exact, sums, carry = codec.decode("input", 0, inputs[0]), np.zeros((2, 4096)), None
+    for step in range(200):
+        carried = codec.tile(0, inputs, NO_LIMIT, b"%d" % step, carry, keep=True)
+        plain, carry = codec.tile(0, inputs, NO_LIMIT, b"%d" % step), carried.residue
+        sums += [codec.decode("tile", 0, tile.data) - exact for tile in (carried, plain)]
+    assert plain.residue is None and not sums[:, gradient == 0].any()
+    with_carry, without = norm(sums[:, gradient != 0] / exact[gradient != 0], axis=1)
+    # Where a group's values lie very far apart, its error is not carried.
+    assert with_carry < {"mixed scales": 1.1, "sparse rows": 0.9}.get(shape, 0.6) * without
+
+
+def test_a_slice_and_its_remainder_make_up_the_sum_whatever_the_divisor():
+    codec = Codec(4096, 1, Precision())
+    tiles, carry = pack_all(codec, [normal(4096), normal(4096, 1)]), None
+    exact = 3 * sum(codec.decode("tile", 0, tile) for tile in tiles)
+    total = np.zeros(4096)
+    for divisor in 6, 4.5, 9:
+        final = codec.slice(0, tiles, [3, 3], NO_LIMIT, b"%f" % divisor, carry, keep=True, divisor=divisor)
+        total, carry = total + divisor * codec.decode("slice", 0, final.data), final.residue
+    assert norm(total + codec.decode("remainder", 0, carry) - 3 * exact) < 0.02 * norm(exact)
 
 
 def test_any_array_of_the_right_shape_is_a_gradient():
@@ -85,26 +134,6 @@ def test_offsets_past_32_bits_do_not_wrap():
     codec = Codec(2**32 + 2**23 - 5, columns, Precision())
     values = codec.decode("input", columns - 1, b"\x77" * codec.size("input"))
     assert values[-128:-5].all() and not values[-5:].any()
-
-
-@pytest.mark.parametrize(
-    ("floats", "bits"), [(1, (3, 3, 4)), (100, (1, 1, 8)), (40_001, (3, 3, 4)), (40_001, (8, 8, 1))]
-)
-@pytest.mark.parametrize("odd_one", [1, 1.15, 30, -1, 0])
-@pytest.mark.parametrize("radius", [1e9, 1290, 1200, 0.5])
-@pytest.mark.parametrize("place", [slice(None), slice(1000, 15_000)], ids=["everywhere", "unsampled"])
-def test_trying_the_mean_first_follows_the_general_rule(monkeypatch, floats, bits, odd_one, radius, place):
-    codec, weights = Codec(floats, 1, Precision(*bits)), range(1, 13)
-    vectors = [3 * normal(floats, 99) + normal(floats, row) for row in weights]
-    vectors[0][place] *= odd_one
-    tiles = [
-        codec.tile(0, codec.encode(vector, b""), 1e9, b"%d" % i).data for i, vector in enumerate(vectors)
-    ]
-    quick = codec.slice(0, tiles, weights, radius, b"")
-    monkeypatch.setattr("swarmgrad.numeric.codec.MANY_TILES", 100)
-    general = codec.slice(0, tiles, weights, radius, b"")
-    assert quick.data == general.data
-    assert (quick.spread, quick.norm) == pytest.approx((general.spread, general.norm), rel=1e-3)
 
 
 def test_values_that_are_not_finite_count_as_zero():
@@ -159,7 +188,7 @@ def test_the_aggregate_stays_within_half_the_radius():
 @settings(deadline=None)
 @given(st.data(), st.integers(1, 600), st.sampled_from([0.0, 1e-30, 1.0, 1e300]))
 def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
-    codec = Codec(floats, 2, Precision(*(data.draw(st.integers(1, 8)) for _ in range(3))))
+    codec = Codec(floats, 2, Precision(*(data.draw(st.integers(3, 8)) for _ in range(3))))
 
     def hostile(stage):
         size = codec.size(stage)
@@ -188,6 +217,7 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
         lambda codec: codec.decode("slice", 0, bytes(codec.size("slice") - 1)),
         lambda codec: codec.aggregate([bytes(codec.size("slice"))], 1.0),
         lambda codec: Codec(100, 2, Precision(input_bits=9)),
+        lambda codec: Codec(100, 2, Precision(tile_bits=2)),
         lambda codec: codec.tile(2, [bytes(codec.size("input"))], 1.0, b""),
         lambda codec: codec.tile(0, [bytes(codec.size("input"))], float("nan"), b""),
         lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [2**64], 1.0, b""),

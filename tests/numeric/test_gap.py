@@ -53,10 +53,10 @@ def test_anything_but_zero_is_far_from_a_zero_gradient():
 
 @pytest.mark.parametrize("inflation", [2, 1000])
 def test_wide_intervals_do_not_hide_a_lie(inflation):
-    """The forger sends the levels of a zero gradient, with steps wide enough to cover the true one."""
+    """The forger sends the true levels, under a top that makes them stand for larger values."""
     bits = Precision().input_bits
-    block = np.dtype([("step", "<u2"), ("levels", "u1", 16 * bits)])
-    forged, wide = (bytearray(CODEC.encode(normal(0) * factor, SEED)[1]) for factor in (0, inflation))
+    block = np.dtype([("step", "<u4"), ("levels", "u1", 16 * bits)])
+    forged, wide = (bytearray(CODEC.encode(normal(0) * factor, SEED)[1]) for factor in (1, inflation))
     steps = np.frombuffer(wide, block, offset=KEY_BYTES)["step"]
     np.frombuffer(forged, block, offset=KEY_BYTES)["step"] = steps
     assert CODEC.gap(1, CODEC.take(1, normal(0)), forged, SEED) > 0.9 * (inflation - 1)

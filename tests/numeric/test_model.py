@@ -1,3 +1,5 @@
+from functools import partial
+
 import numpy as np
 import pytest
 from blake3 import blake3
@@ -83,9 +85,56 @@ def test_buffers_bypass_the_optimizer(trainable):
     model.apply(CODEC, slices(1), RADIUS)
     whole.apply(CODEC, slices(1), RADIUS)
     assert np.array_equal(model.parameters[:trainable], whole.parameters[:trainable])
-    assert np.array_equal(
-        model.parameters[trainable:], (normal(0) - CODEC.aggregate(slices(1), RADIUS))[trainable:]
-    )
+    step = CODEC.aggregate(slices(1), RADIUS)
+    held = (step / normal(0) >= 1) & (step / normal(0) <= 64)
+    expected = np.where(held, normal(0) / 16, normal(0) - step)
+    assert np.array_equal(model.parameters[trainable:], expected[trainable:])
+
+
+def follow(start, target, momentum, steps):
+    """Buffers that each batch moves towards `target`, through three roundings at the default precision."""
+    codec, model = Codec(len(start), 1, Precision()), Model(SPECS[0], 0, start.copy())
+    for step in range(steps):
+        seed = b"%d" % step
+        tile = codec.tile(0, codec.encode(momentum * (model.parameters - target), seed), 1e30, seed)
+        model.apply(codec, [codec.slice(0, [tile.data], [1], 1e30, seed).data], 1e30)
+        yield model.parameters
+
+
+@pytest.mark.parametrize("momentum", [0.1, 1.0])
+def test_variances_of_any_size_stay_positive_and_arrive(momentum):
+    target = np.float32(10) ** np.random.default_rng(0).uniform(-3, 3, 4096).astype(np.float32)
+    for variances in follow(np.ones(4096, np.float32), target, momentum, 200):
+        assert (variances > 0).all()
+    assert np.median(abs(variances / target - 1)) < 1e-4
+
+
+def test_a_running_mean_can_change_its_sign():
+    *_, means = follow(normal(0), -normal(0), 0.1, 100)
+    np.testing.assert_allclose(means, -normal(0), rtol=0.01)
+
+
+@pytest.mark.parametrize("spec", SPECS)
+def test_values_that_no_batch_touches_move_as_in_torch(torch, spec):
+    touched, codec = np.resize(np.repeat([True, False, False], 5), FLOATS), Codec(FLOATS, 3, Precision())
+    model, weights = Model(spec, FLOATS, normal(0)), torch.tensor(normal(0))
+    make = torch.optim.AdamW if spec.name == "adamw" else partial(torch.optim.SGD, momentum=spec.momentum)
+    optimizer = make([weights], weight_decay=spec.weight_decay)
+    for step in range(10):
+        optimizer.param_groups[0]["lr"], weights.grad = learning_rate(spec, step), torch.zeros(FLOATS)
+        optimizer.step()
+        model.apply(codec, codec.encode(normal(step + 1) * touched, b"%d" % step), RADIUS)
+    np.testing.assert_allclose(model.parameters[~touched], weights.numpy()[~touched], rtol=1e-6)
+
+
+def test_the_moments_of_a_small_value_owe_nothing_to_its_neighbours():
+    quiet, loud = (Model(SPECS[0], FLOATS, normal(0)) for _ in range(2))
+    tiny = np.resize(np.float32([1e-7, 0]), FLOATS)
+    for step in range(20):
+        for model, gradient in (quiet, tiny), (loud, tiny + (tiny == 0)):
+            model.apply(CODEC, CODEC.encode(gradient, b"%d" % step), 1e9)
+    moves = [(model.parameters - normal(0))[::2] for model in (quiet, loud)]
+    np.testing.assert_allclose(*moves, atol=0.05 * abs(moves[0]).mean())
 
 
 @pytest.mark.parametrize("spec", SPECS)

@@ -54,7 +54,7 @@ def test_a_tile_agrees_with_byzfl(centered_clipping, bits, count, radius):
         oracle.tau = min(radius, 1.5 * float(np.sort(norm(vectors - centre, axis=1))[(count - 1) // 2]))
         centre = oracle(vectors.astype(np.float64))
     tile = codec.tile(0, pack(codec, vectors), radius, b"")
-    two_roundings = np.sqrt(2 * 8.2 / 12) * 2 / (2**bits - 1)  # As in test_codec.py.
+    two_roundings = np.sqrt((1 + {3: 0.3, 4: 0.06, 8: 0.00018}[bits]) ** 2 - 1)  # As in test_codec.py.
     assert norm(codec.decode("tile", 0, tile.data) - centre) < 1.1 * two_roundings * norm(centre)
 
 

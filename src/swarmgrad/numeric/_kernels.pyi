@@ -13,29 +13,28 @@ def measure(shape: _Shape, bits: int, /) -> tuple[int, int, int]:
     """The floats in a block, the blocks in a slice and the bytes in a packed slice."""
 
 def encode(shape: _Shape, bits: int, vector: Floats, key: int, /) -> list[Buffer]: ...
-def clip(
+def mix(
     shape: _Shape,
     column: int,
-    bits: int,
-    inputs: tuple[Buffer, ...],
-    weights: tuple[int, ...],
-    radius: float,
-    result_bits: int,
-    key: int,
-    alike: bool,
+    parts: tuple[tuple[Buffer, int, float], ...],
+    result: tuple[int, int],
+    residue: tuple[int, int],
+    residue_gain: float,
     /,
-) -> tuple[bytes, float, float]:
-    """The packed result, the inputs' median distance from it, and its length.
+) -> tuple[bytes, bytes | None, bytes]:
+    """Pack the sum of some parts, each given as packed bytes, their bits and their share.
 
-    `alike` tries the plain mean first, which is quicker if no input turns out to be cut.
+    `result` and `residue` are bits and a key. The residue is what rounding took from the sum, times the gain,
+    or None if that is 0. Last come doubles: each part's square and its product with the sum, then the sum's
+    square.
     """
 
-def gap(shape: _Shape, column: int, bits: int, packed: Buffer, values: Floats, /) -> tuple[float, float]:
-    """The distance of one column's values from the packed intervals, and their length."""
+def gaps(shape: _Shape, column: int, bits: int, packed: Buffer, values: Floats, out: Floats, /) -> None:
+    """Fill `out` with the four fields of `Gaps` for one block after another."""
 
 def decode(shape: _Shape, column: int, bits: int, packed: Buffer, out: Floats, /) -> None: ...
-def project(shape: _Shape, bits: int, slices: tuple[Buffer, ...], longest: float, /) -> bytes:
-    """For each slice, as a double, the factor that shortens it to at most `longest`."""
+def project(shape: _Shape, bits: int, slices: tuple[Buffer, ...], longest: tuple[float, ...], /) -> bytes:
+    """For each slice, as a double, the factor that shortens it to at most its `longest`."""
 
 def aggregate(aggregate: Aggregate, out: Floats, /) -> None: ...
 def update(updates: tuple[Update, ...], on_piece: Callable[[memoryview], object], /) -> None:

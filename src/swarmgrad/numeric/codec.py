@@ -1,5 +1,6 @@
 """The arithmetic of one step: pack a gradient, clip twice, audit, and unpack the aggregate."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
@@ -9,15 +10,20 @@ from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.numeric import _kernels
+from swarmgrad.numeric.clipping import Sweep, centered_clipping
 from swarmgrad.numeric.specs import Precision
 
 Floats = NDArray[np.float32]
-Stage = Literal["input", "tile", "slice"]
+Stage = Literal["input", "tile", "slice", "remainder"]
+"""A remainder is the residue of a slice. It is rarely sent, so it can afford the most bits."""
+
+_Stages = tuple[Stage, Stage, Stage]
+"""Of a sum's parts, its result and its residue."""
 
 KEY_BYTES = 8
 LARGEST_GAP = 1e6
-MANY_TILES = 8
-"""From this many on, it pays to try their plain mean. Tiles are clipped already, so often none is cut."""
+LARGEST_GAIN = 4
+"""A divisor makes a slice at most this many times the mean."""
 
 
 @dataclass(frozen=True)
@@ -27,6 +33,21 @@ class Clipped:
     """The weighted median distance of the inputs from the result."""
     norm: float
     """The length of the result."""
+    residue: Buffer | None = None
+    """What rounding took from the sum, if it was to be kept. A tile's is packed like an input."""
+
+
+class Gaps(NamedTuple):
+    """How a packed input compares with a recomputation, with one number for each block."""
+
+    outside: Floats
+    """The distance of the recomputed values from any that round to the signed levels."""
+    length: Floats
+    """Of the recomputed values."""
+    strays: Floats
+    """How many values are zero in the recomputation, and not in the input."""
+    regridded: Floats
+    """1 if the input has other levels to round to. Whoever chooses those can choose the rounding errors."""
 
 
 class Aggregate(NamedTuple):
@@ -52,6 +73,7 @@ class Codec:
             "input": precision.input_bits,
             "tile": precision.tile_bits,
             "slice": precision.slice_bits,
+            "remainder": 8,
         }
         self._sizes: dict[Stage, int] = {}
         for stage, bits in self.bits.items():
@@ -65,25 +87,59 @@ class Codec:
         """One packed input for each column. Values that are not finite count as zero."""
         return _kernels.encode(self.shape, self.bits["input"], _flat(gradient), _key("input", seed))
 
-    def tile(self, column: int, inputs: Sequence[Buffer], radius: float, seed: bytes) -> Clipped:
-        """Centered clipping from zero, at `radius` or 1.5 times the median distance, whichever is less."""
-        return self._clip("input", "tile", column, inputs, (1,) * len(inputs), radius, seed)
+    def tile(
+        self,
+        column: int,
+        inputs: Sequence[Buffer],
+        radius: float,
+        seed: bytes,
+        carry: Buffer | None = None,
+        *,
+        keep: bool = False,
+    ) -> Clipped:
+        """Centered clipping from zero, at `radius` or 1.5 times the median distance, whichever is less.
+
+        `carry` is the residue of an earlier tile, which joins the inputs' sum. `keep` asks for this one's.
+        """
+        weights = (1,) * len(inputs)
+        return self._clip(("input", "tile", "input"), column, inputs, weights, radius, seed, carry, keep)
 
     def slice(
-        self, column: int, tiles: Sequence[Buffer], weights: Sequence[int], radius: float, seed: bytes
+        self,
+        column: int,
+        tiles: Sequence[Buffer],
+        weights: Sequence[int],
+        radius: float,
+        seed: bytes,
+        carry: Buffer | None = None,
+        *,
+        keep: bool = False,
+        divisor: float = 0,
     ) -> Clipped:
-        """The same rule with weights. Tiles are means, so they are clipped at half the radius."""
-        return self._clip("tile", "slice", column, tiles, weights, radius / 2, seed)
+        """The same rule with weights. Tiles are means, so they are clipped at half the radius.
+
+        The weighted sum is divided by `divisor`, or else by the sum of the weights.
+        """
+        stages: _Stages = "tile", "slice", "remainder"
+        return self._clip(stages, column, tiles, weights, radius / 2, seed, carry, keep, divisor)
+
+    def gaps(self, column: int, values: Floats, packed_input: Buffer, seed: bytes) -> Gaps:
+        """Compare `values`, from `take`, with `packed_input`. The same gradient leaves only the lengths."""
+        found = np.empty((self._blocks, len(Gaps._fields)), np.float32)
+        _kernels.gaps(self.shape, column, self.bits["input"], packed_input, _flat(values), found.reshape(-1))
+        gaps = Gaps(*found.T)
+        if int.from_bytes(packed_input[:KEY_BYTES], "little") != _key("input", seed):
+            gaps.outside[:] = np.inf  # Whoever chooses the noise can choose the rounding errors.
+        return gaps
 
     def gap(self, column: int, values: Floats, packed_input: Buffer, seed: bytes, floor: float = 0) -> float:
         """How far `values`, from `take`, are from any that pack to `packed_input`, relative to their length.
 
         A slice counts as at least `floor` long: near an optimum, a gradient is little but rounding error.
         """
-        distance, length = _kernels.gap(self.shape, column, self.bits["input"], packed_input, _flat(values))
-        if int.from_bytes(packed_input[:KEY_BYTES], "little") != _key("input", seed):
-            return LARGEST_GAP  # Whoever chooses the noise can choose the rounding errors.
-        return distance and distance / max(length, floor, distance / LARGEST_GAP)
+        gaps = self.gaps(column, values, packed_input, seed)
+        distance, length = (math.sqrt(np.square(each, dtype=np.float64).sum()) for each in gaps[:2])
+        return distance and min(distance / max(length, floor, 1e-300), LARGEST_GAP)
 
     def decode(self, stage: Stage, column: int, packed: Buffer) -> Floats:
         """One slice's values, padded with zeros."""
@@ -117,7 +173,7 @@ class Codec:
     def project(self, slices: Sequence[Buffer], radius: float) -> Aggregate:
         """Shorten each slice to fit the ball of half the radius around zero."""
         packed = self.shape, self.bits["slice"], tuple(slices)
-        return Aggregate(*packed, _kernels.project(*packed, radius / 2))
+        return Aggregate(*packed, _kernels.project(*packed, (radius / 2,) * self.columns))
 
     def aggregate(self, slices: Sequence[Buffer], radius: float) -> Floats:
         """The whole vector, after `project`."""
@@ -127,21 +183,38 @@ class Codec:
 
     def _clip(
         self,
-        source: Stage,
-        target: Stage,
+        stages: _Stages,
         column: int,
         packed: Sequence[Buffer],
         weights: Sequence[int],
         radius: float,
         seed: bytes,
+        carry: Buffer | None,
+        keep: bool,
+        divisor: float = 0,
     ) -> Clipped:
-        inputs = self.bits[source], tuple(packed), tuple(weights)
-        result = self.bits[target], _key(target, seed)
-        alike = source == "tile" and len(packed) >= MANY_TILES
-        return Clipped(*_kernels.clip(self.shape, column, *inputs, radius, *result, alike))
+        if not packed or len(packed) != len(weights) or not all(0 < weight < 1 << 31 for weight in weights):
+            raise ValueError("clipping takes inputs, each with a weight from 1 to 2**31 - 1")
+        if not radius >= 0:
+            raise ValueError("a radius cannot be negative or NaN")
+        count, total = len(packed), sum(weights)
+        divisor = max(divisor or total, total / LARGEST_GAIN)
+        gain, (bits, result_bits, residue_bits) = total / divisor, (self.bits[stage] for stage in stages)
+        carried = () if carry is None else ((carry, residue_bits, 1 / divisor),)
+        outputs = (result_bits, _key(stages[1], seed)), (residue_bits, _key("residue", seed)), divisor * keep
+
+        def sweep(shares: Sequence[float]) -> Sweep[tuple[bytes, bytes | None]]:
+            parts = [(data, bits, share * gain) for data, share in zip(packed, shares, strict=True)]
+            data, residue, found = _kernels.mix(self.shape, column, (*parts, *carried), *outputs)
+            *pairs, square = memoryview(found).cast("d")
+            products = [product / gain for product in pairs[1 : 2 * count : 2]]
+            return Sweep((data, residue), pairs[: 2 * count : 2], products, square / gain / gain)
+
+        last, spread = centered_clipping(sweep, weights, radius)
+        return Clipped(last.result[0], spread, gain * math.sqrt(last.square), last.result[1])
 
 
-def _key(stage: Stage, seed: bytes) -> int:
+def _key(stage: str, seed: bytes) -> int:
     """The key of the rounding noise. A packed slice starts with it, so that a reader needs no seed."""
     return int.from_bytes(derive("rounding", stage.encode(), seed)[:KEY_BYTES], "little")
 

@@ -6,11 +6,11 @@ import numpy as np
 from blake3 import blake3
 
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.codec import MANY_TILES, Codec, Floats
+from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
-EXPECTED = "2e6cc5fa99bd9f3b"
+EXPECTED = "11541b650b3616e0"
 _RADII = (1e9, 30.0, 0.25, 1e9)
 
 
@@ -34,12 +34,12 @@ def transcript(floats: int, columns: int, precision: Precision, spec: OptimizerS
             held = [packed[j] for packed in inputs] + [blake3(b"%d" % j).digest(codec.size("input"))]
             tiles = [codec.tile(j, row, radius, b"tile") for row in (held[:1], held[1:3], held[3:])]
             final = codec.slice(j, [tile.data for tile in tiles], [1, 2, 4], radius, b"slice")
-            alike = [codec.tile(j, held[:3], radius, b"%d" % row).data for row in range(MANY_TILES)]
-            mean = codec.slice(j, alike, range(1, MANY_TILES + 1), 4 * radius, b"slice")
-            for result in (*tiles, final, mean):
-                record.update(bytes(result.data) + struct.pack("<dd", result.spread, result.norm))
-            gap = codec.gap(j, codec.take(j, gradients[1]), held[0], b"0")
-            record.update(b"".join(held) + struct.pack("<d", gap))
+            kept = codec.tile(j, held[:3], radius, b"kept", held[3], keep=True)
+            for result in (*tiles, final, kept):
+                record.update(bytes(result.data) + bytes(result.residue or b""))
+                record.update(struct.pack("<dd", result.spread, result.norm))
+            gaps = codec.gaps(j, codec.take(j, gradients[1]), held[0], b"0")
+            record.update(b"".join(held) + np.stack(gaps).tobytes())
             slices.append(final.data)
         record.update(model.apply(codec, slices, radius))
     for array in model.arrays:

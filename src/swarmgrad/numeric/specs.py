@@ -36,11 +36,12 @@ class TensorSpec(Struct, frozen=True, array_like=True):
 class Precision(Struct, frozen=True, forbid_unknown_fields=True):
     """Bits for each float at the three stages of a step.
 
-    The defaults are the fewest that kept every model in journal/precision.md within 1% of fp32's loss.
+    The defaults are the fewest that keep the noise of all three well under a gradient's own. See
+    journal/precision.md.
     """
 
-    input_bits: int = 3
-    tile_bits: int = 3
+    input_bits: int = 4
+    tile_bits: int = 4
     slice_bits: int = 4
 
 

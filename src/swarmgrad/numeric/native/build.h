@@ -1,7 +1,6 @@
 /* One build of all the kernels. The including file defines WIDTH, NAME and KERNELS. */
-#include "clipping.h"
 #include "inputs.h"
-#include "mean.h"
+#include "mixing.h"
 #include "update.h"
 
-const Kernels KERNELS = {NAME, encode, clip, clip_alike, gap, decode, project, aggregate, update};
+const Kernels KERNELS = {NAME, encode, mix, gaps, decode, project, aggregate, update};

@@ -4,17 +4,15 @@
 #include <immintrin.h>
 
 #ifdef __clang__
-#pragma clang attribute push(__attribute__((target("avx2,fma"))), apply_to = function)
+#pragma clang attribute push(__attribute__((target("avx2"))), apply_to = function)
 #else
-#pragma GCC target("avx2,fma")
+#pragma GCC target("avx2")
 #endif
 
 #define WIDTH 8
 #define NAME "avx2"
 #define KERNELS avx2_kernels
 #define WIDEN_BYTES(source) _mm256_cvtepu8_epi32(_mm_loadl_epi64((const __m128i *)(source)))
-#define MULTIPLY_PAIRS(a, b) _mm256_madd_epi16((__m256i)(a), (__m256i)(b))
-#define MULTIPLY_ADD _mm256_fmadd_ps
 #define NARROW_WORDS(words)                                                                                  \
     _mm256_permutevar8x32_epi32(_mm256_shuffle_epi8((__m256i)(words), _mm256_set1_epi32(0x0C080400)),        \
                                 _mm256_set1_epi64x(4LL << 32))[0]

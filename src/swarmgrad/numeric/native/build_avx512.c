@@ -14,8 +14,6 @@
 #define NAME "avx512"
 #define KERNELS avx512_kernels
 #define WIDEN_BYTES(source) _mm512_cvtepu8_epi32(_mm_loadu_si128((const __m128i *)(source)))
-#define MULTIPLY_PAIRS(a, b) _mm512_madd_epi16((__m512i)(a), (__m512i)(b))
-#define MULTIPLY_ADD _mm512_fmadd_ps
 #define STREAM(target, source) _mm_stream_ps(target, _mm_load_ps(source))
 #define END_STREAM _mm_sfence
 #include "build.h"

@@ -1,60 +1,86 @@
 /* Packing a gradient, and checking a packed one against a recomputation. */
 #pragma once
 
-#include "rotation.h"
-#include "rounding.h"
+#include "mixing.h"
+#include "runs.h"
 
 static void encode(const Layout *layout, const float *vector, const Slice *columns) {
-    float values[BLOCK] ALIGNED;
+    float padded[BLOCK] ALIGNED;
     for (int64_t block = 0; block < layout->blocks; block++) {
         for (int64_t column = 0; column < layout->columns; column++) {
             int64_t start = run_start(layout, column, block);
-            if (start < layout->floats) fetch_ahead(vector + start, 2048, sizeof values);
-            float peak = rotate_in(layout, vector, start, values);
-            pack_block(layout, values, peak, columns[column], block);
+            if (start < layout->floats) fetch_ahead(vector + start, 2048, sizeof padded);
+            pack_block(layout, block_at(layout, vector, start, padded), columns[column], block);
         }
     }
 }
 
-/* The squared distance of a block's values from the intervals that round to its signed levels. */
-static double outside_intervals(const Layout *layout, const float *values, Slice input, int64_t block) {
-    float heights[BLOCK] ALIGNED, middles[BLOCK] ALIGNED = {0}, outside[BLOCK] ALIGNED;
-    float tick = tick_size(input, block), edge = (float)reach(input.bits);
-    float half_step = (float)ticks_per_step(input.bits) / 2;
-    Ticks ticks;
-    unpack_block(layout, input, block, &ticks);
-    add_ticks(&ticks, 1, middles);
-    count_ticks(values, tick, input.bits, heights);
-    for (int i = 0; i < BLOCK; i++) {
-        float beyond = fabsf(heights[i] - (middles[i] + edge)) - half_step;
-        outside[i] = beyond > 0 ? beyond : 0;
-    }
-    return squared_length(outside) * tick * tick;
+INLINE Floats magnitudes(Floats values) { return (Floats)((Ints)values & INT32_MAX); }
+
+INLINE Floats choose(Ints first, Floats a, Floats b) {
+    return (Floats)(((Ints)a & first) | ((Ints)b & ~first));
 }
 
-/* How far `peak` lies from the peaks that lead to this code. */
-static double outside_code(float peak, uint32_t code, int bits) {
-    double wanted = step_for(peak, bits), highest = step_of(code), lowest = code ? step_of(code - 1) : 0;
-    return (wanted > highest ? wanted - highest : wanted < lowest ? lowest - wanted : 0) / step_for(1, bits);
+/* The share by which a number grows when its logarithm does by `amount`, to first order. */
+#define GROWTH(amount) ((amount) * (0.6931472f / OCTAVE))
+
+/* How far the recomputed values of one row of a group lie from those that round to the `signed_codes`. */
+INLINE Floats outside_levels(const float *values, Ints logs, Floats sizes, Words signed_codes, Floats claimed,
+                             const float *noise, const uint8_t *header, int bits) {
+    Ints levels = (Ints)(signed_codes >> 1) & highest_level(bits);
+    Floats steps = magnitudes(heights(logs, header, bits) + load(noise) - to_floats(levels) - 0.5f) - 0.5f;
+    Floats growth = GROWTH(choose(steps > 0, steps, (Floats){0}) * spacing_for(header, bits).step);
+    Ints sided = (logs != 0) & (levels >= lowest_level(header[1])) &
+                 ((Ints)(signed_codes << 31 ^ (Words)load(values)) >= 0);
+    Floats apart = magnitudes(claimed - (Floats)((Words)sizes | ((Words)load(values) & 0x80000000)));
+    return choose(sided & (growth < 0.25f), sizes * growth, apart);
+}
+
+/* How far a group's largest logarithm lies from those that lead to the signed top. */
+INLINE float outside_top(const int32_t *logs, const uint8_t *header) {
+    int32_t largest = SMALLEST, top = top_of(header);
+    for (int i = 0; i < GROUP; i++) largest = logs[i] > largest ? logs[i] : largest;
+    return (float)(largest > top ? largest - top : largest < top - TOP_STRIDE ? top - TOP_STRIDE - largest : 0);
+}
+
+static Gap block_gap(const Layout *layout, const float *values, Slice input, int64_t block) {
+    float claimed[BLOCK] ALIGNED, sizes[BLOCK] ALIGNED, outside[BLOCK] ALIGNED;
+    int32_t logs[BLOCK] ALIGNED;
+    uint8_t headers[HEADER_BYTES];
+    const uint8_t *packed = packed_block(input, block);
+    const float *noise = block_noise(layout, input, block);
+    measure_block(values, logs, headers);
+    unpack_block(layout, input, block, claimed);
+    for (int group = 0; group < 2; group++) {
+        const uint8_t *header = packed + 2 * group;
+        /* Wide steps would hide anything, so a wrong top counts as stretching the group to fit it. */
+        float stretch = GROWTH(outside_top(logs + group * GROUP, header));
+        EACH_LANE(lane) {
+            Words half = read_half(packed + HEADER_BYTES + lane, input.bits, group);
+            for (int row = 0; row < GROUP_ROWS; row++) {
+                int at = group * GROUP + row * LANES + lane;
+                Ints log = load_ints(logs + at);
+                Floats size = (Floats)((Ints)powers(log, (Words){0}) & (log != 0));
+                Floats beyond = outside_levels(values + at, log, size, half >> row * input.bits,
+                                               load(claimed + at), noise + at, header, input.bits);
+                store(sizes + at, size);
+                store(outside + at, beyond + size * stretch);
+            }
+        }
+    }
+    float misses[LANES] ALIGNED = {0}, squares[LANES] ALIGNED = {0};
+    add_products(outside, outside, misses);
+    add_products(sizes, sizes, squares);
+    int strays = 0;
+    for (int i = 0; i < BLOCK; i++) strays += (logs[i] == 0) & (claimed[i] != 0);
+    return (Gap){(float)sqrt(sum_lanes(misses)), (float)sqrt(sum_lanes(squares)), (float)strays,
+                 memcmp(headers, packed, HEADER_BYTES) != 0};
 }
 
 /* `column` holds the recomputed blocks of this input alone, one after another. */
-static Gap gap(const Layout *layout, const float *column, Slice input) {
+static void gaps(const Layout *layout, const float *column, Slice input, Gap *found) {
     Layout alone = {layout->blocks * layout->width, 1, layout->width, layout->blocks};
-    float values[BLOCK] ALIGNED;
-    Gap total = {0, 0};
-    for (int64_t block = 0; block < layout->blocks; block++) {
-        float peak = rotate_in(&alone, column, block * layout->width, values);
-        total.outside += outside_intervals(layout, values, input, block);
-        double shape = BLOCK; /* The squared length over the squared peak. */
-        if (peak >= FLT_MIN) {
-            EACH_VECTOR(at) store(values + at, load(values + at) * (1 / peak));
-            shape = squared_length(values);
-        }
-        /* Wide intervals would hide anything, so a wrong step counts as stretching the block to fit it. */
-        double stretch = outside_code(peak, read_code(packed_block(input, block)), input.bits);
-        total.outside += shape * stretch * stretch;
-        total.length += shape * peak * peak;
-    }
-    return total;
+    float padded[BLOCK] ALIGNED;
+    for (int64_t block = 0; block < layout->blocks; block++)
+        found[block] = block_gap(layout, block_at(&alone, column, block * layout->width, padded), input, block);
 }

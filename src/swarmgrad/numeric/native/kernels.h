@@ -19,7 +19,7 @@
 #error "swarmgrad needs a little-endian processor"
 #endif
 
-enum { BLOCK = 128, KEY_BYTES = 8, STEP_BYTES = 2, MAX_BITS = 8 };
+enum { BLOCK = 128, KEY_BYTES = 8, HEADER_BYTES = 4, MIN_BITS = 3, MAX_BITS = 8 };
 
 /* A vector is cut into runs of `width` floats, and run i is block i / columns of column i % columns.
  * `width` is BLOCK unless the vector is too short to give each column a whole block. */
@@ -27,7 +27,7 @@ typedef struct {
     int64_t floats, columns, width, blocks;
 } Layout;
 
-/* A packed slice is the key of its rounding noise, then for each block a step and BLOCK levels. */
+/* A packed slice is the key of its rounding noise, then for each block two headers and BLOCK codes. */
 typedef struct {
     uint8_t *bytes;
     int64_t column;
@@ -35,22 +35,52 @@ typedef struct {
 } Slice;
 
 static inline int64_t packed_bytes(int64_t blocks, int bits) {
-    return KEY_BYTES + blocks * (STEP_BYTES + BLOCK / 8 * bits);
+    return KEY_BYTES + blocks * (HEADER_BYTES + BLOCK / 8 * bits);
 }
 
-/* The 2^bits levels lie one step apart, evenly around zero. Finer amounts are counted in ticks, of which
- * all the steps together have 2^TICK_BITS: few enough for exact products of 16-bit integers. */
-enum { TICK_BITS = 13 };
+/* Logarithms are integers, with this many to a doubling. */
+enum { OCTAVE = 1 << 23 };
 
-static inline int ticks_per_step(int bits) { return 1 << (TICK_BITS - bits); }
+static inline uint32_t float_bits(float value) {
+    uint32_t bits;
+    memcpy(&bits, &value, sizeof bits);
+    return bits;
+}
 
-/* The ticks from zero to the outermost levels. */
-static inline int reach(int bits) { return ((1 << TICK_BITS) - ticks_per_step(bits)) / 2; }
+static inline float bits_float(uint32_t bits) {
+    float value;
+    memcpy(&value, &bits, sizeof value);
+    return value;
+}
 
-/* For each number of bits, the table that rounding noise comes from. See noise.c. */
-enum { NOISE_PERIOD = 1 << (TICK_BITS - 1) };
-extern int16_t noise_tables[MAX_BITS][NOISE_PERIOD + BLOCK];
-void fill_noise_tables(void);
+/* One of a code's bits is the sign. */
+static inline int highest_level(int bits) { return (1 << (bits - 1)) - 1; }
+
+/* From the second byte of a group's header. */
+static inline int lowest_level(uint32_t code) { return !(code & 1); }
+
+/* A group's span is the distance from its lowest level to its highest. The codes are spans from half an
+ * octave to 124 octaves, at most 6% apart. */
+enum { SPAN_CODES = 128, SPAN_BITS_BASE = (127 + 22) << 23, SPAN_SHIFT = 19 };
+
+static inline float span_of(uint32_t code) { return bits_float(SPAN_BITS_BASE + (code << SPAN_SHIFT)); }
+
+/* A code whose span exceeds `needed` by more than floats can err, so that no value falls under its levels. */
+static inline uint32_t code_of_span(int32_t needed) {
+    uint32_t bits = float_bits((float)needed * 1.001f);
+    return bits < SPAN_BITS_BASE ? 0 : ((bits - SPAN_BITS_BASE) >> SPAN_SHIFT) + 1;
+}
+
+/* The step between a group's levels, and the offset from its top at which a reader puts level 0. */
+typedef struct {
+    float step, inverse, offset;
+} Spacing;
+
+/* See tables.c. Spacings are for each number of bits and each second byte of a header. */
+enum { NOISE_PERIOD = 2048 };
+extern float noise_table[NOISE_PERIOD + BLOCK];
+extern Spacing spacings[MAX_BITS + 1][2 * SPAN_CODES];
+void fill_tables(void);
 
 /* The SplitMix64 generator, as a function of its counter. */
 static inline uint64_t draw(uint64_t key, uint64_t counter) {
@@ -60,13 +90,21 @@ static inline uint64_t draw(uint64_t key, uint64_t counter) {
     return key ^ key >> 31;
 }
 
-typedef struct {
-    double spread, norm;
-} Clipped;
+/* A smaller share of a value could be a subnormal number, which is slow. It counts as none. */
+#define SMALLEST_SHARE 0x1p-60
 
-/* The squared distance from the signed intervals, and the squared length that it is relative to. */
+/* A weighted sum of packed slices. Unless `residue` has no bytes, it gets what rounding took from the sum. */
 typedef struct {
-    double outside, length;
+    const Slice *parts;
+    const float *shares;
+    int64_t count;
+    Slice result, residue;
+    double residue_gain;
+} Mix;
+
+/* One block's entry in a `codec.Gaps`. */
+typedef struct {
+    float outside, length, strays, regridded;
 } Gap;
 
 /* A step's slices, and the factors that `project` found for them. */
@@ -88,17 +126,14 @@ typedef struct {
     int moves_moments;
 } Update;
 
-typedef bool Clip(const Layout *, const Slice *inputs, const int64_t *weights, int64_t count, double radius,
-                  Slice result, Clipped *);
-
 /* A slice that a kernel writes must hold its key already. `false` means that memory ran out. */
 typedef struct {
     const char *name;
     void (*encode)(const Layout *, const float *vector, const Slice *columns);
-    Clip *clip, *clip_alike;
-    Gap (*gap)(const Layout *, const float *column, Slice input);
+    bool (*mix)(const Layout *, const Mix *, double *products);
+    void (*gaps)(const Layout *, const float *column, Slice input, Gap *found);
     void (*decode)(const Layout *, Slice, float *values);
-    bool (*project)(const Layout *, const Slice *columns, double longest, double *factors);
+    void (*project)(const Layout *, const Slice *columns, const double *longest, double *factors);
     void (*aggregate)(const Aggregate *, float *vector);
     void (*update)(const Update *, int64_t start, int64_t stop, float *piece);
 } Kernels;

@@ -49,63 +49,78 @@ static PyObject *encode(PyObject *self, PyObject *args) {
     return result;
 }
 
-static bool read_weight(PyObject *number, int64_t *weight) {
-    *weight = PyLong_AsLongLong(number);
-    return (*weight >= 1 && *weight <= INT32_MAX) || refuse("a weight is a whole number from 1 to 2**31 - 1");
+/* From a tuple of packed bytes, their bits and their share. */
+static bool borrow_part(Loan **loans, PyObject *fields, const Layout *layout, int64_t column, Slice *part,
+                        float *share) {
+    PyObject *owner;
+    int bits;
+    double given;
+    if (!PyArg_Parse(fields, "(OO&d)", &owner, to_bits, &bits, &given)) return false;
+    if (!(given >= 0 && given <= 4)) return refuse("a share is from 0 to 4");
+    *share = given < SMALLEST_SHARE ? 0 : (float)given;
+    return borrow_slice(loans, owner, layout, column, bits, part);
 }
 
-static PyObject *clip(PyObject *self, PyObject *args) {
+static PyObject *mix(PyObject *self, PyObject *args) {
     Layout layout;
     long long column;
-    int bits, result_bits, alike;
-    PyObject *owners, *numbers;
-    double radius;
-    unsigned long long key;
-    if (!PyArg_ParseTuple(args, "O&LO&O!O!O&O&Kp", to_layout, &layout, &column, to_bits, &bits, &PyTuple_Type,
-                          &owners, &PyTuple_Type, &numbers, to_radius, &radius, to_bits, &result_bits,
-                          &key, &alike)) {
+    int bits, residue_bits;
+    PyObject *listed;
+    unsigned long long key, residue_key;
+    Mix job = {0};
+    if (!PyArg_ParseTuple(args, "O&LO!(O&K)(O&K)d", to_layout, &layout, &column, &PyTuple_Type, &listed,
+                          to_bits, &bits, &key, to_bits, &residue_bits, &residue_key, &job.residue_gain)) {
         return NULL;
     }
-    int64_t count = PyTuple_Size(owners);
-    if (count < 1 || count > MAX_COUNT || PyTuple_Size(numbers) != count) {
-        refuse("clipping takes 1 to 65536 inputs, with one weight for each");
+    job.count = PyTuple_Size(listed);
+    if (job.count < 1 || job.count > MAX_COUNT) {
+        refuse("clipping takes 1 to 65536 inputs");
         return NULL;
     }
     Loan *loans = NULL;
-    Slice target, *inputs = scratch(&loans, count, sizeof(Slice));
-    int64_t *weights = inputs ? scratch(&loans, count, sizeof(int64_t)) : NULL;
-    bool ready = weights;
-    for (int64_t i = 0; ready && i < count; i++) {
-        ready = read_weight(PyTuple_GetItem(numbers, i), &weights[i]) &&
-                borrow_slice(&loans, PyTuple_GetItem(owners, i), &layout, column, bits, &inputs[i]);
-    }
-    PyObject *packed = ready ? new_slice(&layout, column, result_bits, key, &target) : NULL, *result = NULL;
+    Slice *parts = scratch(&loans, job.count, sizeof(Slice));
+    float *shares = parts ? scratch(&loans, job.count, sizeof(float)) : NULL;
+    double *products = shares ? scratch(&loans, 2 * job.count + 1, sizeof(double)) : NULL;
+    bool ready = products;
+    for (int64_t i = 0; ready && i < job.count; i++)
+        ready = borrow_part(&loans, PyTuple_GetItem(listed, i), &layout, column, &parts[i], &shares[i]);
+    job.parts = parts;
+    job.shares = shares;
+    PyObject *packed = ready ? new_slice(&layout, column, bits, key, &job.result) : NULL;
+    PyObject *residue = NULL, *result = NULL;
     if (packed) {
-        Clipped report;
-        RUN(Clip *rule = alike ? kernels->clip_alike : kernels->clip;
-            ready = rule(&layout, inputs, weights, count, radius, target, &report));
-        result = ready ? Py_BuildValue("Odd", packed, report.spread, report.norm) : PyErr_NoMemory();
-        Py_DECREF(packed);
+        residue = job.residue_gain ? new_slice(&layout, column, residue_bits, residue_key, &job.residue)
+                                   : Py_NewRef(Py_None);
     }
+    if (residue) {
+        RUN(ready = kernels->mix(&layout, &job, products));
+        Py_ssize_t size = (2 * job.count + 1) * (Py_ssize_t)sizeof(double);
+        PyObject *found = ready ? PyBytes_FromStringAndSize((char *)products, size) : PyErr_NoMemory();
+        result = found ? Py_BuildValue("OON", packed, residue, found) : NULL;
+    }
+    Py_XDECREF(packed);
+    Py_XDECREF(residue);
     give_back(loans);
     return result;
 }
 
-static PyObject *gap(PyObject *self, PyObject *args) {
+static PyObject *gaps(PyObject *self, PyObject *args) {
     Layout layout;
     long long column;
     int bits;
-    PyObject *packed, *owner, *result = NULL;
-    if (!PyArg_ParseTuple(args, "O&LO&OO", to_layout, &layout, &column, to_bits, &bits, &packed, &owner))
+    PyObject *packed, *owner, *out, *result = NULL;
+    if (!PyArg_ParseTuple(args, "O&LO&OOO", to_layout, &layout, &column, to_bits, &bits, &packed, &owner,
+                          &out)) {
         return NULL;
+    }
     Loan *loans = NULL;
     Slice input;
-    float *values;
+    float *values, *found;
     if (borrow_slice(&loans, packed, &layout, column, bits, &input) &&
-        borrow_floats(&loans, owner, layout.blocks * layout.width, 0, &values)) {
-        Gap squares;
-        RUN(squares = kernels->gap(&layout, values, input));
-        result = Py_BuildValue("dd", sqrt(squares.outside), sqrt(squares.length));
+        borrow_floats(&loans, owner, layout.blocks * layout.width, 0, &values) &&
+        borrow_floats(&loans, out, layout.blocks * (sizeof(Gap) / sizeof(float)), PyBUF_WRITABLE, &found)) {
+        RUN(kernels->gaps(&layout, values, input, (Gap *)found));
+        result = Py_NewRef(Py_None);
     }
     give_back(loans);
     return result;
@@ -133,20 +148,20 @@ static PyObject *decode(PyObject *self, PyObject *args) {
 static PyObject *project(PyObject *self, PyObject *args) {
     Layout layout;
     int bits;
-    double longest;
-    PyObject *owners, *result = NULL;
-    if (!PyArg_ParseTuple(args, "O&O&O!O&", to_layout, &layout, to_bits, &bits, &PyTuple_Type, &owners,
-                          to_radius, &longest)) {
+    PyObject *owners, *limits, *result = NULL;
+    if (!PyArg_ParseTuple(args, "O&O&O!O!", to_layout, &layout, to_bits, &bits, &PyTuple_Type, &owners,
+                          &PyTuple_Type, &limits)) {
         return NULL;
     }
     Loan *loans = NULL;
     Slice *columns = borrow_columns(&loans, owners, &layout, bits);
-    double *factors = columns ? scratch(&loans, layout.columns, sizeof(double)) : NULL;
-    if (factors) {
-        bool done;
-        RUN(done = kernels->project(&layout, columns, longest, factors));
-        Py_ssize_t size = layout.columns * (Py_ssize_t)sizeof(double);
-        result = done ? PyBytes_FromStringAndSize((char *)factors, size) : PyErr_NoMemory();
+    double *factors = columns ? scratch(&loans, 2 * layout.columns, sizeof(double)) : NULL;
+    bool ready = factors && (PyTuple_Size(limits) == layout.columns || refuse("expected a radius for each"));
+    for (int64_t i = 0; ready && i < layout.columns; i++)
+        ready = to_radius(PyTuple_GetItem(limits, i), factors + layout.columns + i);
+    if (ready) {
+        RUN(kernels->project(&layout, columns, factors + layout.columns, factors));
+        result = PyBytes_FromStringAndSize((char *)factors, layout.columns * (Py_ssize_t)sizeof(double));
     }
     give_back(loans);
     return result;
@@ -225,7 +240,7 @@ static PyObject *use_build(PyObject *self, PyObject *args) {
 
 static PyMethodDef methods[] = {
     {"measure", measure, METH_VARARGS, NULL},     {"encode", encode, METH_VARARGS, NULL},
-    {"clip", clip, METH_VARARGS, NULL},           {"gap", gap, METH_VARARGS, NULL},
+    {"mix", mix, METH_VARARGS, NULL},             {"gaps", gaps, METH_VARARGS, NULL},
     {"decode", decode, METH_VARARGS, NULL},       {"project", project, METH_VARARGS, NULL},
     {"aggregate", aggregate, METH_VARARGS, NULL}, {"update", update, METH_VARARGS, NULL},
     {"builds", list_builds, METH_NOARGS, NULL},   {"use_build", use_build, METH_VARARGS, NULL},
@@ -235,13 +250,12 @@ static PyMethodDef methods[] = {
 static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__kernels(void) {
-    fill_noise_tables();
+    fill_tables();
     build_count = 0;
     builds[build_count++] = &scalar_kernels;
     builds[build_count++] = &vector128_kernels;
 #ifdef __x86_64__
-    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
-        builds[build_count++] = &avx2_kernels;
+    if (__builtin_cpu_supports("avx2")) builds[build_count++] = &avx2_kernels;
     if (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512bw") &&
         __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl")) {
         builds[build_count++] = &avx512_kernels;

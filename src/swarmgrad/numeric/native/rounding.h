@@ -1,73 +1,107 @@
-/* Between a rotated block and its packed bytes.
+/* Between a block and its packed bytes.
  *
- * A block's step is the smallest whose levels cover its largest value. The sender adds noise of up to one
- * step and rounds down to a level, and the receiver subtracts the same noise. The error is then uniform over
- * one step whatever the value was: unbiased, and with half the variance of noise that stays in.
+ * A value is sent as its sign and its logarithm. Each group of values has levels evenly spaced from the
+ * logarithm of its smallest to that of its largest. The sender adds noise of up to one step and rounds down
+ * to a level, and the receiver subtracts the same noise. So a value comes back multiplied by a random factor
+ * whose mean is 1 and which does not depend on the value. In a group with zeros, level 0 stands for them.
  */
 #pragma once
 
 #include "lanes.h"
 
-enum { LARGEST_CODE = 0xFFFF };
+/* A logarithm is counted like a float's bits: OCTAVE for each doubling, from 127 octaves at 1. */
+#define POWER(exponent) ((127 + (exponent)) * OCTAVE)
 
-/* Codes 1 to 65535 are steps from 2^-50 to 2^46, at most 0.15% apart, so all bytes mean finite values. */
-#define STEP_BITS_BASE ((127u - 50) << 23)
-#define STEP_BITS_STRIDE (3u << 12)
+/* Smaller values count as zero, and larger ones are cut. No packed value is under SMALLEST_READ or over
+ * 2^52, so products neither overflow nor turn subnormal, which is slow on some processors. */
+enum { SMALLEST = POWER(-50), LARGEST = POWER(40), SMALLEST_READ = POWER(-62), NOT_FINITE = POWER(128) };
 
-INLINE float step_of(uint32_t code) {
-    return code ? bits_float(STEP_BITS_BASE + code * STEP_BITS_STRIDE) : 0;
+/* Half a block, with a header of two bytes: the top's code, then the span's code and whether it has no zero. */
+enum { GROUP = BLOCK / 2, TOP_STRIDE = 3 * OCTAVE / 8 };
+
+INLINE int32_t top_of(const uint8_t *header) { return SMALLEST + header[0] * TOP_STRIDE; }
+
+INLINE Spacing spacing_for(const uint8_t *header, int bits) { return spacings[bits][header[1]]; }
+
+/* The logarithm of a magnitude's bits, within 1.2e-4 of an octave. */
+INLINE Ints logarithms(Ints magnitudes) {
+    Floats fraction = to_floats(magnitudes & (OCTAVE - 1)), f = fraction * (1.0f / OCTAVE);
+    Floats bulge = fraction * (1 - f) * ((0.08213066f * f - 0.2390582f) * f + 0.43872573f);
+    return magnitudes + truncated(bulge);
 }
 
-/* The smallest code whose step reaches `step`, if there is one. */
-INLINE uint32_t code_of(float step) {
-    if (float_bits(step) <= STEP_BITS_BASE) return step > 0;
-    uint32_t code = (float_bits(step) - STEP_BITS_BASE + STEP_BITS_STRIDE - 1) / STEP_BITS_STRIDE;
-    return code < LARGEST_CODE ? code : LARGEST_CODE;
+/* The inverse, within 0.008%. `signs` has a bit 31 for each. */
+INLINE Floats powers(Ints logs, Words signs) {
+    Floats m = (Floats)((logs & (OCTAVE - 1)) | POWER(0));
+    Floats scale = (Floats)(((Words)logs & NOT_FINITE) | (signs & 0x80000000));
+    return scale * (((0.07802429f * m - 0.00800646f) * m + 0.47777448f) * m + 0.45213276f);
+}
+
+/* The logarithm of each value of a group, or 0 for one that counts as zero. */
+INLINE void take_logarithms(const float *values, int32_t *logs) {
+    UNROLLED_FOR(int at = 0; at < GROUP; at += WIDTH) {
+        Ints size = (Ints)load(values + at) & INT32_MAX, huge = size > LARGEST;
+        Ints counts = (Words)(size - SMALLEST) < NOT_FINITE - SMALLEST;
+        store_ints(logs + at, logarithms((size & ~huge) | (LARGEST & huge)) & counts);
+    }
+}
+
+INLINE void write_header(const int32_t *logs, uint8_t *header) {
+    int32_t largest = 0, smallest = INT32_MAX;
+    uint32_t under_least = UINT32_MAX; /* A zero wraps around, and so is never the least. */
+    for (int i = 0; i < GROUP; i++) {
+        uint32_t under = (uint32_t)logs[i] - 1;
+        largest = logs[i] > largest ? logs[i] : largest;
+        smallest = logs[i] < smallest ? logs[i] : smallest;
+        under_least = under < under_least ? under : under_least;
+    }
+    header[0] = header[1] = 0;
+    if (!largest) return;
+    header[0] = (uint8_t)((uint32_t)(largest - SMALLEST + TOP_STRIDE - 1) / TOP_STRIDE);
+    header[1] = (uint8_t)(2 * code_of_span(top_of(header) - (int32_t)under_least) + (smallest > 0));
+}
+
+/* A group's levels, as a reader needs them. */
+typedef struct {
+    float step, base;
+    int32_t lowest;
+} Ladder;
+
+INLINE Ladder ladder_of(const uint8_t *header, int bits) {
+    Spacing spacing = spacing_for(header, bits);
+    return (Ladder){spacing.step, (float)top_of(header) + spacing.offset, lowest_level(header[1])};
+}
+
+/* How many steps above level 0 each logarithm lies. */
+INLINE Floats heights(Ints logs, const uint8_t *header, int bits) {
+    return (float)highest_level(bits) - to_floats(top_of(header) - logs) * spacing_for(header, bits).inverse;
+}
+
+/* For each value, its level and then its sign in the lowest bit. */
+INLINE Words rounded(const float *values, Ints logs, const float *noise, const uint8_t *header, int bits) {
+    Ints levels = truncated(heights(logs, header, bits) + load(noise));
+    return ((Words)levels << 1 | (Words)load(values) >> 31) & (Words)(logs != 0);
+}
+
+/* The values that `rounded` stands for. Any bits above `bits` are ignored. */
+INLINE Floats restored(Words codes, const float *noise, Ladder ladder, int bits) {
+    Ints levels = (Ints)(codes >> 1) & highest_level(bits);
+    Ints logs = truncated((to_floats(levels) - load(noise)) * ladder.step + ladder.base);
+    return (Floats)((Ints)powers(logs, codes << 31) & ((levels >= ladder.lowest) & (logs >= SMALLEST_READ)));
 }
 
 INLINE uint8_t *packed_block(Slice slice, int64_t block) {
     return slice.bytes + packed_bytes(block, slice.bits);
 }
 
-INLINE uint32_t read_code(const uint8_t *packed) { return packed[0] | (uint32_t)packed[1] << 8; }
-
-INLINE float tick_size(Slice slice, int64_t block) {
-    float steps_per_tick = (float)(1 << slice.bits) * (1.0f / (1 << TICK_BITS));
-    return step_of(read_code(packed_block(slice, block))) * steps_per_tick;
-}
-
-INLINE float step_for(float peak, int bits) { return peak * (2.0f / (float)((1 << bits) - 1)); }
-
-INLINE const int16_t *block_noise(const Layout *layout, Slice slice, int64_t block) {
+INLINE const float *block_noise(const Layout *layout, Slice slice, int64_t block) {
     uint64_t key;
     memcpy(&key, slice.bytes, sizeof key);
-    uint64_t counter = (uint64_t)(block * layout->columns + slice.column);
-    return noise_tables[slice.bits - 1] + draw(key, counter) % NOISE_PERIOD;
+    return noise_table + draw(key, (uint64_t)(block * layout->columns + slice.column)) % NOISE_PERIOD;
 }
 
-INLINE Pairs load_noise(const int16_t *noise, int row, int lane) {
-    Pairs pairs;
-    memcpy(&pairs, noise + 2 * (row * LANES + lane), sizeof pairs);
-    return pairs;
-}
-
-/* Each value in ticks above the lowest level. */
-INLINE void count_ticks(const float *restrict block, float tick, int bits, float *restrict heights) {
-    float scale = tick > 0 ? 1 / tick : 0, edge = (float)reach(bits);
-    for (int i = 0; i < BLOCK; i++) {
-        float value = block[i] * scale;
-        value = value > -edge ? value : -edge;
-        heights[i] = (value < edge ? value : edge) + edge;
-    }
-}
-
-INLINE Pairs whole_ticks(const float *heights, int row, int lane) {
-    const float *first = heights + row * LANES + lane;
-    return (Pairs)(truncated(load(first)) | truncated(load(first + BLOCK / 2)) << 16);
-}
-
-/* A lane's eight levels, from row 0 up, make a little-endian number of `bits` bytes, which lie LANES apart.
- * Each half of it fits a word, and an odd `bits` makes the halves share a byte. */
+/* A lane's eight codes, from row 0 up, make a little-endian number of `bits` bytes, which lie LANES apart.
+ * Each group's half of it fits a word, and an odd `bits` makes the halves share a byte. */
 INLINE void write_halves(uint8_t *bytes, int bits, Words low, Words high) {
     int whole = bits / 2;
     UNROLLED_FOR(int i = 0; i < whole; i++) {
@@ -77,43 +111,36 @@ INLINE void write_halves(uint8_t *bytes, int bits, Words low, Words high) {
     if (bits % 2) store_bytes(bytes + whole * LANES, low >> 8 * whole | high << 4);
 }
 
-/* Both may carry stray bits above their four levels. */
-INLINE void read_halves(const uint8_t *bytes, int bits, Words *low, Words *high) {
-    *low = *high = (Words){0};
-    UNROLLED_FOR(int i = 0; i < (bits + 1) / 2; i++) {
-        *low |= load_bytes(bytes + i * LANES) << 8 * i;
-        *high |= load_bytes(bytes + (bits / 2 + i) * LANES) << 8 * i;
-    }
-    *high >>= bits % 2 * 4;
+/* One group's half. It may carry stray bits above its four codes. */
+INLINE Words read_half(const uint8_t *bytes, int bits, int group) {
+    Words half = {0};
+    UNROLLED_FOR(int i = 0; i < (bits + 1) / 2; i++)
+        half |= load_bytes(bytes + (group * (bits / 2) + i) * LANES) << 8 * i;
+    return half >> group * (bits % 2) * 4;
 }
 
-INLINE void write_levels(const float *heights, const int16_t *noise, int bits, uint8_t *bytes) {
-    int16_t lowest_noise = (int16_t)(reach(bits) - ticks_per_step(bits) / 2);
+INLINE void write_levels(const float *values, const int32_t *logs, const float *noise, int bits,
+                         const uint8_t *restrict headers, uint8_t *restrict bytes) {
     EACH_LANE(lane) {
-        Words low = {0}, high = {0};
-        EACH_PAIR_ROW(row) {
-            Pairs whole = whole_ticks(heights, row, lane);
-            Words levels =
-                (Words)((whole + load_noise(noise, row, lane) - lowest_noise) >> (TICK_BITS - bits));
-            low |= (levels & 0xFFFF) << row * bits;
-            high |= levels >> 16 << row * bits;
+        Words halves[2] = {0};
+        UNROLLED_FOR(int row = 0; row < ROWS; row++) {
+            int at = row * LANES + lane, group = at / GROUP;
+            Words codes = rounded(values + at, load_ints(logs + at), noise + at, headers + 2 * group, bits);
+            halves[group] |= codes << row % GROUP_ROWS * bits;
         }
-        write_halves(bytes + lane, bits, low, high);
+        write_halves(bytes + lane, bits, halves[0], halves[1]);
     }
 }
 
-INLINE void read_levels(const uint8_t *bytes, const int16_t *noise, int bits, Ticks *ticks) {
-    int rows_in_16_bits = bits <= 4 ? 4 : 2;
-    uint32_t mask = ((1u << TICK_BITS) - (uint32_t)ticks_per_step(bits)) * 0x10001;
-    EACH_LANE(lane) {
-        Words low, high;
-        read_halves(bytes + lane, bits, &low, &high);
-        EACH_PAIR_ROW(row) {
-            int place = row % rows_in_16_bits, skipped = (row - place) * bits;
-            Words both = (low >> skipped & 0xFFFF) | high >> skipped << 16;
-            int shift = TICK_BITS - bits - place * bits;
-            Words levels = (shift < 0 ? both >> -shift : both << shift) & mask;
-            PAIRS_AT(ticks, row, lane) = (Pairs)levels - load_noise(noise, row, lane);
+INLINE void read_levels(const uint8_t *packed, const float *noise, int bits, float *restrict values) {
+    UNROLLED_FOR(int group = 0; group < 2; group++) {
+        Ladder ladder = ladder_of(packed + 2 * group, bits);
+        EACH_LANE(lane) {
+            Words half = read_half(packed + HEADER_BYTES + lane, bits, group);
+            UNROLLED_FOR(int row = 0; row < GROUP_ROWS; row++) {
+                int at = group * GROUP + row * LANES + lane;
+                store(values + at, restored(half >> row * bits, noise + at, ladder, bits));
+            }
         }
     }
 }
@@ -126,8 +153,6 @@ INLINE void read_levels(const uint8_t *bytes, const int16_t *noise, int bits, Ti
     } break;
 #define WITH_CONSTANT(bits, value, call)                                                                     \
     switch (value) {                                                                                         \
-        BITS_CASE(1, bits, call)                                                                             \
-        BITS_CASE(2, bits, call)                                                                             \
         BITS_CASE(3, bits, call)                                                                             \
         BITS_CASE(4, bits, call)                                                                             \
         BITS_CASE(5, bits, call)                                                                             \
@@ -138,42 +163,25 @@ INLINE void read_levels(const uint8_t *bytes, const int16_t *noise, int bits, Ti
         __builtin_unreachable();                                                                             \
     }
 
-/* `peak` is the largest magnitude in `values`. */
-INLINE void pack_block(const Layout *layout, const float *values, float peak, Slice slice, int64_t block) {
-    float heights[BLOCK] ALIGNED;
-    uint32_t code = code_of(step_for(peak, slice.bits));
-    uint8_t *packed = packed_block(slice, block);
-    packed[0] = (uint8_t)code;
-    packed[1] = (uint8_t)(code >> 8);
-    count_ticks(values, tick_size(slice, block), slice.bits, heights);
-    const int16_t *noise = block_noise(layout, slice, block);
-    WITH_CONSTANT(bits, slice.bits, write_levels(heights, noise, bits, packed + STEP_BYTES))
-}
-
-/* For each value, the middle of the interval, one step wide, that rounds to its level. */
-INLINE void unpack_block(const Layout *layout, Slice slice, int64_t block, Ticks *ticks) {
-    const uint8_t *bytes = packed_block(slice, block) + STEP_BYTES;
-    const int16_t *noise = block_noise(layout, slice, block);
-    /* Clipping reads more slices side by side than the processor follows by itself. */
-    fetch_ahead(bytes, 384, 128);
-    WITH_CONSTANT(bits, slice.bits, read_levels(bytes, noise, bits, ticks))
-}
-
-INLINE void add_ticks(const Ticks *ticks, float scale, float *values) {
-    /* Subnormal numbers are very slow on some processors, and a stranger could choose them. */
-    scale = scale < 0x1p-100f ? 0 : scale;
-    EACH_LANE(lane) {
-        EACH_PAIR_ROW(row) {
-            float *low = values + row * LANES + lane, *high = low + BLOCK / 2;
-            store(low, load(low) + low_values(PAIRS_AT(ticks, row, lane)) * scale);
-            store(high, load(high) + high_values(PAIRS_AT(ticks, row, lane)) * scale);
-        }
+INLINE void measure_block(const float *values, int32_t *logs, uint8_t *headers) {
+    UNROLLED_FOR(int group = 0; group < 2; group++) {
+        take_logarithms(values + group * GROUP, logs + group * GROUP);
+        write_header(logs + group * GROUP, headers + 2 * group);
     }
 }
 
-/* Adds `factor` times a packed block to `values`. */
-INLINE void add_block(const Layout *layout, Slice slice, int64_t block, float factor, float *values) {
-    Ticks ticks;
-    unpack_block(layout, slice, block, &ticks);
-    add_ticks(&ticks, factor * tick_size(slice, block), values);
+APART void pack_block(const Layout *layout, const float *values, Slice slice, int64_t block) {
+    int32_t logs[BLOCK] ALIGNED;
+    uint8_t *packed = packed_block(slice, block);
+    measure_block(values, logs, packed);
+    const float *noise = block_noise(layout, slice, block);
+    WITH_CONSTANT(bits, slice.bits, write_levels(values, logs, noise, bits, packed, packed + HEADER_BYTES))
+}
+
+APART void unpack_block(const Layout *layout, Slice slice, int64_t block, float *values) {
+    const uint8_t *packed = packed_block(slice, block);
+    const float *noise = block_noise(layout, slice, block);
+    /* Mixing reads more slices side by side than the processor follows by itself. */
+    fetch_ahead(packed, 384, 128);
+    WITH_CONSTANT(bits, slice.bits, read_levels(packed, noise, bits, values))
 }

@@ -2,23 +2,14 @@
  * as a whole vector. */
 #pragma once
 
-#include "clipping.h"
-#include "rotation.h"
-
-/* For each column, the factor that shortens its slice to at most `longest`. */
-static bool project(const Layout *layout, const Slice *columns, double longest, double *factors) {
-    for (int64_t column = 0; column < layout->columns; column++) {
-        double square = 0;
-        if (!dot_products(layout, &columns[column], 1, &square)) return false;
-        factors[column] = sqrt(square) > longest ? longest / sqrt(square) : 1;
-    }
-    return true;
-}
+#include "rounding.h"
+#include "runs.h"
 
 static void restore_block(const Layout *layout, Slice slice, int64_t block, double factor, float *values) {
-    clear(values);
-    add_block(layout, slice, block, (float)factor, values);
-    rotate_out(values);
+    unpack_block(layout, slice, block, values);
+    if (factor == 1) return;
+    float scale = factor < SMALLEST_SHARE ? 0 : (float)factor;
+    EACH_VECTOR(at) store(values + at, load(values + at) * scale);
 }
 
 INLINE void copy_run(float *target, const float *values, int64_t length) {
@@ -134,6 +125,14 @@ INLINE void sgd(Rates rates, float *restrict values, int64_t count, const float 
     }
 }
 
+/* A buffer that is small beside its step may change sign. Otherwise only rounding may have carried the step
+ * that far, and a variance must stay positive. So the buffer shrinks instead, and a true crossing follows. */
+INLINE float moved_buffer(float value, float step) {
+    float moved = value - step;
+    bool crosses = value > 0 ? moved <= 0 : moved >= 0;
+    return flushed(crosses && fabsf(step) <= 64 * fabsf(value) ? value / 16 : moved);
+}
+
 INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float *piece,
                         bool moves_weights, bool moves_moments) {
     float values[BLOCK] ALIGNED;
@@ -154,7 +153,7 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
         }
         if (!moves_weights) continue;
         int64_t length = run_length(layout, start, layout->floats);
-        for (int64_t i = trained; i < length; i++) values[i] = flushed(weights[i] - values[i]);
+        for (int64_t i = trained; i < length; i++) values[i] = moved_buffer(weights[i], values[i]);
         if (update->after == update->before) {
             copy_run(update->after + start, values, length);
         } else {

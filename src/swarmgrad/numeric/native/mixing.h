@@ -1,0 +1,94 @@
+/* One sweep over some packed slices. It packs their weighted sum, and finds the lengths and dot products
+ * from which clipping.py decides whether the weights were right. */
+#pragma once
+
+#include "rounding.h"
+
+/* Sums of products move on to double precision after this many blocks. */
+enum { BLOCKS_PER_SUM = 32 };
+
+/* Over this step, rounding adds over half of a value's square as noise. An error that was carried from one
+ * such rounding into the next would die out slowly, or even grow. */
+#define WIDEST_CARRIED_STEP (3.7f * OCTAVE)
+
+INLINE void add_products(const float *a, const float *b, float *restrict sums) {
+    EACH_LANE(lane) {
+        Floats even = load(sums + lane), odd = {0};
+        UNROLLED_FOR(int at = lane; at < BLOCK; at += 2 * LANES) {
+            even += load(a + at) * load(b + at);
+            odd += load(a + at + LANES) * load(b + at + LANES);
+        }
+        store(sums + lane, even + odd);
+    }
+}
+
+/* What rounding took from `exact` in a block of the result, as a multiple of `gain`. */
+static void pack_residue(const Layout *layout, const Mix *mix, const float *exact, int64_t block) {
+    float lost[BLOCK] ALIGNED;
+    unpack_block(layout, mix->result, block, lost);
+    for (int group = 0; group < 2; group++) {
+        float step = spacing_for(packed_block(mix->result, block) + 2 * group, mix->result.bits).step;
+        float gain = step > WIDEST_CARRIED_STEP ? 0 : (float)mix->residue_gain;
+        for (int i = group * GROUP; i < (group + 1) * GROUP; i++) lost[i] = (exact[i] - lost[i]) * gain;
+    }
+    pack_block(layout, lost, mix->residue, block);
+}
+
+/* `blocks` has room for one block of each part, and `sums` has LANES floats for each of the products. */
+INLINE void mix_block(const Layout *layout, const Mix *mix, int64_t block, float *restrict blocks,
+                      float *restrict sums) {
+    float total[BLOCK] ALIGNED;
+    clear(total);
+    for (int64_t i = 0; i < mix->count; i++) {
+        float *values = blocks + i * BLOCK, share = mix->shares[i];
+        unpack_block(layout, mix->parts[i], block, values);
+        EACH_VECTOR(at) store(total + at, load(total + at) + load(values + at) * share);
+    }
+    EACH_VECTOR(at) {
+        Ints sum = (Ints)load(total + at);
+        store(total + at, (Floats)(sum & ((sum & INT32_MAX) >= SMALLEST)));
+    }
+    for (int64_t i = 0; i < mix->count; i++, blocks += BLOCK, sums += 2 * LANES) {
+        add_products(blocks, blocks, sums);
+        add_products(blocks, total, sums + LANES);
+    }
+    add_products(total, total, sums);
+    pack_block(layout, total, mix->result, block);
+    if (mix->residue.bytes) pack_residue(layout, mix, total, block);
+}
+
+/* Part i gets its square in `products[2 * i]`, and then its product with the sum. The sum's square is last. */
+static bool mix(const Layout *layout, const Mix *mix, double *products) {
+    int64_t wanted = 2 * mix->count + 1;
+    size_t sum_bytes = (size_t)wanted * LANES * sizeof(float);
+    float *blocks = aligned_alloc(64, (size_t)mix->count * BLOCK * sizeof(float));
+    float *sums = aligned_alloc(64, sum_bytes);
+    bool allocated = blocks && sums;
+    memset(products, 0, (size_t)wanted * sizeof(double));
+    for (int64_t first = 0; allocated && first < layout->blocks; first += BLOCKS_PER_SUM) {
+        memset(sums, 0, sum_bytes);
+        for (int64_t block = first; block < first + BLOCKS_PER_SUM && block < layout->blocks; block++)
+            mix_block(layout, mix, block, blocks, sums);
+        for (int64_t i = 0; i < wanted; i++) products[i] += sum_lanes(sums + i * LANES);
+    }
+    free(blocks);
+    free(sums);
+    return allocated;
+}
+
+/* For each column, the factor that shortens its slice to at most `longest`. */
+static void project(const Layout *layout, const Slice *columns, const double *longest, double *factors) {
+    float values[BLOCK] ALIGNED;
+    for (int64_t column = 0; column < layout->columns; column++) {
+        double square = 0;
+        for (int64_t first = 0; first < layout->blocks; first += BLOCKS_PER_SUM) {
+            float sums[LANES] ALIGNED = {0};
+            for (int64_t block = first; block < first + BLOCKS_PER_SUM && block < layout->blocks; block++) {
+                unpack_block(layout, columns[column], block, values);
+                add_products(values, values, sums);
+            }
+            square += sum_lanes(sums);
+        }
+        factors[column] = sqrt(square) > longest[column] ? longest[column] / sqrt(square) : 1;
+    }
+}
