@@ -59,6 +59,12 @@ def test_a_released_swarm_migrates_peer_by_peer_and_trains_on(released, name, ca
         assert main(["migrate", str(home.path)]) == 0
     assert homes[0].run_blob() == homes[1].run_blob() and homes[0].key_file.read_bytes() == key
     assert_exports_as_released(released, name)
+    if name == "hf":
+        from transformers import AutoTokenizer
+
+        assert main(["export", str(homes[0].path), str(released / "model")]) == 0
+        tokenizer = AutoTokenizer.from_pretrained(released / "model")
+        assert (len(tokenizer(" four").input_ids), tokenizer.model_max_length) == (5, 32)
     assert main(["status", str(homes[0].path)]) == 0
 
     words = ["local", "--dir", released / name, "--steps", str(last + 40 * (name == "synthetic") + 3)]

@@ -7,6 +7,9 @@ from contextlib import suppress
 from typing import TextIO
 
 from swarmgrad.node.events import Event
+from swarmgrad.node.overview.own_work import OwnWork
+from swarmgrad.node.overview.report import Contribution
+from swarmgrad.node.settings import Settings
 from swarmgrad.protocol.context import Context
 from swarmgrad.terminal import inert
 
@@ -43,7 +46,8 @@ _NEWS = {
 class Narrator:
     ctx: Context | None = None
 
-    def __init__(self, output: TextIO) -> None:
+    def __init__(self, output: TextIO, settings: Settings) -> None:
+        self._settings, self._work, self._advice = settings, OwnWork(), ""
         self._output, self._live = output, output.isatty()
         self._applied: deque[Event] = deque(maxlen=20)
         self._loss: float | None = None
@@ -58,6 +62,7 @@ class Narrator:
         name, ctx = event["event"], self.ctx
         if ctx is None:
             return
+        self._work.observe(event)
         if name in ("applied", "replayed"):
             self._applied.append(event)
             self._show_progress(ctx)
@@ -97,17 +102,26 @@ class Narrator:
         who = f"This peer (number {ctx.me})" if mine else f"Peer {event.get('peer')}"
         return template.format_map({**event, "who": who}) if template else ""
 
+    @property
+    def _step_seconds(self) -> float | None:
+        steps = len(self._applied) - 1
+        return (self._applied[-1]["time"] - self._applied[0]["time"]) / steps if steps > 0 else None
+
+    def _contribution(self, ctx: Context) -> Contribution | None:
+        return self._work.summary(self._step_seconds, self._settings, benched=ctx.me in ctx.view.benched)
+
     def progress(self, ctx: Context) -> str:
         state, parts = ctx.view.state, []
         step = self._applied[-1]["step"] if self._applied else state.step
+        if mine := self._contribution(ctx):
+            parts.append(f"{mine.used:.0%} of your work used")
         if self._loss is not None:
             # A large model is measured rarely, and would seem to have stopped learning.
             when = f" at step {self._loss_step:,}" if self._loss_step < step else ""
             parts.append(f"loss {self._loss:.4g}{when}")
         if step + 1 < state.step:
             parts.append(f"catching up with step {state.step:,}")
-        elif len(self._applied) > 1:
-            seconds = (self._applied[-1]["time"] - self._applied[0]["time"]) / (len(self._applied) - 1)
+        elif seconds := self._step_seconds:
             parts.append(f"{seconds:.2f} s a step")
         peers = len(ctx.view.grid.voters)
         return ", ".join(
@@ -118,6 +132,9 @@ class Narrator:
         if time.monotonic() - self._shown_at < (TERMINAL_SECONDS if self._live else LOG_SECONDS):
             return
         self._shown_at = time.monotonic()
+        if (mine := self._contribution(ctx)) and mine.advice and mine.advice != self._advice:
+            self._advice = mine.advice
+            self.say(f"Little of this machine's work is used, because {mine.advice}.")
         if self._live:
             self._write(_CLEAR_LINE + self.progress(ctx)[: shutil.get_terminal_size().columns - 1])
             self._line_is_open = True

@@ -32,7 +32,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         arguments.invite = [sys.stdin.read(1 << 16)]
     _once_there_is_room(lambda: enrol(arguments))
     keep_freed_memory()
-    narrator = Narrator(sys.stdout)
+    narrator = Narrator(sys.stdout, home.settings())
     observers: list[Callable[[Event], None]] = [narrator]
     if arguments.tensorboard:
         from swarmgrad.node.tensorboard import observer

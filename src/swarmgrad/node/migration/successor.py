@@ -11,10 +11,12 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
+from swarmgrad.node.migration import hf_shards
 from swarmgrad.node.migration.format3.folder import Folder, State
 from swarmgrad.node.migration.format3.ledger import Ledger
 from swarmgrad.node.setup.founding import Charter, Inheritance, found
@@ -36,10 +38,12 @@ def _carried(kind: type[S], fields: dict[str, Any]) -> S:
     return msgspec.convert({key: fields[key] for key in kind.__struct_fields__ if key in fields}, kind)
 
 
-def _charter(old: Folder) -> Charter:
+def _charter(old: Folder, shards: Path) -> Charter:
     run = old.run
     precision = Precision() if run.precision == DEFAULT_BITS else _carried(Precision, run.precision)
     task, optimizer = _carried(TaskSpec, run.task), _carried(OptimizerSpec, run.optimizer)
+    if task.name == "hf":
+        task = replace(task, shards=hf_shards.converted(task.shards, shards))
     return Charter(run.name, run.seed, run.steps, task, optimizer, precision, _carried(Rules, run.rules))
 
 
@@ -49,7 +53,7 @@ def _members(ledger: Ledger) -> list[Member]:
 
 def latest_state(old: Folder, shards: Path, floats: int | None) -> State | None:
     """`floats` is the length of the successor's vector, if that is known without loading the task."""
-    task = cache(lambda: load_task(_charter(old).task, Machine(Shelf(shards).path)))
+    task = cache(lambda: load_task(_charter(old, shards).task, Machine(Shelf(shards).path)))
     state = old.latest(lambda: task().initial())
     if state is None or floats == len(state.parameters):
         return state
@@ -84,7 +88,7 @@ def found_successor(old: Folder, state: State, shards: Path) -> Run:
     banned, away = (tuple(map(PeerId, sorted(peers))) for peers in (ledger.banned, absent))
     origin = Origin(ledger.run_id, state.step, banned, away)
     inheritance = Inheritance(origin, state.parameters, state.moments, old.run.inviter)
-    return found(_charter(old), shards, _members(ledger), inheritance)[0]
+    return found(_charter(old, shards), shards, _members(ledger), inheritance)[0]
 
 
 def check_descent(run: Run, ledger: Ledger) -> Origin:
