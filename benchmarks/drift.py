@@ -36,12 +36,12 @@ from swarmgrad.node.shell import Parts
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Effect, Perform
-from swarmgrad.protocol.rules import evidence, view
+from swarmgrad.protocol.rules import claims, view
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.grid import most_hostile
 from swarmgrad.protocol.step import audit_policy
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.blocks import Finding, decode_block
 from swarmgrad.protocol.types.statements import Input, read_as
 from swarmgrad.tasks.base import Vector
 
@@ -93,12 +93,12 @@ def lies_of(store: Store, begins: list[int]) -> list[int]:
 def curve(bias: float, audited: bool, peers: int, steps: int, seed: int) -> dict[str, Any]:
     """The distance moved along the attackers' direction, and along a typical one, every 10 steps."""
     begins, points = [FIRST_LIE] * most_hostile(peers), []
-    measure = evidence.measure if audited else lambda *_: 0.0
+    check = claims.check if audited else lambda _: Finding.INNOCENT
     # A small swarm would audit more than a large one. It is held to the large one's share.
     with (
         patch.multiple(view, MIN_EXPECTED_AUDITS=0, SAFE_DUTY=0),
         patch.multiple(audit_policy, LARGE_VOTERS=0, SAFE_DUTY=0),
-        patch.object(evidence, "measure", measure),
+        patch.object(claims, "check", check),
     ):
         simulation = Simulation(swarm(peers, begins, bias), seed=seed, steps=steps, options=FLAT_BOWL)
         witness, direction = simulation.hosts[-1], drift_direction(simulation.run)

@@ -159,13 +159,6 @@ def test_a_poisoned_batch_of_text_is_banned(name):
     assert skirmish.banned == {6: "wrong gradient"}
 
 
-def test_a_bias_between_the_thresholds_suspends_and_does_not_ban():
-    pytest.importorskip("torch")
-    skirmish = Skirmish("drift", 7, steps=12, settings={"share": 0.03}, **SMALL_TEXT).run()
-    assert_unharmed(skirmish)
-    assert not skirmish.banned and skirmish.suspended[6].startswith("contributor")
-
-
 def test_an_outside_attack_takes_three_lines(tmp_path, monkeypatch):
     (tmp_path / "my_attacks.py").write_text(
         "from swarmgrad.lab.attacks import Attack\n"

@@ -3,7 +3,8 @@
 import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.protocol.effects import Load, Note
+from swarmgrad.protocol.effects import Load, Note, Perform
+from swarmgrad.protocol.jobs import Confirm
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.step import audit_policy
 
@@ -40,14 +41,17 @@ def test_a_leader_cannot_blindfold_every_auditor(monkeypatch):
     """The real share takes some hundreds of steps to find so rare a lie."""
     monkeypatch.setattr(audit_policy, "COVERT_SHARE", 0.1)
     skirmish, finders = Skirmish(LOOPHOLE + "Blindfold", MESH, steps=STEPS, gradient_seconds=1), set()
+    doubters = set()
 
     def observe(host, effect):
-        if isinstance(effect, Note) and effect.event == "suspect" and (height := host.peer._height):
+        if isinstance(effect, Note) and effect.event == "suspect" and host.number in doubters:
+            finders.add(host.number)
+        if isinstance(effect, Perform) and isinstance(effect.job, Confirm) and (height := host.peer._height):
             stage = height.stage
             # An alert or a failed round sets more peers to work, but attackers can see those coming.
             unseen = not (stage.round or stage.view.alert or host.number in stage.view.on_duty)
             if unseen and height.auditor.active:
-                finders.add(host.number)
+                doubters.add(host.number)
 
     skirmish.simulation.observers.append(observe)
     skirmish.run_until(lambda: bool(finders), further=3)

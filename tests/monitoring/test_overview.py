@@ -51,7 +51,7 @@ def test_each_ban_comes_with_its_evidence(recording, home):
     liar, wolf, two_faced = bans[17], bans[18], bans[19]
     (statement,) = liar.statements
     assert (liar.charge, statement.kind, statement.signer) == ("gradient", "Input", 17)
-    assert liar.exhibits == [statement.fields["digest"]]
+    assert liar.exhibits == []
     assert 19 <= liar.jury <= 20 and len(liar.signers) > liar.jury // 3 and liar.accuser != 17
     assert (wolf.accuser, wolf.statements[0].kind, wolf.statements[0].digest) == (18, "Accusation", wolf.case)
     assert [quote.fields["digest"] for quote in two_faced.statements] == ["01" * 32, "02" * 32]

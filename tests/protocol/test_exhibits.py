@@ -70,8 +70,13 @@ class Trial:
         return sum(map(host.store.has, self._digests)) / len(self._digests)
 
 
+def trial_with_outsiders():
+    """Whether any peer is far from the whole jury depends on the draws."""
+    return next(trial for seed in range(40) if len((trial := Trial(seed=seed)).outsiders()) >= 2)
+
+
 def test_a_wrong_slice_is_kept_by_jurors_and_by_an_archive_with_no_juror_for_a_neighbour():
-    trial = Trial()
+    trial = trial_with_outsiders()
     others, archive, hosts = trial.outsiders()[1:], trial.archive(), trial.swarm.hosts
     trial.until_the_ban()
     trial.swarm.advance(6)
@@ -84,7 +89,7 @@ def test_a_wrong_slice_is_kept_by_jurors_and_by_an_archive_with_no_juror_for_a_n
 
 
 def test_an_archive_turns_to_the_other_jurors_if_the_first_give_it_nothing():
-    trial = Trial()
+    trial = trial_with_outsiders()
     archive = trial.archive()
     trial.swarm.partition([archive.number], juries.called(trial.case)[: exhibits.SHARING_JURORS])
     trial.until_the_ban()
@@ -124,7 +129,7 @@ def test_an_exhibit_that_is_stored_for_another_reason_outlives_that_copy():
 
 def test_an_archive_dials_a_whole_small_jury_at_once(monkeypatch):
     monkeypatch.setattr(exhibits, "SHARING_JURORS", 6)
-    trial = Trial()
+    trial = trial_with_outsiders()
     archive, dialled = trial.archive(), set()
     trial.swarm.observers.append(
         lambda host, effect: host is archive and isinstance(effect, Connect) and dialled.update(effect.peers)
@@ -136,7 +141,7 @@ def test_an_archive_dials_a_whole_small_jury_at_once(monkeypatch):
 
 def test_an_archive_that_restarts_dials_the_jurors_again_and_other_peers_do_not(monkeypatch):
     monkeypatch.setattr(arrears, "PAGE_BLOCKS", 1)
-    trial = Trial()
+    trial = trial_with_outsiders()
     other, archive = trial.outsiders()[1], trial.archive()
     trial.until_the_ban()
     trial.swarm.advance(3, [archive, other])
@@ -148,7 +153,7 @@ def test_an_archive_that_restarts_dials_the_jurors_again_and_other_peers_do_not(
 
 
 def test_an_archive_that_was_cut_off_from_the_jurors_tries_again():
-    trial = Trial()
+    trial = trial_with_outsiders()
     archive, swarm = trial.archive(), trial.swarm
     swarm.partition([archive.number], {*trial.case.panels[0], trial.case.accuser, LIAR})
     trial.until_the_ban()
@@ -165,7 +170,7 @@ def test_an_archive_that_was_cut_off_from_the_jurors_tries_again():
 
 def finished_mesh_with_two_bans():
     """Returns the swarm, its honest archives and the digest of each ban's exhibit."""
-    swarm = WatchedSwarm(14, hostile=[12, 13], attack="sign-flip", archive=True)
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="bad-tile", archive=True)
     assert swarm.run_until(lambda: len(swarm.checker.view.state.banned) == 2, 60)
     swarm.stop_at, honest = swarm.step + 4, swarm.hosts[:12]
     swarm.stop_running_peers_at(swarm.stop_at)

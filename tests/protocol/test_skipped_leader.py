@@ -34,10 +34,11 @@ class RubberStamp(Attack):
 
 
 def test_an_accused_step_is_still_withdrawn():
+    """An auditor's two gradients must end between the proposal and the votes."""
     vetoes = [
         block.round
         for seed in range(4)
-        for block in Skirmish("drift", 20, steps=8, seed=seed).run().checker.blocks
+        for block in Skirmish("drift", 20, steps=8, seed=seed, gradient_seconds=0.025).run().checker.blocks
         if block.work is None and block.entries and not block.redraw
     ]
     assert 2 in vetoes and max(vetoes) == 2

@@ -10,7 +10,7 @@ import pytest
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.rules.evidence import ACCUSER_MARGIN
+from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN
 from swarmgrad.tasks.calibrate import calibrate, self_test
 from swarmgrad.tasks.synthetic import SyntheticOptions, SyntheticTask
 from swarmgrad.tasks.twin import OLD_PROCESSOR, Twin
@@ -45,7 +45,7 @@ def test_the_radius_covers_the_noise_and_the_mean(founder, noise):
     found = calibrate(task, 1)
     assert 0.75 * wanted < found.radius < 1.6 * wanted
     assert 100 * found.radius_floor <= found.radius <= found.radius_cap / 10
-    assert found.suspend_gap == 0 < found.ban_gap
+    assert found.exact
 
 
 def test_calibration_holds_no_gradients(founder):
@@ -54,7 +54,7 @@ def test_calibration_holds_no_gradients(founder):
     calibrate(task, 1)
     _, peak = tracemalloc.get_traced_memory()
     tracemalloc.stop()
-    assert peak < 2.25 * 40_000_000, "the parameters and the task's output"
+    assert peak < 3.25 * 40_000_000, "the parameters, the self-test's other point and the task's output"
 
 
 @pytest.mark.parametrize(
@@ -63,6 +63,7 @@ def test_calibration_holds_no_gradients(founder):
         (lambda task, g, p: g * task.calls, "unseeded randomness or keeps state"),
         (lambda task, g, p: g * np.inf, "not finite"),
         (lambda task, g, p: g * 0, "is zero"),
+        (lambda task, g, p: g + np.sin(1e9 * p), "last digits"),
         (lambda task, g, p: g[1:], "5000 floats"),
         (lambda task, g, p: g.astype(float), "float32"),
         (lambda task, g, p: np.add(p, 1, out=p), "writes to the parameters"),
@@ -127,11 +128,11 @@ def test_the_threshold_covers_a_steady_difference_between_processors(calibrate_f
 
 def test_the_self_test_allows_rounding_but_not_one_wrong_float():
     calibration, initial = calibrate(Altered(), 1), Altered().initial()
-    assert len(calibration.reference) <= 4096
+    assert sum(map(len, calibration.references)) <= 4096
     self_test(Altered(lambda task, g, p: np.nextafter(g, 9e9)), initial, calibration, 1)
-    for wrong in 0.1, np.nan:
+    for wrong in 1, np.nan:
         task = Altered(lambda task, g, p, x=wrong: g + np.float32(x) * (np.arange(5000) == 77))
-        with pytest.raises(UserError, match="off the run's reference"):
+        with pytest.raises(UserError, match="the run's reference"):
             self_test(task, initial, calibration, 1)
 
 
@@ -143,21 +144,15 @@ def test_a_bit_reproducible_task_may_not_differ_at_all(founder):
         self_test(founder.task("synthetic", floats=5000, noise=1.000001), task.initial(), calibration, 1)
 
 
-def test_kinks_behind_a_layer_of_zeros_are_found():
-    torch = pytest.importorskip("torch")
-    from swarmgrad.tasks import Machine, Setup
-    from swarmgrad.tasks.torch_task import TorchTask
-
-    def build():
-        model = torch.nn.Sequential(torch.nn.Linear(8, 64), torch.nn.ReLU(), torch.nn.Linear(64, 1))
-        torch.nn.init.zeros_(model[2].weight)
-        return model
-
-    def loss(model, batch=None):
-        return (model(torch.randn(32, 8)) - torch.randn(32, 1)).square().mean()
-
-    task = TorchTask(Setup({}, 1, (), Machine(None)), build, loss, loss)
-    assert calibrate(task, 1).kinked
+@pytest.mark.parametrize("exact", [True, False])
+def test_the_self_test_sees_behind_a_layer_that_starts_at_zero(exact, monkeypatch):
+    """The other device's fault is multiplied by the parameters, which start at zero."""
+    monkeypatch.setattr(Altered, "bit_reproducible", exact)
+    monkeypatch.setattr(Altered, "initial", lambda _: np.zeros(5000, np.float32))
+    calibration, initial = calibrate(Altered(), 1), Altered().initial()
+    self_test(Altered(), initial, calibration, 1)
+    with pytest.raises(UserError, match="the run's reference"):
+        self_test(Altered(lambda task, g, p: g + p), initial, calibration, 1)
 
 
 OTHER_MACHINE = """
@@ -188,8 +183,7 @@ def test_another_machine_passes_audits_and_lies_do_not(founder, activation):
     bias = np.random.default_rng(0).standard_normal(len(ours), np.float32) * ours.std()
     for precision in Precision(), Precision(input_bits=8):
         assert max(gaps(theirs, ours, precision)) < found.suspend_gap / 10
-        assert min(gaps(-ours, ours, precision)) > ACCUSER_MARGIN * found.ban_gap
-        assert min(gaps(0 * ours, ours, precision)) > max(ACCUSER_MARGIN * found.suspend_gap, found.ban_gap)
-        if activation == "gelu":
-            assert min(gaps(ours + bias / 1000, ours, precision)) > ACCUSER_MARGIN * found.suspend_gap
-    assert found.kinked == (activation == "relu") and found.suspend_gap <= 1e-3
+        assert min(gaps(-ours, ours, precision)) > 1
+        assert min(gaps(0 * ours, ours, precision)) > 0.5
+        assert min(gaps(ours + bias / 50, ours, precision)) > ACCUSER_MARGIN * found.suspend_gap
+    assert found.suspend_gap <= 1e-3

@@ -101,13 +101,6 @@ def test_weights_that_transformers_would_make_up_are_refused(founder, folder, st
         founder.prepare("hf", story, model=str(folder), context=8)
 
 
-@pytest.mark.parametrize("folder", ["mixtral"], indirect=True)
-@pytest.mark.parametrize("local_steps", [1, 2])
-def test_a_choice_of_experts_is_a_kink_even_if_no_nudge_changes_it(founder, folder, story, local_steps):
-    task = founder.task("hf", story, model=str(folder), context=4, batch=1, local_steps=local_steps)
-    assert all(calibrate(task, seed).kinked for seed in range(3))
-
-
 def test_a_token_that_the_model_lacks_is_refused(founder, folder, story):
     tokenizer = transformers.AutoTokenizer.from_pretrained(folder)
     tokenizer.add_tokens(["tells of"])

@@ -64,11 +64,6 @@ def test_a_bad_count_is_refused(tmp_path, count):
         found_run(tmp_path, f'name = "synthetic"\nlocal_steps = {count}')
 
 
-def test_a_model_with_kinks_is_refused(tmp_path):
-    with pytest.raises(UserError, match="remove local_steps"):
-        found_run(tmp_path, f'{TINY_TEXT}activation = "relu"\nlocal_steps = 2')
-
-
 def test_a_model_with_running_statistics_is_refused():
     class Normed(Bowl):
         buffer_floats = 1

@@ -9,7 +9,7 @@ from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.sketch import signed_chunks
-from swarmgrad.tasks.thresholds import wobble
+from swarmgrad.tasks.wobble import nudged
 
 RELU = {"width": 16, "layers": 1, "context": 16, "batch": 8, "activation": "relu"}
 
@@ -22,7 +22,7 @@ def test_a_kink_within_rounding_is_crossed_from_either_side(distance, expected):
     def moved_by(point):
         return float((float(point[80]) > kink) != (float(parameters[80]) > kink))
 
-    assert wobble(moved_by, parameters, 101) == expected
+    assert max(map(moved_by, nudged(parameters, 101))) == expected
 
 
 def test_a_bias_of_a_tenth_of_the_noise_is_suspended():
@@ -51,6 +51,6 @@ def test_machines_that_round_to_different_sides_of_kinks_accuse_nobody(monkeypat
         )
         skirmish.run()
         assert not [note for _, _, note in skirmish.simulation.notes if note.event == "suspect"]
-        if jobs.Wobble in asked:
+        if jobs.Confirm in asked:
             break
-    assert jobs.Wobble in asked
+    assert jobs.Confirm in asked

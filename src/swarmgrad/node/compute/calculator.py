@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.errors import DiskError, UserError, describe
+from swarmgrad.errors import DiskError, Diverged, UserError, describe
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol.jobs import Unsteady
 from swarmgrad.protocol.rules import claims, gradients
@@ -30,10 +30,6 @@ MEMORY_WAITS = (0.0, 0.5, 2.0)
 NOT_FINITE = "the gradient is not finite"
 WIDEST_JUMP = 0.5
 """As a share of a slice. No kink has moved a gradient by a fifth of this, so wider gaps get no nudges."""
-
-
-class Diverged(UserError):
-    """No batch has a finite gradient at the run's present parameters."""
 
 
 class NoGradient(Exception):
