@@ -34,8 +34,8 @@ def test_two_quorums_share_more_than_a_third():
 
 
 def test_the_fewest_witnesses_meet_every_quorum_and_every_saved_step():
-    for voters in range(1, 2000):
-        hostile, witnesses = voters * 15 // 100, fewest_witnesses(voters)
+    for voters, hostile in ((v, h) for v in range(1, 2000) for h in (v * 15 // 100, (v - 1) // 3)):
+        witnesses = fewest_witnesses(voters, hostile)
         assert witnesses + quorum(voters) - voters > hostile
         assert witnesses - hostile + majority(voters - hostile) > voters - hostile
         assert witnesses <= quorum(voters)

@@ -64,9 +64,9 @@ class Chain:
     def sign(self, peer, statement, by=None):
         return self.view.domain.sign(self.identities[peer if by is None else by], peer, bytes(8), statement)
 
-    def presence(self, peer, *, age=0, by=None, address=None, leaving=False):
+    def presence(self, peer, *, age=0, by=None, address=None, leaving=False, for_good=False):
         address = self.state.members[peer].address if address is None else address
-        return self.sign(peer, Presence(self.view.height - age, address, leaving), by)
+        return self.sign(peer, Presence(self.view.height - age, address, leaving, for_good), by)
 
     def application(self, *, invited=True, ticket=None, inviter=0):
         newcomer = FakeIdentity(derive("newcomer", len(self.identities)))
@@ -269,12 +269,11 @@ def test_a_presence_stays_valid_beside_a_certificate_that_its_signer_is_in():
     assert chain.state.announced[7] == 10
 
 
-def test_leavers_go_a_quarter_at_a_time_and_a_dialable_one_stays():
+def test_leavers_keep_the_floor_of_seats_until_they_leave_for_good_and_a_dialable_one_stays():
     chain = Chain(12)
     chain.commit(*(chain.presence(peer, address="" if peer else None, leaving=True) for peer in range(12)))
-    sizes = [12]
-    for _ in range(30):
-        chain.commit()
-        sizes.append(len(chain.view.grid.voters))
-    assert list(dict.fromkeys(sizes)) == [12, 9, 7, 6, 5, 4, 3, 2, 1]
+    chain.wait(6)
+    assert len(chain.view.grid.voters) == 7 and 0 in chain.view.grid.voters
+    chain.commit(*(chain.presence(peer, leaving=True, for_good=True) for peer in range(12)))
+    chain.wait(3)
     assert chain.view.grid.voters == {0}

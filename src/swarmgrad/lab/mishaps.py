@@ -185,7 +185,11 @@ class Mishaps:
         if self.leaving or self._losses.keys() & self._checker.rolled_back:
             return 0
         absent = len(self._hostile) + len(self.gone)
-        return (voters - absent - fewest_witnesses(voters) if absent else voters // 2) - len(self._losses)
+        return (
+            voters - absent - fewest_witnesses(voters, self._checker.view.tolerated)
+            if absent
+            else voters // 2
+        ) - len(self._losses)
 
     def _lose(self, fault: str, hosts: list[Host], damage: Callable[[Host], None]) -> Remedy:
         remedy = self._stop(fault, hosts)

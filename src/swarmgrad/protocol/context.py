@@ -11,13 +11,14 @@ from typing import Any, TypeVar
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.protocol.effects import Effect, Note, Perform, Send, Urgency
+from swarmgrad.protocol.effects import Effect, Issued, Note, Perform, Send, Urgency
 from swarmgrad.protocol.jobs import Job
+from swarmgrad.protocol.rules.clock import Stopwatch
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed
 from swarmgrad.protocol.types.messages import Message
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Statement
+from swarmgrad.protocol.types.statements import Presence, Statement
 
 R = TypeVar("R")
 NOBODY = PeerId(-1)
@@ -36,6 +37,8 @@ class Options:
     stop_at: int
     application: Application | None = None
     archive: bool = False
+    anchor: tuple[int, bytes] | None = None
+    """The height and digest of a block that my invitation names. I follow no ledger without it."""
 
 
 class Pace:
@@ -63,6 +66,9 @@ class Context:
         self.loopback: deque[tuple[Message, Blob | None]] = deque()
         self.random = random.Random(derive("choices", options.secret))
         self.pace = Pace()
+        self.stopwatch = Stopwatch()
+        self.leaving = self.for_good = False
+        self.issued = Issued()
         self.busy = 0.0
         """As the last `Load` gave it."""
         self.links: set[PeerId] = set()
@@ -88,6 +94,11 @@ class Context:
     @property
     def seated(self) -> bool:
         return self.me in self.view.grid.place
+
+    @property
+    def presence(self) -> Presence:
+        """What I would have the ledger say of me."""
+        return Presence(self.view.height, self.options.address, self.leaving, self.for_good)
 
     @property
     def member_links(self) -> set[PeerId]:

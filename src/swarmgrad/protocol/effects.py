@@ -118,8 +118,19 @@ class Load:
     busy: float
 
 
+@dataclass(frozen=True)
 class Leave:
-    """Give up my seat."""
+    """Give up my seat, or `for_good` my membership."""
+
+    for_good: bool = False
 
 
-Event = Start | Received | LinkUp | LinkDown | Done | Need | Tick | Load | Leave
+@dataclass(frozen=True)
+class Issued:
+    """The organizer's own record of its invitations, which it has the ledger catch up with."""
+
+    count: int = 0
+    withdrawn: frozenset[bytes] = frozenset()
+
+
+Event = Start | Received | LinkUp | LinkDown | Done | Need | Tick | Load | Leave | Issued

@@ -63,7 +63,7 @@ class Height:
         self._column, self._slices, self.auditor = cell.column, cell.slices, cell.auditor
         self._foresight = Foresight(stage, services.contributor)
         self._plan: repairs.SignedPlan | None = None
-        self._round = stage.round
+        self._round, self._round_began = stage.round, stage.started
         self._asked: set[str] = set()
         self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, Plan | Proposal | Vote]] = {}
         self._resigned_round = -1
@@ -210,6 +210,10 @@ class Height:
         if not stage.model_matches(block):
             return False
         repeated = candidate.proposal.justification is not None
+        if not (repeated or stage.ctx.stopwatch.allows(block.seconds, stage.ctx.now)):
+            return False
+        if block.handover:
+            return repeated or self._services.departures.allows_handover
         if block.work is None:
             changes = any(membership.changes_members(stage.view.state, entry) for entry in block.entries)
             if block.redraw:
@@ -248,7 +252,7 @@ class Height:
 
     def _enter_round(self) -> None:
         stage = self.stage
-        self._round = stage.round
+        self._round, self._round_began = stage.round, stage.ctx.now
         self._asked.clear()
         stage.ctx.note("round", height=stage.height, round=stage.round)
         self._column.enter_round()
@@ -285,7 +289,11 @@ class Height:
             self._leader.give_up()
         sitting_out = services.census.sitting_out(stage.round) | (set() if may_vote else {stage.ctx.me})
         forfeit = stage.round in (self._resigned_round, self.agreement.divided_round)
+        forfeit |= stage.training and services.departures.outlasted(self._round_began)
         self._pacemaker.check_round(sitting_out, forfeit=forfeit)
+        self._leader.offer(services.departures.notices)
+        if stage.training and services.departures.calls_for_handover:
+            self._leader.hand_over()
         self._leader.review()
         self.agreement.review(may_vote=may_vote)
         if stage.scope.open:

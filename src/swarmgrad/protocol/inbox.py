@@ -88,6 +88,8 @@ class Inbox:
             if statement.asker == ctx.nonce:
                 ctx.view.check_signed(signed)
                 self._learn(signed.signer, statement.status)
+        elif isinstance(statement, Presence) and statement.leaving:
+            self._services.departures.hear(signed, statement)
         elif isinstance(statement, Presence):
             neighbourhood = self._neighbourhood
             if neighbourhood.addresses.hear(

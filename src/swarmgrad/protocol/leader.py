@@ -1,6 +1,6 @@
 """Leading a round: plan the step, propose a block, and turn votes into certificates."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from msgspec.structs import replace
@@ -108,6 +108,10 @@ class Leader:
             self._entries[entry] = None
         for ballot in docket.ballots:
             self._on_ballot(signed.signer, ballot)
+
+    def offer(self, entries: Iterable[Entry]) -> None:
+        """Entries that I have checked myself."""
+        self._entries.update(dict.fromkeys(entries))
 
     def _on_ballot(self, juror: PeerId, ballot: Ballot) -> None:
         stage, key = self._stage, (ballot.case, ballot.finding)
@@ -285,12 +289,22 @@ class Leader:
             entries, redraw = ledger.select_for_redraw(stage.view, self._entries)
             self._propose(None, entries, redraw=redraw)
 
-    def _propose(self, work: Work | None, entries: tuple[Entry, ...], *, redraw: bool = False) -> None:
+    def hand_over(self) -> None:
+        """Interrupt the step, so that leavers need not wait for its end."""
+        stage = self._stage
+        if stage.leader == stage.ctx.me and self._proposed < stage.round and not self._agreement.lock:
+            self._propose(None, ledger.select_entries(stage.view, self._entries)[0], handover=True)
+
+    def _propose(
+        self, work: Work | None, entries: tuple[Entry, ...], *, redraw: bool = False, handover: bool = False
+    ) -> None:
         stage, state = self._stage, self._stage.view.state
         beacon = stage.ctx.options.identity.bls_sign(stage.view.domain.beacon(stage.height, state.beacon))
+        # The last round may have failed because its voters had measured less time than its leader.
+        seconds = 0 if stage.setbacks else stage.ctx.stopwatch.tick(stage.ctx.now)
         block = Block(
             stage.height, stage.round, state.tip, self._parent, beacon, state.step + (work is not None),
-            stage.model.state_hash, stage.model.checkpoint, work, redraw, entries,
+            stage.model.state_hash, stage.model.checkpoint, work, redraw, entries, seconds, handover,
         )  # fmt: skip
         self._publish(encode(block), None)
 

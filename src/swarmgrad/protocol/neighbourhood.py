@@ -7,7 +7,7 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Connect, Disconnect
 from swarmgrad.protocol.net.addresses import Addresses
 from swarmgrad.protocol.rules.grid import Grid, quorum
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import PeerId, name_peers
 
 GUEST_LINKS = 12
 REJECTS_PER_BEAT = 200
@@ -33,6 +33,10 @@ class Neighbourhood:
     @property
     def wanted(self) -> frozenset[PeerId]:
         return self._request.peers
+
+    @property
+    def paused(self) -> bool:
+        return bool(self._paused)
 
     def _neighbours(self, grid: Grid) -> set[PeerId]:
         ctx, members = self._ctx, self._ctx.view.state.members
@@ -97,6 +101,7 @@ class Neighbourhood:
         paused = complaint if still > PAUSE_SECONDS else ""
         if still > PAUSE_SECONDS and reached < needed:
             paused = f"{reached} of my {len(voters) + 1} voters are reachable, and {needed} are needed"
+            paused += f"; missing: {name_peers(voters - ctx.links)}"
         if changed := paused != self._paused:
             self._paused = paused
             ctx.note("paused" if paused else "unpaused", reason=paused)

@@ -8,6 +8,7 @@ from functools import partial
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.consensus.pacemaker import OUTLIER
 from swarmgrad.protocol.consensus.stage import Stage, expiry
 from swarmgrad.protocol.context import NOBODY, Context, Options
@@ -68,6 +69,7 @@ class Peer:
         self._vault = Vault(ctx, self.fetcher)
         self._court = Court(ctx, self.fetcher, self._docket_changed)
         self._petitions = Petitions(ctx, self._docket_changed)
+        self._departures = Departures(ctx, self._router, self._reconsider)
         self._contributor = Contributor(ctx)
         self._sync = Sync(ctx, self._status)
         self._census = Census(ctx, self._router, self._status)
@@ -80,7 +82,7 @@ class Peer:
         self.replica = Replica(ctx, self.fetcher, self._vault, tail, self._begin)
         self._services = Services(
             self.fetcher, self._server, self._vault, self._court, self._contributor, self._census,
-            self._recovery, self._router, self._sync, self._petitions, self._neighbourhood,
+            self._recovery, self._router, self._sync, self._petitions, self._departures, self._neighbourhood,
             self._decide, self._rebuild,
         )  # fmt: skip
         self._inbox = Inbox(
@@ -151,11 +153,15 @@ class Peer:
                 self.fetcher.get(digest, range(CHUNK_BYTES + 1), ctx.forever, self._obtained)
             case fx.Load(busy):
                 ctx.busy = busy
-            case fx.Leave():
-                self._petitions.leaving = True
-                self._petitions.check_departure()
+            case fx.Leave(for_good):
+                ctx.leaving, ctx.for_good = True, for_good
+                self._review_departures()
+                self._docket_changed()
+            case fx.Issued():
+                ctx.issued = event
                 self._docket_changed()
             case fx.Start():
+                ctx.stopwatch.restart(ctx.now, exact=False)
                 self._neighbourhood.update()
                 self._court.review()
                 self.replica.advance()
@@ -201,8 +207,11 @@ class Peer:
         self._court.review()
         self._neighbourhood.update()
         self._early.expire(view.height)
-        self._petitions.check_departure()
+        self._review_departures()
         return True
+
+    def _review_departures(self) -> None:
+        self._departures.review(paused=self._neighbourhood.paused)
 
     def _end_height(self, block: Block) -> dict[str, float]:
         """Returns the height's marks, which are none if I took no part in it."""
@@ -218,6 +227,8 @@ class Peer:
                 ctx.pace.record("agreement", marks["commit"] - marks["proposal"])
             height.close()
         self._last_auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
+        if block.seconds:
+            ctx.stopwatch.restart(ctx.now, exact=height is not None)
         self._height = None
         self._recovery.end()
         if ctx.view.awaits_seat(ctx.me):
@@ -277,7 +288,7 @@ class Peer:
     def _knock(self) -> None:
         if not self.ctx.seated:
             abreast = self._sync.is_abreast(self._neighbourhood.wanted)
-            self._petitions.knock(ready=self.replica.nearly_current and abreast)
+            self._petitions.knock(ready=self.replica.nearly_current and abreast and self._chain.anchored)
 
     def _docket_changed(self) -> None:
         if not self._docket_due:
@@ -305,4 +316,5 @@ class Peer:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))
             self.replica.advance()
         self._check_finished()
+        self._review_departures()
         self._knock()

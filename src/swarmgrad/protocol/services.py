@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.neighbourhood import Neighbourhood
@@ -29,6 +30,7 @@ class Services:
     router: Router
     sync: Sync
     petitions: Petitions
+    departures: Departures
     neighbourhood: Neighbourhood
     commit: Callable[[Commit], None]
     """My own agreement has ended."""

@@ -24,7 +24,7 @@ from swarmgrad.protocol.types.blocks import Block, Commit, Work, decode_block, d
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 
-SNAPSHOT = "state-2"
+SNAPSHOT = "state-3"
 """A cache of the ledger's state. A new layout of `State` takes a new name, and the ledger is replayed."""
 PROMISES = "promises"
 PAGE = 256

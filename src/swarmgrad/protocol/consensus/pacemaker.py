@@ -27,7 +27,8 @@ OUTLIER = 4
 
 def idle_seconds(stage: Stage) -> float:
     """A leader's rest before a block without a step. Terms count blocks, and jurors need time to compute."""
-    return max(IDLE_SECONDS, stage.ctx.step_seconds / 2 if stage.view.state.cases else 0)
+    trying = stage.view.state.cases and not stage.view.handing_over
+    return max(IDLE_SECONDS, stage.ctx.step_seconds / 2 if trying else 0)
 
 
 def backoff(stage: Stage, timeouts: int) -> float:

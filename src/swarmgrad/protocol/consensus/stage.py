@@ -46,9 +46,9 @@ class Stage:
         self.round = 0
         self.overdue_round = -1
         """The last round whose leader has kept me waiting."""
-        few = view.state.step == 0 and len(self.grid.voters) < view.run.rules.min_peers
+        few = len(self.grid.voters) < view.voters_to_begin or self._has_yet_to_declare_invitations()
         finished = view.state.step >= ctx.options.stop_at
-        self.training = not (few or finished)
+        self.training = not (few or view.handing_over or finished)
         self.owes_redraw = self.training and view.state.redraws > 0 and view.state.idle_blocks > 0
         """The last block stood in for a redraw. This layout has failed, and no lie here could be vetoed."""
         rests = [view.leader(round) in view.state.resting for round in range(2)]
@@ -60,6 +60,11 @@ class Stage:
         self._signed: dict[tuple[object, ...], tuple[Signed, Statement]] = {}
         self._input_heads: dict[tuple[int, PeerId | None], bytes | None] = {}
         self._remembered: Counter[PeerId] = Counter()
+
+    def _has_yet_to_declare_invitations(self) -> bool:
+        """A lone organizer first says how many it has invited, since the first step may wait for them."""
+        state, alone = self.view.state, self.grid.voters == {self.ctx.me}
+        return alone and not state.first_step and self.ctx.issued.count > state.issued_invitations
 
     @property
     def leader(self) -> PeerId:

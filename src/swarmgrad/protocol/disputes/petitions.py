@@ -5,10 +5,10 @@ from functools import partial
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
-from swarmgrad.protocol.rules import ledger, membership
-from swarmgrad.protocol.types.blocks import Entry, Signed, Verdict, encode
+from swarmgrad.protocol.rules import clock, ledger, membership
+from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Entry, Signed, Verdict, encode
 from swarmgrad.protocol.types.messages import Submit
-from swarmgrad.protocol.types.statements import Accusation, Presence, read
+from swarmgrad.protocol.types.statements import Accusation, Invitations, read
 
 MAX_WAITING = 6
 MAX_CARRIED_BYTES = 32 << 10
@@ -21,9 +21,7 @@ class Petitions:
         self._ctx, self._on_change = ctx, on_change
         self._waiting: list[Entry] = []
         self._refusal = ""
-        self.leaving = False
         self._knocked = (0, 0.0)
-        self._departed = False
 
     def _objection(self, entry: Entry) -> str:
         try:
@@ -50,26 +48,30 @@ class Petitions:
         return [*(entry for entry in self._own() if not self._objection(entry)), *self._waiting]
 
     def _own(self) -> list[Entry]:
-        ctx, state = self._ctx, self._ctx.view.state
+        ctx = self._ctx
         if ctx.me == NOBODY:
-            return [ctx.options.application] if ctx.options.application and not self.leaving else []
-        unseen = state.height - state.seen[ctx.me] >= ctx.view.run.rules.absence_blocks // 2
-        changed = (
-            state.members[ctx.me].address != ctx.options.address or (ctx.me in state.away) != self.leaving
-        )
-        if (changed or (unseen and not self.leaving)) and ctx.me not in state.banned:
-            return [ctx.sign(Presence(ctx.view.height, ctx.options.address, self.leaving))]
-        return []
+            return [ctx.options.application] if ctx.options.application and not ctx.leaving else []
+        if ctx.me in ctx.view.state.banned:
+            return []
+        statements = [ctx.presence if self._owes_presence() else None, self._news_of_invitations()]
+        return [ctx.sign(statement) for statement in statements if statement]
 
-    def check_departure(self) -> None:
-        """I am free to go once the others no longer count on my vote, or nobody can take my seat."""
+    def _owes_presence(self) -> bool:
+        ctx, view, state = self._ctx, self._ctx.view, self._ctx.view.state
+        unseen = state.height - state.seen[ctx.me] >= clock.absence_blocks(view.run.rules, state) // 2
+        return (
+            state.members[ctx.me].address != ctx.presence.address
+            or membership.changes_standing(state, ctx.me, ctx.presence)
+            or membership.owes_answer(view, ctx.me)
+            or (unseen and not ctx.leaving and ctx.me not in state.waiting)
+        )
+
+    def _news_of_invitations(self) -> Invitations | None:
         ctx, state = self._ctx, self._ctx.view.state
-        if self.leaving and not self._departed:
-            last = not (state.next_layout or state.roster) and not membership.seating_is_outdated(state)
-            free = not ctx.seated and not membership.is_due_a_seat(state, ctx.me)
-            if ctx.me == NOBODY or (ctx.me in state.away | state.banned and (last or free)):
-                self._departed = True
-                ctx.note("departed")
+        withdrawn = sorted(ctx.issued.withdrawn - state.withdrawn - state.invitations)[:MAX_ENTRIES]
+        if withdrawn or ctx.issued.count > state.issued_invitations:
+            return Invitations(ctx.view.height, ctx.issued.count, tuple(withdrawn))
+        return None
 
     def knock(self, *, ready: bool) -> None:
         """Without a seat I have no route to the leader, so I ask voters to carry my entry.

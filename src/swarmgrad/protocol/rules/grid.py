@@ -10,9 +10,8 @@ from msgspec import Struct
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import HOSTILE_PERCENT, PeerId
 
-HOSTILE_PERCENT = 15
 CAPTURE_ODDS = Fraction(1, 10_000)
 MIN_ROWS = 3
 TALL_ROWS = 8
@@ -30,29 +29,39 @@ def quorum(count: int) -> int:
     return 2 * count // 3 + 1
 
 
-def most_hostile(count: int) -> int:
-    return count * HOSTILE_PERCENT // 100
+def most_hostile(count: int, percent: int = HOSTILE_PERCENT) -> int:
+    return count * percent // 100
 
 
-def hostile_odds(peers: int, drawn: int, needed: int) -> Fraction:
-    """The chance that at least `needed` of `drawn` peers are hostile."""
-    hostile = most_hostile(peers)
+def tolerated(hostile: int) -> int:
+    """The faulty voters to allow for: the hostile, and a sixth as many with a bad chip or an old disk."""
+    return hostile + (hostile + 5) // 6
+
+
+def fewest_voters(hostile: int) -> int:
+    """The floor of seats, among which the faulty are under a third."""
+    return 3 * tolerated(hostile) + 1
+
+
+def hostile_odds(peers: int, drawn: int, needed: int, hostile: int | None = None) -> Fraction:
+    """The chance that at least `needed` of `drawn` peers are hostile. By default, 15% of all are."""
+    hostile = most_hostile(peers) if hostile is None else min(hostile, peers)
     ways = sum(comb(hostile, k) * comb(peers - hostile, drawn - k) for k in range(needed, drawn + 1))
     return Fraction(ways, comb(peers, drawn))
 
 
-def capture_odds(peers: int, columns: int) -> Fraction:
+def capture_odds(peers: int, columns: int, hostile: int | None = None) -> Fraction:
     """An upper bound on the chance that a layout has a column with a hostile majority."""
     rows, taller = divmod(peers, columns)
-    odds = (columns - taller) * hostile_odds(peers, rows, majority(rows))
-    return odds + (taller * hostile_odds(peers, rows + 1, majority(rows + 1)) if taller else 0)
+    odds = (columns - taller) * hostile_odds(peers, rows, majority(rows), hostile)
+    return odds + (taller * hostile_odds(peers, rows + 1, majority(rows + 1), hostile) if taller else 0)
 
 
 @cache
-def column_count(peers: int, limit: int) -> int:
+def column_count(peers: int, limit: int, hostile: int | None = None) -> int:
     """The most columns, up to about a square, that keep capture unlikely."""
     widest = min(limit, peers // MIN_ROWS, isqrt(peers * 11 // 10))
-    return next((c for c in range(widest, 1, -1) if capture_odds(peers, c) <= CAPTURE_ODDS), 1)
+    return next((c for c in range(widest, 1, -1) if capture_odds(peers, c, hostile) <= CAPTURE_ODDS), 1)
 
 
 class Layout(Struct, frozen=True, cache_hash=True):
@@ -64,6 +73,8 @@ class Layout(Struct, frozen=True, cache_hash=True):
     columns: int
     dialable: int
     """How many of the first seats could be dialled when they were dealt."""
+    hostile: int
+    """The most hostile members on the roll at that time. All of them may be seated here."""
 
 
 def draw_layout(
@@ -72,14 +83,17 @@ def draw_layout(
     probationers: Sequence[PeerId],
     seed: bytes,
     squeeze: int,
+    hostile: int | None = None,
 ) -> Layout:
     """Deal the dialable voters first, so that each column gets its share of possible owners.
 
     Each level of `squeeze` halves the columns: taller ones are likelier to keep a live majority.
     """
     order = sorted(draws.shuffled(voters, derive("layout", seed)), key=lambda peer: peer not in dialable)
-    limit = min(len(dialable), column_count(len(voters), len(voters)) >> squeeze)
-    return Layout(tuple(order), tuple(probationers), column_count(len(voters), limit), len(dialable))
+    hostile = most_hostile(len(voters)) if hostile is None else hostile
+    limit = min(len(dialable), column_count(len(voters), len(voters), hostile) >> squeeze)
+    columns = column_count(len(voters), limit, hostile)
+    return Layout(tuple(order), tuple(probationers), columns, len(dialable), hostile)
 
 
 class Grid:

@@ -1,16 +1,23 @@
 """Who judges a case, and when. Each juror costs the swarm a gradient, so as few sit as a verdict needs."""
 
+from collections.abc import Iterable
+from fractions import Fraction
+from functools import cache
+
 from msgspec.structs import replace
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.protocol.rules.state import Case, State
+from swarmgrad.protocol.rules.grid import hostile_odds, most_hostile, tolerated
+from swarmgrad.protocol.rules.state import Case, State, Threshold
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Charge
 
 JURY_SIZE, JURY_VOTES = 60, 36
 BENCH_SIZE, BENCH_VOTES = 32, 25
 """The first jurors of a panel sit before the rest. So many of them are as safe as the whole jury's votes."""
+FALSE_VERDICT_ODDS = Fraction(1, 10**12)
+"""Where members sleep, the hostile are more of the voters. A verdict must then meet these odds."""
 EXAMINERS, EXAMINER_VOTES = 3, 2
 URGENT_WIDENING_BLOCKS, WIDENING_BLOCKS = 2, 5
 VOTERS_PER_JUROR = 32
@@ -19,11 +26,30 @@ VOTERS_PER_TRIAL = 64
 """One jury sits at a time for so many voters, so that few have two cases in hand."""
 
 
+@cache
+def safe_votes(voters: int, faulty: int, drawn: int) -> int:
+    """The fewest votes that the faulty will not have among the drawn, and at least over a third."""
+    counts = range(max(2, drawn // 3 + 1), drawn + 1)
+    return next((k for k in counts if hostile_odds(voters, drawn, k, faulty) < FALSE_VERDICT_ODDS), drawn + 1)
+
+
+def _threshold(voters: int, faulty: int, panel: tuple[PeerId, ...], newcomers: Iterable[PeerId]) -> Threshold:
+    # A panel of all the voters needs no odds: over a third of them cannot be faulty.
+    votes = max(2, voters // 3 + 1) if len(panel) == voters else JURY_VOTES
+    bench = BENCH_VOTES
+    if _is_thinned(voters, faulty):
+        votes = safe_votes(voters, faulty, len(panel))
+        bench = max(bench, safe_votes(voters, faulty, min(len(panel), BENCH_SIZE)))
+    return Threshold(votes, bench, frozenset(newcomers).intersection(panel))
+
+
+def _is_thinned(voters: int, faulty: int) -> bool:
+    """So much of the roll is absent that the faulty may be more of the voters than of the roll."""
+    return faulty > tolerated(most_hostile(voters))
+
+
 def votes_needed(case: Case, panel: tuple[PeerId, ...]) -> int:
-    if case.charge is Charge.WITHHOLDING:
-        return (len(panel) + 1) // 2
-    # A panel smaller than a full jury is the whole swarm, in which more than a third cannot all be hostile.
-    return JURY_VOTES if len(panel) == JURY_SIZE else max(2, len(panel) // 3 + 1)
+    return case.thresholds[case.panels.index(panel)].votes
 
 
 def judges(case: Case) -> set[PeerId]:
@@ -40,9 +66,17 @@ def decides(case: Case, signers: set[PeerId]) -> bool:
     if not case.panels:
         return len(signers.intersection(case.examiners)) >= EXAMINER_VOTES
     return any(
-        len(signers.intersection(panel)) >= votes_needed(case, panel)
-        or len(signers.intersection(panel[:BENCH_SIZE])) >= BENCH_VOTES
-        for panel in case.panels
+        _carries(signers, panel, needs.votes, needs)
+        or _carries(signers, panel[:BENCH_SIZE], needs.bench_votes, needs)
+        for panel, needs in zip(case.panels, case.thresholds, strict=True)
+    )
+
+
+def _carries(signers: set[PeerId], jurors: tuple[PeerId, ...], votes: int, needs: Threshold) -> bool:
+    """Whoever admits members could otherwise make a jury of its own, before anybody had noticed them."""
+    seniors = set(jurors) - needs.newcomers
+    return len(signers.intersection(jurors)) >= votes and (
+        not seniors or 3 * len(signers & seniors) > len(seniors)
     )
 
 
@@ -77,12 +111,22 @@ def _examiners(state: State, case: Case, voters: list[PeerId]) -> tuple[PeerId, 
 
 
 def with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
-    challenge = case.charge is Charge.WITHHOLDING
-    panel = _examiners(state, case, voters) if challenge else _draw(state, case, voters, JURY_SIZE, "jury")
+    if case.charge is Charge.WITHHOLDING:
+        panel = _examiners(state, case, voters)
+        needs = Threshold((len(panel) + 1) // 2, len(panel) + 1, frozenset())
+    else:
+        faulty = tolerated(state.layout.hostile)
+        # Too few honest jurors may be awake for a small panel's votes, so each hung one doubles.
+        size = JURY_SIZE << len(case.panels) if _is_thinned(len(voters), faulty) else JURY_SIZE
+        panel = _draw(state, case, voters, size, "jury")
+        needs = _threshold(len(voters), faulty, panel, state.newcomers)
     # A small swarm's first jurors have the same share to spare as a large one's.
-    first = min(BENCH_SIZE, votes_needed(case, panel) * BENCH_SIZE // BENCH_VOTES + 1)
-    sitting = len(panel) if case.panels else min(first, len(panel))
-    return replace(case, panels=(*case.panels, panel), sitting=sitting, age=0, examiners=())
+    first = needs.votes * BENCH_SIZE // BENCH_VOTES + 1
+    first = min(first, BENCH_SIZE) if needs.bench_votes == BENCH_VOTES else first
+    # With newcomers on it, the first jurors might hold too few of the others.
+    sitting = len(panel) if case.panels or needs.newcomers else min(first, len(panel))
+    panels, thresholds = (*case.panels, panel), (*case.thresholds, needs)
+    return replace(case, panels=panels, thresholds=thresholds, sitting=sitting, age=0, examiners=())
 
 
 def start_challenges(state: State, voters: list[PeerId]) -> None:

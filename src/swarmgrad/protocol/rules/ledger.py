@@ -6,9 +6,9 @@ from math import sqrt
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import cases, efforts, membership
+from swarmgrad.protocol.rules import admission, cases, clock, efforts, membership
 from swarmgrad.protocol.rules.debts import Lane
-from swarmgrad.protocol.rules.grid import draw_layout
+from swarmgrad.protocol.rules.grid import Layout
 from swarmgrad.protocol.rules.state import News, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
@@ -27,13 +27,14 @@ from swarmgrad.protocol.types.blocks import (
     encode,
     require,
 )
-from swarmgrad.protocol.types.run import PeerId, Run
+from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import (
     DRAW_BYTES,
     Accusation,
     AuditNote,
     Effort,
+    Invitations,
     Presence,
     read,
     read_as,
@@ -49,9 +50,9 @@ NORMS_PER_RADIUS = 2.5
 
 def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
     banned, absent = (set(run.origin.banned), set(run.origin.absent)) if run.origin else (set(), set())
-    founders = [PeerId(peer) for peer in range(len(run.founders)) if peer not in banned | absent]
     beacon = derive("genesis", run_id)
-    dialable = {peer for peer in founders if run.founders[peer].address}
+    founders, rules = len(run.founders), run.rules
+    invited = max(0, rules.planned_peers - founders)
     state = State(
         tip=run_id,
         beacon=beacon,
@@ -61,11 +62,16 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
         hashed_step=run.start - 1,
         checkpoint=(run.start, run.checkpoint),
         members=list(run.founders),
-        seen=[0] * len(run.founders),
+        seen=[0] * founders,
         away=absent,
         banned=banned,
-        layout=draw_layout(founders, dialable, (), beacon, squeeze=0),
+        away_since=dict.fromkeys(sorted(absent), 0),
+        founding_members=max(founders, rules.planned_peers, rules.min_peers),
+        issued_invitations=invited,
+        unused_invitations=invited,
+        layout=Layout((), (), 1, 0, 0),
     )
+    state.layout = membership.first_layout(rules, state)
     return View(run, Domain(run_id), verifier, state)
 
 
@@ -87,12 +93,14 @@ def _enter(view: View, state: State, entry: Entry) -> list[News]:
     if isinstance(entry, Equivocation):
         return cases.equivocate(view, state, entry)
     if isinstance(entry, Application):
-        return membership.admit(view, state, entry)
+        return admission.admit(view, state, entry)
     statement = read(entry)
     if isinstance(statement, Accusation):
         return cases.accuse(view, state, entry, statement)
     if isinstance(statement, Presence):
         return membership.announce(view, state, entry, statement)
+    if isinstance(statement, Invitations):
+        return admission.declare(view, state, entry, statement)
     if isinstance(statement, Effort):
         return efforts.announce(view, state, entry, statement)
     raise Invalid("a statement that is not an entry")
@@ -159,7 +167,7 @@ def _check_parent(view: View, block: Block, *, vouched: bool) -> None:
 def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: bool) -> list[News]:
     grid, calibration = view.grid, view.run.calibration
     require(work.radius == view.radius and len(work.slices) == grid.columns, "a step for another grid")
-    require(len(grid.voters) >= view.run.rules.min_peers or state.step > 0, "too few peers to begin")
+    require(len(grid.voters) >= view.voters_to_begin, "too few peers to begin")
     for result in work.slices:
         require(
             bitmap.count(result.contributors) >= view.min_contributors, "a slice with too few contributors"
@@ -197,6 +205,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
         (block.checkpoint is not None) == checkpoint_is_due(view.run, state.step), "a misplaced checkpoint"
     )
     require(not block.redraw or (block.work is None and block.round >= REDRAW_ROUND), "a premature redraw")
+    require(not block.handover or not (block.work or block.redraw), "a handover in a block with another use")
     _check_parent(view, block, vouched=vouched)
     if not vouched:
         view.check_bls(
@@ -209,6 +218,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
         state.step,
         view.quorum,
     )
+    clock.advance(state, block.seconds)
     if block.checkpoint:
         state.checkpoint = state.step, block.checkpoint
     if block.parent_certificate:
@@ -218,10 +228,13 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     state.vetoes += veto
     if block.work:
         news += _do_work(view, state, block, block.work, vouched=vouched)
+        state.first_step = state.first_step or tip
     if block.redraw:
         # What is owed may be why no step is possible: a batch that fails, or slices lost in a general crash.
         state.lanes, state.draw = (Lane(), Lane()), state.beacon[:DRAW_BYTES]
-    news += cases.summon(view, state, redraw=block.redraw, idle=not (block.work or block.redraw or veto))
+    # A handover's blocks are as quick as can be, so like a redraw they count in no jury's term.
+    hasty = block.redraw or block.handover or (view.handing_over and not block.work)
+    news += cases.summon(view, state, redraw=hasty, idle=not (block.work or hasty or veto))
     news += membership.reseat(view, state, block)
     after = View(view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.proven)
     view.successors[tip] = after

@@ -1,22 +1,33 @@
-"""Ledger rules for joining, leaving and seating. Only a ban changes the voters without a new layout."""
+"""Ledger rules for coming, going and seating. Only a ban changes the voters without a new layout."""
 
-from swarmgrad.protocol.rules.grid import capture_odds, column_count, draw_layout
+from collections.abc import Mapping
+
+from swarmgrad.protocol.rules import clock, roll
+from swarmgrad.protocol.rules.grid import (
+    Layout,
+    capture_odds,
+    column_count,
+    draw_layout,
+    fewest_voters,
+    quorum,
+)
 from swarmgrad.protocol.rules.state import News, Roster, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Application, Block, Entry, Signed, Work, require
-from swarmgrad.protocol.types.run import Member, PeerId
+from swarmgrad.protocol.types.run import Member, PeerId, Rules
 from swarmgrad.protocol.types.statements import Presence, read
 
-PRESENCE_BLOCKS = 16
-"""How long a signed presence stays fresh."""
 NOTICE_BLOCKS = 2
 """A layout is announced this far ahead, so that peers can dial their new neighbours."""
 ROSTER_BLOCKS = 14
 """A leader knows its beacon early, and could try its allies' comings and goings until a column fell to them.
 So wherever they are enough to take one, the deal comes up to this many leaders after the roster."""
+ROLL_CALL_BLOCKS = 12
+"""A coming layout is given up after so many blocks in which none of its voters has newly answered."""
+HANDOVER_BLOCKS = 48
+"""The most blocks without a step that one handover takes. That is room for two tries."""
 PROBATION_AUDITS = 3
-MAX_MEMBERS = 100_000
 MISSES_BEFORE_REST = 2
 SILENT_MISSES = 4
 """An owner that has cast no vote in as many missed steps is taken for dead, not slow."""
@@ -24,70 +35,50 @@ REST_BLOCKS = 24
 
 
 def _active(state: State) -> list[PeerId]:
-    gone = state.banned | state.away
+    gone = state.banned | state.away | state.waiting
     return [PeerId(peer) for peer in range(len(state.members)) if peer not in gone]
 
 
-def _check_room_on_probation(state: State) -> None:
+def check_room_on_probation(state: State) -> None:
     waiting = state.probation.keys() - state.away - state.banned
     require(
         len(waiting) < max(1, len(state.layout.seats) // 10), "too many peers are on probation: try later"
     )
 
 
-def admit(view: View, state: State, application: Application) -> list[News]:
-    member, invitation, verifier = application.member, application.invitation, view.verifier
-    known = any(member.key == other.key or member.bls_key == other.bls_key for other in state.members)
-    require(not known, "this key is a member already")
-    require(len(state.members) < MAX_MEMBERS, "the run is full")
-    message = view.domain.application(member)
-    if invitation:
-        require(invitation.key not in state.invitations, "this invitation has been used")
-        granted = verifier.verify(view.run.inviter, view.domain.grant(invitation.key), invitation.grant)
-        require(
-            granted and verifier.verify(invitation.key, message, invitation.use),
-            "this invitation is not valid",
-        )
-    else:
-        require(view.run.rules.admission == "open", "this run admits peers by invitation only")
-        _check_room_on_probation(state)
-    require(verifier.verify(member.key, message, application.signature), "a forged application")
-    require(
-        verifier.verify_possession(member.key, member.bls_key, member.bls_proof), "no proof of the BLS key"
-    )
-
-    peer = PeerId(len(state.members))
-    state.members.append(member)
-    state.seen.append(state.height)
-    if invitation:
-        state.invitations.add(invitation.key)
-    else:
-        state.probation[peer] = PROBATION_AUDITS
-    return [News("joined", peer)]
-
-
 def announce(view: View, state: State, signed: Signed, presence: Presence) -> list[News]:
-    peer = signed.signer
+    peer, rules = signed.signer, view.run.rules
     require(peer < len(state.members) and peer not in state.banned, "a presence from a non-member")
-    oldest = max(state.announced.get(peer, 0) + 1, state.height - PRESENCE_BLOCKS)
+    oldest = max(state.announced.get(peer, 0) + 1, state.height - rules.absence_blocks)
     require(oldest <= presence.height <= state.height, "a stale presence")
-    member, was_away = state.members[peer], peer in state.away
+    member, moves = state.members[peer], changes_standing(state, peer, presence)
     # Judged before this block's parent certificate, which its proposer's choice of entries does not see.
     seen = view.state.seen[peer] if peer < len(view.state.seen) else state.height
-    overdue = state.height - seen >= view.run.rules.absence_blocks // 4
+    overdue = state.height - seen >= max(2, clock.absence_blocks(rules, view.state) // 4)
     require(
-        overdue or presence.leaving != was_away or presence.address != member.address, "a needless presence"
+        overdue or moves or presence.address != member.address or peer in view.state.unanswered,
+        "a needless presence",
     )
-    if was_away and peer in state.probation and not presence.leaving:
-        _check_room_on_probation(state)
+    if moves and peer in state.probation and not presence.leaving:
+        check_room_on_probation(state)
     view.check_signed(signed)
 
     state.announced[peer], state.seen[peer] = presence.height, state.height
     state.members[peer] = Member(member.key, member.bls_key, member.bls_proof, presence.address)
-    if presence.leaving == was_away:
+    state.unanswered.discard(peer)
+    if not moves:
         return []
-    state.away ^= {peer}
-    return [News("left" if presence.leaving else "readmitted", peer)]
+    if presence.leaving:
+        roll.mark_away(state, peer, for_good=presence.for_good)
+        return [News("left", peer, "for good" if presence.for_good else "")]
+    roll.mark_back(state, peer)
+    return [News("readmitted", peer)]
+
+
+def changes_standing(state: State, peer: PeerId, presence: Presence) -> bool:
+    if presence.leaving and presence.for_good and peer in state.away_since:
+        return True
+    return presence.leaving != (peer in state.away)
 
 
 def count_audit(state: State, target: PeerId, work: Work) -> list[News]:
@@ -102,7 +93,9 @@ def count_audit(state: State, target: PeerId, work: Work) -> list[News]:
 
 
 def note_signers(state: State, signers: bytes) -> None:
-    for peer in bitmap.unpack(signers):
+    peers = bitmap.unpack(signers)
+    state.unanswered.difference_update(peers)
+    for peer in peers:
         state.seen[peer] = state.height
 
 
@@ -126,35 +119,76 @@ def note_deliveries(view: View, state: State, work: Work) -> None:
                 room -= 1
 
 
-def reseat(view: View, state: State, block: Block) -> list[News]:
-    """Evict the long absent, and move to a new layout when one is due.
+def first_layout(rules: Rules, state: State) -> Layout:
+    return _draw(state, _roster(rules, state), 0)
 
-    A leader cannot evict a peer by omitting it: any one honest leader in the window includes its presence.
+
+def reseat(view: View, state: State, block: Block) -> list[News]:
+    """Evict the long absent, and move to a new layout when one is due and its voters have answered.
+
+    Leaders can evict a peer by omitting it from their blocks. That gains them nothing: it stays on the
+    roll, and the roll sets the fewest seats.
     """
-    absent = _evict(view, state)
+    rules = view.run.rules
+    news = roll.expire(rules, state) if block.seconds else []
+    roll.enrol(rules, state)
+    absent = _absentees(rules, state)
+    if layout := state.next_layout:
+        if len(state.unanswered) < len(view.state.unanswered):
+            state.answered_at = state.height
+        # The parent's certificate is the only answer that counts at once, so `coming_voters` knows the rest.
+        unanswered = state.unanswered | (view.state.unanswered - view.grid.voters)
+        if not _has_quorum(view.state, layout, unanswered):
+            if state.height >= state.answered_at + ROLL_CALL_BLOCKS:
+                absent = sorted({*absent, *(state.unanswered - state.away - state.banned)})
+                state.next_layout, state.unanswered = None, set()
+        elif block.redraw or state.height >= state.next_layout_at:
+            state.layout, state.layout_since = layout, state.height
+            state.next_layout, state.unanswered = None, set()
+    for peer in absent:
+        roll.mark_away(state, peer)
 
     if block.redraw:
-        # This cannot wait for later beacons, so a roster that would have to wait gives way to the seated.
-        roster = _roster(state)
-        state.roster = None if roster.deal_at == state.height else state.roster
-        _deal(state, roster if roster.deal_at == state.height else _seated(view.state), state.redraws, 0)
+        state.layout, state.layout_since = _draw(state, _seated(state), state.redraws), state.height
         state.redraws += 1
-    elif state.next_layout is None:
-        if state.roster is None and _layout_is_due(view, state):
-            state.roster = _roster(state)
-        if state.roster and state.roster.deal_at <= state.height:
-            _deal(state, state.roster, 0, NOTICE_BLOCKS)
-            state.roster = None
-    if state.next_layout and state.next_layout_at == state.height:
-        state.layout, state.layout_since, state.next_layout = state.next_layout, state.height, None
-    return [News("evicted", peer) for peer in absent]
+    if state.next_layout is None:
+        _prepare_layout(view, state, block)
+    if block.handover:
+        state.handover_until = state.height + HANDOVER_BLOCKS
+    if state.height < state.handover_until and not sheds_seats(rules, state):
+        state.handover_until = state.height
+    return [*news, *(News("evicted", peer) for peer in absent)]
 
 
-def _evict(view: View, state: State) -> list[PeerId]:
-    limit = state.height - view.run.rules.absence_blocks
-    absent = [peer for peer in _active(state) if state.seen[peer] < limit] if min(state.seen) < limit else []
-    state.away.update(absent)
-    return absent
+def _absentees(rules: Rules, state: State) -> list[PeerId]:
+    limit = state.height - clock.absence_blocks(rules, state)
+    return [peer for peer in _active(state) if state.seen[peer] < limit] if min(state.seen) < limit else []
+
+
+def _prepare_layout(view: View, state: State, block: Block) -> None:
+    if state.roster is None and _layout_is_due(view, state, block):
+        state.roster = _roster(view.run.rules, state)
+    if state.roster and state.roster.deal_at <= state.height:
+        state.next_layout = layout = _draw(state, state.roster, 0)
+        state.roster, state.answered_at = None, state.height
+        state.next_layout_at = state.height + NOTICE_BLOCKS
+        # A member without a vote is heard by its entries, so one in this very block is an answer.
+        voters = view.grid.voters
+        state.unanswered = {p for p in layout.seats if p in voters or state.seen[p] < state.height}
+
+
+def _has_quorum(state: State, layout: Layout, unanswered: set[PeerId]) -> bool:
+    voters = set(layout.seats) - state.banned
+    return len(voters - unanswered) >= quorum(len(voters))
+
+
+def owes_answer(view: View, peer: PeerId) -> bool:
+    """The coming layout waits for a presence of this peer's. A voter's vote usually makes that needless."""
+    state = view.state
+    if not state.next_layout or peer not in state.unanswered:
+        return False
+    due = peer not in view.grid.voters or view.height >= state.next_layout_at
+    return due and not _has_quorum(state, state.next_layout, state.unanswered)
 
 
 def changes_members(state: State, entry: Entry) -> bool:
@@ -165,19 +199,15 @@ def changes_members(state: State, entry: Entry) -> bool:
 
 
 def coming_voters(view: View, *, redraw: bool) -> list[frozenset[PeerId]]:
-    """Each other set of voters that the next block may seat. That of a redraw depends on whom it evicts."""
-    if redraw in view.coming:
-        return view.coming[redraw]
-    state, layouts = view.state.draft(), []
-    state.height += 1
-    if state.next_layout and state.next_layout_at == state.height:
-        layouts.append(list(state.next_layout.seats))
-    if redraw:
-        layouts.append(_seating(state)[0])
-        _evict(view, state)
-        layouts.append(_seating(state)[0])
-    groups = (frozenset(seats) - state.banned for seats in layouts)
-    return view.coming.setdefault(redraw, [voters for voters in groups if voters != view.grid.voters])
+    """The other set of voters that the next block may seat, if there is one."""
+    if redraw not in view.coming:
+        state, layout = view.state, view.state.next_layout
+        view.coming[redraw] = []
+        if layout and (redraw or view.height >= state.next_layout_at):
+            voters = frozenset(layout.seats) - state.banned
+            if voters != view.grid.voters and _has_quorum(state, layout, state.unanswered - view.grid.voters):
+                view.coming[redraw] = [voters]
+    return view.coming[redraw]
 
 
 def is_due_a_seat(state: State, peer: PeerId) -> bool:
@@ -186,50 +216,63 @@ def is_due_a_seat(state: State, peer: PeerId) -> bool:
     return peer not in state.banned and peer in (*dealt, *(state.roster.voters if state.roster else ()))
 
 
-def _layout_is_due(view: View, state: State) -> bool:
-    age = state.height - state.layout_since
-    if age + NOTICE_BLOCKS >= view.run.rules.layout_blocks:
+def _layout_is_due(view: View, state: State, block: Block) -> bool:
+    rules, age = view.run.rules, state.height - state.layout_since
+    if age + NOTICE_BLOCKS >= rules.layout_blocks:
         return True
     # New links cost more in a large swarm, so it gathers changes for longer.
-    return age >= len(state.layout.seats) // 32 and seating_is_outdated(state)
+    gathered = age >= min(len(state.layout.seats) // 32, clock.absence_blocks(rules, state))
+    urgent = block.redraw or block.handover or view.handing_over
+    return (gathered or urgent) and seating_is_outdated(rules, state)
 
 
-def seating_is_outdated(state: State) -> bool:
-    voters, probationers = _seating(state)
+def seating_is_outdated(rules: Rules, state: State) -> bool:
+    voters, probationers = _seating(rules, state)
     layout = state.layout
     return set(voters) != set(layout.seats) or set(probationers) != set(layout.probationers)
 
 
-def _seating(state: State) -> tuple[list[PeerId], list[PeerId]]:
-    """Who sits in the next layout. At most a quarter of the voters lose their seats at once."""
-    active = _active(state)
-    seated = set(state.layout.seats) - state.banned
+def sheds_seats(rules: Rules, state: State, leavers: Mapping[PeerId, Presence] = {}) -> bool:
+    """Whether a new layout would have fewer seats of members that are away, once these have left too."""
+    if leavers:
+        state = state.draft()
+        for peer, presence in leavers.items():
+            roll.mark_away(state, peer, for_good=presence.for_good)
+    away, layouts = state.away - state.banned, filter(None, [state.layout, state.next_layout])
+    kept = len(away.intersection(_seating(rules, state)[0]))
+    return any(kept < len(away.intersection(layout.seats)) for layout in layouts)
+
+
+def _seating(rules: Rules, state: State) -> tuple[list[PeerId], list[PeerId]]:
+    """Who sits in the next layout: those present, and enough of the latest absentees for the floor."""
+    active, seated, since = _active(state), set(state.layout.seats), state.away_since
     voters = [peer for peer in active if peer not in state.probation]
-    # Somebody must stay to hold the ledger and to take the others' calls, so the dialable go last.
-    departing = sorted(seated & state.away, key=lambda peer: (bool(state.members[peer].address), peer))
-    kept = departing[max(1, len(seated) // 4) :]
-    if not kept and not any(state.members[peer].address for peer in voters):
-        kept = [peer for peer in departing if not voters or state.members[peer].address]
-    return sorted(voters + kept), [peer for peer in active if peer in state.probation]
+    absent = (since.keys() - state.waiting - state.probation.keys()) | (seated - set(voters))
+    reserves = sorted(absent - state.banned, key=lambda p: (-since.get(p, -1), p not in seated, p))
+    if not any(state.members[peer].address for peer in voters):
+        # Somebody must stay to take the others' calls.
+        voters += [peer for peer in reserves if peer in seated and state.members[peer].address][:1]
+    lacking = max(0, fewest_voters(roll.hostile(rules, state)) - len(voters))
+    voters += [peer for peer in reserves if peer not in voters[-1:]][:lacking]
+    return sorted(voters), [peer for peer in active if peer in state.probation]
 
 
-def _roster(state: State) -> Roster:
-    voters, probationers = _seating(state)
+def _roster(rules: Rules, state: State) -> Roster:
+    (voters, probationers), hostile = _seating(rules, state), roll.hostile(rules, state)
     dialable = tuple(peer for peer in voters if state.members[peer].address)
-    capturable = capture_odds(len(voters), column_count(len(voters), len(voters))) > 0
+    capturable = capture_odds(len(voters), column_count(len(voters), len(voters), hostile), hostile) > 0
     wait = min(ROSTER_BLOCKS, len(voters) // 16) if capturable else 0
-    return Roster(tuple(voters), dialable, tuple(probationers), state.height + wait)
+    return Roster(tuple(voters), dialable, tuple(probationers), hostile, state.height + wait)
 
 
 def _seated(state: State) -> Roster:
     layout = state.layout
     # Not today's addresses: a leader's allies could hide theirs to steer the deal.
     dialable = layout.seats[: layout.dialable]
-    return Roster(tuple(sorted(layout.seats)), dialable, layout.probationers, state.height)
+    return Roster(tuple(sorted(layout.seats)), dialable, layout.probationers, layout.hostile, state.height)
 
 
-def _deal(state: State, roster: Roster, squeeze: int, notice: int) -> None:
-    state.next_layout = draw_layout(
-        roster.voters, set(roster.dialable), roster.probationers, state.beacon, squeeze
+def _draw(state: State, roster: Roster, squeeze: int) -> Layout:
+    return draw_layout(
+        roster.voters, set(roster.dialable), roster.probationers, state.beacon, squeeze, roster.hostile
     )
-    state.next_layout_at = state.height + notice

@@ -15,6 +15,16 @@ Role = Literal["contributor", "owner", "accuser", "challenger"]
 FIRST_SUSPENSION_BLOCKS = 16
 
 
+class Threshold(Struct, frozen=True):
+    """What a verdict of one panel takes. It is fixed as the panel is drawn."""
+
+    votes: int
+    bench_votes: int
+    """So many of the first jurors do as well."""
+    newcomers: frozenset[PeerId]
+    """Over a third of the jurors other than these must be among the signers."""
+
+
 class Case(Struct, frozen=True):
     accusation: Signed
     charge: Charge
@@ -25,6 +35,7 @@ class Case(Struct, frozen=True):
     opened: int
     panels: tuple[tuple[PeerId, ...], ...] = ()
     """Every jury drawn so far. The case waits in line while there is none."""
+    thresholds: tuple[Threshold, ...] = ()
     sitting: int = 0
     """How many of the last jury have been called."""
     age: int = 0
@@ -68,13 +79,16 @@ class Roster(Struct, frozen=True):
     voters: tuple[PeerId, ...]
     dialable: tuple[PeerId, ...]
     probationers: tuple[PeerId, ...]
+    hostile: int
     deal_at: int
 
 
 class News(Struct, frozen=True):
     """Something that a block did to a member."""
 
-    event: Literal["accused", "banned", "suspended", "joined", "left", "evicted", "readmitted", "promoted"]
+    event: Literal[
+        "accused", "banned", "suspended", "joined", "left", "evicted", "expired", "readmitted", "promoted"
+    ]
     peer: PeerId
     reason: str = ""
     case: Case | None = None
@@ -87,6 +101,11 @@ class State(Struct, kw_only=True):
     quorum: int = 0
     """The size of a quorum at `height`."""
     step: int = 0
+    clock: int = 0
+    """Seconds for which the swarm has been making blocks."""
+    recent_ticks: list[int] = []
+    first_step: bytes = b""
+    """The digest of the block with the first step. Two ledgers of one run file differ in it."""
     radius: float
     hashed_step: int = -1
     checkpoint: tuple[int, bytes]
@@ -96,9 +115,26 @@ class State(Struct, kw_only=True):
     seen: list[int]
     announced: dict[PeerId, int] = {}
     away: set[PeerId] = set()
+    """Members that have given up their seats or lost them."""
+    away_since: dict[PeerId, int] = {}
+    """Those of them that are still on the roll, with the clock as they went."""
+    waiting: set[PeerId] = set()
+    """Admitted, and off the roll until enough of the other invited have come."""
+    founding_members: int = 0
+    """Members with lower numbers were never newcomers."""
+    newcomers: dict[PeerId, int] = {}
+    """The clock at the admission of each recent member."""
     probation: dict[PeerId, int] = {}
     """How many more audits each probationer must pass."""
     invitations: set[bytes] = set()
+    """The keys of those that have been used."""
+    withdrawn: set[bytes] = set()
+    issued_invitations: int = 0
+    invited_at: int = 0
+    """The clock at the last of them."""
+    unused_invitations: int = 0
+    counted_invitations: int = 0
+    """How many were unused when the roll last grew."""
     efforts: dict[PeerId, tuple[int, int]] = {}
     draw: bytes
     """Decides the next step's new batches. It stays through a veto, so that no gradient is wasted."""
@@ -110,6 +146,11 @@ class State(Struct, kw_only=True):
     roster: Roster | None = None
     next_layout: Layout | None = None
     next_layout_at: int = 0
+    """The first block that may begin it."""
+    unanswered: set[PeerId] = set()
+    """Its voters that have not been heard since it was dealt."""
+    answered_at: int = 0
+    handover_until: int = 0
     redraws: int = 0
     """Forced redraws since the last step."""
     recent_columns: list[int] = []

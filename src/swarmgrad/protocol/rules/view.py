@@ -11,8 +11,9 @@ from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Codec
+from swarmgrad.protocol.rules import roll
 from swarmgrad.protocol.rules.debts import Dues
-from swarmgrad.protocol.rules.grid import Grid, Layout, grid_of, majority, most_hostile, quorum
+from swarmgrad.protocol.rules.grid import Grid, Layout, grid_of, majority, quorum, tolerated
 from swarmgrad.protocol.rules.state import News, State
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed, require
@@ -90,6 +91,27 @@ class View:
     @property
     def quorum(self) -> int:
         return quorum(len(self.grid.voters))
+
+    @property
+    def hostile(self) -> int:
+        """The most hostile voters: the hostile share of the whole roll, however few of it are seated."""
+        return self.state.layout.hostile
+
+    @property
+    def tolerated(self) -> int:
+        """The most faulty voters, hostile ones included."""
+        return tolerated(self.hostile)
+
+    @cached_property
+    def voters_to_begin(self) -> int:
+        """The first step waits for so many voters. It is 0 once that step has been taken."""
+        rules, begun = self.run.rules, self.state.step > self.run.start
+        return 0 if begun else max(rules.min_peers, roll.planned_voters(rules, self.state))
+
+    @property
+    def handing_over(self) -> bool:
+        """Steps wait until a layout without the leavers has begun."""
+        return self.state.height < self.state.handover_until
 
     @property
     def meshed(self) -> bool:
@@ -219,7 +241,7 @@ class View:
         def rank(peer: PeerId) -> tuple[bool, bytes]:
             return peer in self.quiet or self.effort(peer) < FULL_EFFORT, digest(seed + peer.to_bytes(8))
 
-        enough = min(most_hostile(len(voters)) + 1, SAFE_DUTY)
+        enough = min(self.hostile + 1, SAFE_DUTY)
         wanted = round((self._audit_rate - COVERT_SHARE) * len(voters))
         return frozenset(sorted(voters, key=rank)[: max(enough, wanted)])
 

@@ -5,7 +5,6 @@ from statistics import median
 
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.net.routing import Router
-from swarmgrad.protocol.rules.grid import most_hostile
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Poll, Routed, Standing, Status
 from swarmgrad.protocol.types.run import PeerId
@@ -44,7 +43,7 @@ class Census:
         """Until I have timed a step, the median of the voters' figures is a better guess than the default."""
         ctx = self._ctx
         told = [said.step_seconds for peer, said in self.latest.items() if peer in ctx.view.grid.voters]
-        mostly_honest = len(told) > max(1, 2 * most_hostile(len(ctx.view.grid.voters)))
+        mostly_honest = len(told) > max(1, 2 * ctx.view.hostile)
         if mostly_honest and not ctx.pace.typical("step", 0) and (seconds := median(told)) > 0:
             ctx.pace.record("step", seconds)
 

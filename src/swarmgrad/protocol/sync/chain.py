@@ -10,6 +10,7 @@ from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.blocks import Block, Commit
 from swarmgrad.protocol.types.run import PeerId
 
+SECOND_LEDGER = "a peer shows another ledger than the one that this peer was invited to"
 MAX_UNSAVED_BLOCKS = 256
 """With a full disk I stop following the ledger here, so that memory stays bounded."""
 
@@ -32,15 +33,25 @@ class Chain:
     def durable(self) -> bool:
         return self._saved_height == self._ctx.view.state.height
 
+    @property
+    def anchored(self) -> bool:
+        """My ledger has come as far as the block that my invitation names."""
+        anchor = self._ctx.options.anchor
+        return anchor is None or self._ctx.view.state.height >= anchor[0]
+
     def extend(self, commits: Sequence[Commit]) -> bool:
         """Accept commits up to the first that is not valid. Returns whether there were any."""
         ctx, accepted = self._ctx, []
         for commit in commits[: self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height]:
             known = len(ctx.view.state.members)
             try:
-                block, ctx.view = ledger.accept(ctx.view, commit, vouched=True)
+                block, view = ledger.accept(ctx.view, commit, vouched=True)
             except Invalid:
                 break
+            if (anchor := ctx.options.anchor) and anchor[0] == block.height and anchor[1] != view.state.tip:
+                ctx.note("refused", reason=SECOND_LEDGER)
+                break
+            ctx.view = view
             accepted.append(commit)
             self.last = commit
             self._find_myself(known)

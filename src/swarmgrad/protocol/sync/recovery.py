@@ -5,13 +5,13 @@ from collections.abc import Callable, Collection
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.rules import membership
-from swarmgrad.protocol.rules.grid import majority, most_hostile, quorum
+from swarmgrad.protocol.rules.grid import majority, quorum, tolerated
 from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
 from swarmgrad.protocol.rules.view import Forged
 from swarmgrad.protocol.sync.census import Census
 from swarmgrad.protocol.types.blocks import Phase
 from swarmgrad.protocol.types.messages import Status
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import PeerId, name_peers
 from swarmgrad.protocol.types.statements import Certified
 
 ROUNDS_WITHOUT_ME = 3
@@ -22,10 +22,12 @@ FIRST_POLL_SECONDS, LAST_POLL_SECONDS = 0.05, 1.0
 LARGE_SAMPLE = 24
 
 
-def fewest_witnesses(voters: int) -> int:
-    """So many include an honest holder of any saved step, and an honest member of any quorum."""
-    hostile = most_hostile(voters)
-    return voters + 1 - min(majority(voters - hostile), quorum(voters) - hostile)
+def fewest_witnesses(voters: int, faulty: int) -> int:
+    """So many include an honest holder of any saved step, and an honest member of any quorum.
+
+    A ban leaves fewer voters but also fewer faulty ones, so a quorum is always enough.
+    """
+    return min(quorum(voters), voters + 1 - min(majority(voters - faulty), quorum(voters) - faulty))
 
 
 class Recovery:
@@ -79,7 +81,7 @@ class Recovery:
             return ""
         if self._lost_disk:
             return "my ledger was lost, and too few peers that kept theirs have answered to vote safely"
-        return f"{len(self._missing)} voters have not yet told me which step they have saved"
+        return f"{name_peers(self._missing)} have not yet told me which step they have saved"
 
     def hear(self, peer: PeerId, status: Status) -> None:
         """A peer's first word is enough: whatever it has committed since, I have had no part in.
@@ -120,7 +122,7 @@ class Recovery:
     def _may_be_redrawn(self, statuses: list[Status], sound: Collection[PeerId]) -> bool:
         """A quorum locks a block before it commits, so enough witnesses would know of a redraw."""
         view = self._ctx.view
-        if self._witnesses(view.grid.voters, sound) < fewest_witnesses(len(view.grid.voters)):
+        if self._witnesses(view.grid.voters, sound) < fewest_witnesses(len(view.grid.voters), view.tolerated):
             return True
         for proof in (proof for status in statuses for proof in status.proofs):
             if proof.phase is Phase.EMPTY and proof.round >= REDRAW_ROUND and proof not in self._forged:
@@ -153,7 +155,9 @@ class Recovery:
         def covered(group: frozenset[PeerId]) -> bool:
             count, missing = len(group), len(group.difference(heard, [ctx.me]))
             witnesses = self._witnesses(group, sound)
-            needed = quorum(count) if patient else fewest_witnesses(count)
+            state = ctx.view.state
+            layout = state.layout if group is voters else state.next_layout or state.layout
+            needed = quorum(count) if patient else fewest_witnesses(count, tolerated(layout.hostile))
             # Voters that may never be seated are held to the least that is safe.
             answered = group is not voters or count - missing >= quorum(count)
             return (witnesses > 0 and not missing) or (witnesses >= needed and answered)

@@ -137,6 +137,8 @@ class Invitation(Record, frozen=True):
     key: Digest
     grant: Signature
     use: Signature
+    issued: Count = 0
+    """How many invitations the inviter had issued with this one."""
 
 
 class Application(Record, tag="application", frozen=True):
@@ -146,7 +148,7 @@ class Application(Record, tag="application", frozen=True):
 
 
 Entry = Signed | Verdict | Equivocation | Application
-"""A signed entry is an accusation, a presence or an effort."""
+"""A signed entry is an accusation, a presence, an effort or news of invitations."""
 
 
 class Block(Record, frozen=True):
@@ -165,6 +167,10 @@ class Block(Record, frozen=True):
     work: Work | None
     redraw: bool
     entries: Annotated[tuple[Entry, ...], Meta(max_length=MAX_ENTRIES)]
+    seconds: Count = 0
+    """How far it advances the ledger's clock."""
+    handover: bool = False
+    """It interrupts the step, so that leavers' seats are freed at once."""
 
     @property
     def hashed_step(self) -> int:

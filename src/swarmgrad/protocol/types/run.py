@@ -1,5 +1,6 @@
 """The run file: everything that is fixed when a run is founded. Its digest is the run's id."""
 
+from collections.abc import Collection
 from typing import Annotated, Any, Literal, NewType, TypeVar
 
 import msgspec
@@ -13,13 +14,21 @@ FORMAT = 4
 FULL_EFFORT = 8
 """A contribution covers `effort` eighths of a batch."""
 MAX_LOCAL_STEPS = 8
+HOSTILE_PERCENT = 15
 
 PeerId = NewType("PeerId", int)
 """A member's place in the ledger's list of members. Never reused."""
+NAMED_PEERS = 12
 
 T = TypeVar("T")
 Positive = Annotated[int, Meta(ge=1)]
 Address = Annotated[str, Meta(max_length=255)]
+
+
+def name_peers(peers: Collection[int]) -> str:
+    """For a sentence that a volunteer reads: "peers 3, 5 and 9 others"."""
+    first, others = sorted(peers)[:NAMED_PEERS], len(peers) - NAMED_PEERS
+    return f"peer{'s' * (len(peers) > 1)} {', '.join(map(str, first))}" + f" and {others} more" * (others > 0)
 
 
 class Member(Struct, frozen=True, array_like=True):
@@ -80,6 +89,14 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     admission: Literal["invitation", "open"] = "invitation"
     min_peers: Positive = 1
     """Training waits until this many members have seats."""
+    planned_peers: Positive = 1
+    """The roll counts as at least so large from the start. Invitations raise this by themselves."""
+    max_invitations: Annotated[int, Meta(ge=0, le=100_000)] = 100
+    """The most members that the organizer can ever admit."""
+    hostile_percent: Annotated[int, Meta(ge=0, le=HOSTILE_PERCENT)] = HOSTILE_PERCENT
+    """The share of the roll that may be hostile. Friends who lower it get a swarm that pauses less."""
+    expiry_days: Annotated[float, Meta(ge=0)] = 14
+    """So long an absence takes a member, or an unused invitation, off the roll. 0 is never."""
     audit_rate: Annotated[float, Meta(gt=0, le=1)] = 0.115
     layout_blocks: Annotated[int, Meta(ge=4)] = 48
     absence_blocks: Annotated[int, Meta(ge=16)] = 64

@@ -33,21 +33,23 @@ class Domain:
     def application(self, member: Member) -> bytes:
         return derive("application", self.run_id, member.key, member.bls_key, member.address.encode())
 
-    def grant(self, invitation_key: bytes) -> bytes:
-        return derive("invitation", self.run_id, invitation_key)
+    def grant(self, invitation_key: bytes, issued: int = 0) -> bytes:
+        return derive("invitation", self.run_id, invitation_key, issued)
 
     def sign(self, identity: Identity, signer: PeerId, nonce: bytes, statement: Statement) -> Signed:
         body = encode(statement)
         return Signed(signer, nonce, body, identity.sign(self.statement(Signed(signer, nonce, body, b""))))
 
     def apply(
-        self, identity: Identity, address: str, invitation: tuple[Identity, bytes] | None
+        self, identity: Identity, address: str, invitation: tuple[Identity, bytes] | None, issued: int = 0
     ) -> Application:
         """A request to join. `invitation` is the one-time key with the inviter's signature on it."""
         member = member_of(identity, address)
         message = self.application(member)
         used = (
-            Invitation(invitation[0].key, invitation[1], invitation[0].sign(message)) if invitation else None
+            Invitation(invitation[0].key, invitation[1], invitation[0].sign(message), issued)
+            if invitation
+            else None
         )
         return Application(member, identity.sign(message), used)
 

@@ -210,6 +210,15 @@ class Accusation(Statement, frozen=True):
 class Presence(Statement, frozen=True):
     address: Address
     leaving: bool = False
+    for_good: bool = False
+    """I leave the roll, and not only my seat."""
+
+
+class Invitations(Statement, frozen=True):
+    """From the organizer: how many invitations I have issued in all, and keys of some that I take back."""
+
+    issued: Count
+    withdrawn: Annotated[tuple[Digest, ...], Meta(max_length=MAX_ENTRIES)]
 
 
 class Effort(Statement, frozen=True):
@@ -243,6 +252,7 @@ AnyStatement = (
     | Vote
     | Accusation
     | Presence
+    | Invitations
     | Effort
     | Docket
 )

@@ -1,0 +1,117 @@
+"""Leaving in seconds, however long a step takes.
+
+A leaver tells every voter. While few have gone, it need not wait for a block: the others hold its notice for
+the next one. Once the quorum is at stake, they interrupt the step for a *handover*: blocks without a step,
+until a layout without the leavers has begun. The leavers vote in those.
+"""
+
+from collections.abc import Callable
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.rules import ledger, membership
+from swarmgrad.protocol.rules.grid import quorum
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Presence
+
+NOTICE_SECONDS = 3.0
+"""A leaver stays this long after its notice, to hear of the others who leave with it."""
+GRACE_SECONDS = 1.0
+"""Quick steps free the seats by themselves, so nobody calls for a handover sooner than this."""
+LEADER_SECONDS = 4.0
+"""A leader that has not proposed a due handover in this time loses its round."""
+
+
+class Departures:
+    def __init__(self, ctx: Context, router: Router, on_change: Callable[[], None]) -> None:
+        self._ctx, self._router, self._on_change = ctx, router, on_change
+        self._notices: dict[PeerId, tuple[Signed, Presence]] = {}
+        self._due_since: float | None = None
+        self._told_at: float | None = None
+        self._departed = False
+
+    @property
+    def notices(self) -> list[Signed]:
+        """Those that the ledger does not have yet."""
+        return [signed for signed, _ in self._notices.values()]
+
+    def hear(self, signed: Signed, presence: Presence) -> None:
+        if signed.signer not in self._notices:
+            self._ctx.view.check_signed(signed)
+            if self._is_news(signed, presence):
+                self._notices[signed.signer] = signed, presence
+                self._router.spread(signed.signer, signed)
+
+    def _is_news(self, signed: Signed, presence: Presence) -> bool:
+        try:
+            ledger.check_entry(self._ctx.view, signed)
+        except Invalid:
+            return False
+        return membership.changes_standing(self._ctx.view.state, signed.signer, presence)
+
+    def _spare_votes_gone(self) -> float:
+        """Leavers and failed links, as a share of the votes that this layout or the next can spare."""
+        ctx, view = self._ctx, self._ctx.view
+        gone, coming = {*view.state.away, *self._notices, *ctx.down}, view.state.next_layout
+        groups = view.grid.voters, coming.seats if coming else ()
+        return max(len(gone.intersection(g)) / max(1, len(g) - quorum(len(g))) for g in groups)
+
+    @property
+    def allows_handover(self) -> bool:
+        """Less than I would call for one at, since voters do not all know of the same absences."""
+        return self._spare_votes_gone() > 1 / 3
+
+    @property
+    def calls_for_handover(self) -> bool:
+        return self._due_since is not None and self._ctx.now >= self._due_since + GRACE_SECONDS
+
+    def outlasted(self, round_began: float) -> bool:
+        """Whether a round's leader has had its time to propose the handover."""
+        return (
+            self._due_since is not None
+            and self._ctx.now >= max(self._due_since, round_began) + LEADER_SECONDS
+        )
+
+    def review(self, *, paused: bool) -> None:
+        """Call after each block and on each heartbeat."""
+        ctx, view = self._ctx, self._ctx.view
+        self._notices = {peer: notice for peer, notice in self._notices.items() if self._is_news(*notice)}
+        leavers = {peer: presence for peer, (_, presence) in self._notices.items()}
+        # Half of the spare votes is a sixth of the voters, which the hostile cannot reach alone.
+        if self._spare_votes_gone() <= 1 / 2 or not membership.sheds_seats(
+            view.run.rules, view.state, leavers
+        ):
+            self._due_since = None
+        elif self._due_since is None:
+            self._due_since = ctx.now
+        else:
+            self._on_change()
+        if ctx.leaving and not self._departed:
+            self._give_notice()
+            if self._is_free(paused=paused):
+                self._departed = True
+                ctx.note("departed")
+
+    def _give_notice(self) -> None:
+        ctx = self._ctx
+        if ctx.me != NOBODY and ctx.links:
+            self._told_at = ctx.now if self._told_at is None else self._told_at
+            self._notices.pop(ctx.me, None)
+            self.hear(signed := ctx.sign(ctx.presence), ctx.presence)
+            if ctx.me in self._notices and not ctx.seated:
+                ctx.send(sorted(ctx.member_links), signed)
+
+    def _is_free(self, *, paused: bool) -> bool:
+        """The ledger has my notice or will get it, and either nobody needs my vote or it cannot help."""
+        ctx, view = self._ctx, self._ctx.view
+        if ctx.me == NOBODY or ctx.me in view.state.banned:
+            return True
+        recorded = not membership.changes_standing(view.state, ctx.me, ctx.presence)
+        counted = ctx.me in view.grid.voters or membership.is_due_a_seat(view.state, ctx.me)
+        if recorded and not counted:
+            return True
+        if self._told_at is None or ctx.now < self._told_at + NOTICE_SECONDS:
+            return False
+        return paused or not counted or (self._due_since is None and not view.handing_over)

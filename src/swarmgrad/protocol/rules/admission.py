@@ -1,0 +1,78 @@
+"""Ledger rules for getting in: applications, and the organizer's word on its invitations."""
+
+from swarmgrad.protocol.rules import membership
+from swarmgrad.protocol.rules.state import News, State
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Application, Invitation, Signed, require
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Invitations
+
+MAX_MEMBERS = 100_000
+
+
+def admit(view: View, state: State, application: Application) -> list[News]:
+    member, invitation, verifier = application.member, application.invitation, view.verifier
+    known = any(member.key == other.key or member.bls_key == other.bls_key for other in state.members)
+    require(not known, "this key is a member already")
+    require(len(state.members) < MAX_MEMBERS, "the run is full")
+    message = view.domain.application(member)
+    if invitation:
+        _check_invitation(view, state, invitation, message)
+    else:
+        require(view.run.rules.admission == "open", "this run admits peers by invitation only")
+        membership.check_room_on_probation(state)
+    require(verifier.verify(member.key, message, application.signature), "a forged application")
+    require(
+        verifier.verify_possession(member.key, member.bls_key, member.bls_proof), "no proof of the BLS key"
+    )
+
+    peer = PeerId(len(state.members))
+    if invitation:
+        _count_issued(view, state, invitation.issued)
+        state.invitations.add(invitation.key)
+        state.unused_invitations = max(0, state.unused_invitations - 1)
+        state.waiting.add(peer)
+    else:
+        state.probation[peer] = membership.PROBATION_AUDITS
+    state.members.append(member)
+    state.seen.append(state.height)
+    if peer >= state.founding_members:
+        state.newcomers[peer] = state.clock
+    return [News("joined", peer)]
+
+
+def _check_invitation(view: View, state: State, invitation: Invitation, message: bytes) -> None:
+    verifier, cap = view.verifier, view.run.rules.max_invitations
+    require(invitation.key not in state.invitations, "this invitation has been used")
+    require(invitation.key not in state.withdrawn, "this invitation has been withdrawn")
+    require(len(state.invitations) < cap, f"the run has admitted all the {cap} members that it may")
+    grant = view.domain.grant(invitation.key, invitation.issued)
+    require(
+        verifier.verify(view.run.inviter, grant, invitation.grant)
+        and verifier.verify(invitation.key, message, invitation.use),
+        "this invitation is not valid",
+    )
+
+
+def _count_issued(view: View, state: State, issued: int) -> None:
+    """Those invited before the first step, or into a run of friends, are its founding members."""
+    if issued > state.issued_invitations:
+        room = view.run.rules.max_invitations - len(state.invitations)
+        state.unused_invitations = min(room, state.unused_invitations + issued - state.issued_invitations)
+        state.issued_invitations, state.invited_at = issued, state.clock
+        if state.step == view.run.start or not view.hostile:
+            state.founding_members = len(state.members) + state.unused_invitations
+
+
+def declare(view: View, state: State, signed: Signed, invitations: Invitations) -> list[News]:
+    signer, withdrawn = signed.signer, set(invitations.withdrawn) - state.withdrawn - state.invitations
+    organizer = signer < len(state.members) and state.members[signer].key == view.run.inviter
+    require(organizer, "only the organizer issues invitations")
+    require(withdrawn or invitations.issued > state.issued_invitations, "nothing new about invitations")
+    require(len(state.withdrawn) + len(withdrawn) <= MAX_MEMBERS, "too many withdrawals")
+    view.check_signed(signed)
+
+    _count_issued(view, state, invitations.issued)
+    state.withdrawn |= withdrawn
+    state.unused_invitations = max(0, state.unused_invitations - len(withdrawn))
+    return []

@@ -1,0 +1,77 @@
+"""The roll, and the bounds that follow from its size.
+
+The roll holds every admitted member that has not left for good, expired or been banned, awake or not.
+The hostile are a share of the roll, so no bound shrinks when members sleep or are kept out of blocks.
+"""
+
+from swarmgrad.protocol.rules.grid import fewest_voters, most_hostile
+from swarmgrad.protocol.rules.state import News, State
+from swarmgrad.protocol.types.run import PeerId, Rules
+
+DAY_SECONDS = 86_400
+NEWCOMER_SECONDS = DAY_SECONDS
+"""For so long after their admission, members cannot convict without some of those who were there before."""
+
+
+def size(state: State) -> int:
+    former = state.away - state.away_since.keys()
+    return len(state.members) - len(state.banned.union(former, state.waiting, state.probation))
+
+
+def hostile(rules: Rules, state: State) -> int:
+    """The most hostile members. They may all have come first, so the invited who are still to come count."""
+    return most_hostile(
+        size(state) + min(state.counted_invitations, state.unused_invitations), rules.hostile_percent
+    )
+
+
+def planned_size(state: State) -> int:
+    """The roll once everybody who has been invited is on it."""
+    return size(state) + len(state.waiting - state.banned) + state.unused_invitations
+
+
+def planned_voters(rules: Rules, state: State) -> int:
+    """The fewest members among whom all the hostile of the planned roll are under a third."""
+    return fewest_voters(most_hostile(planned_size(state), rules.hostile_percent))
+
+
+def enrol(rules: Rules, state: State) -> None:
+    """Put the waiting members on the roll, all together, once it is then large enough for the planned one."""
+    if state.waiting and planned_size(state) - state.unused_invitations >= planned_voters(rules, state):
+        for peer in state.waiting:
+            state.seen[peer] = state.height
+        state.waiting, state.counted_invitations = set(), state.unused_invitations
+
+
+def mark_away(state: State, peer: PeerId, *, for_good: bool = False) -> None:
+    state.away.add(peer)
+    state.away_since[peer] = state.clock
+    if for_good:
+        _strike_off(state, peer)
+
+
+def mark_back(state: State, peer: PeerId) -> None:
+    state.away.remove(peer)
+    if state.away_since.pop(peer, None) is None and peer not in state.probation:
+        state.waiting.add(peer)
+
+
+def _strike_off(state: State, peer: PeerId) -> None:
+    del state.away_since[peer]
+    state.waiting.discard(peer)
+
+
+def expire(rules: Rules, state: State) -> list[News]:
+    """End whatever the ledger's clock has outrun: long absences, unused invitations and being a newcomer."""
+    state.newcomers = {
+        peer: since for peer, since in state.newcomers.items() if state.clock < since + NEWCOMER_SECONDS
+    }
+    if not rules.expiry_days:
+        return []
+    oldest = state.clock - rules.expiry_days * DAY_SECONDS
+    if state.invited_at < oldest:
+        state.unused_invitations = state.counted_invitations = 0
+    expired = [peer for peer, since in state.away_since.items() if since < oldest]
+    for peer in expired:
+        _strike_off(state, peer)
+    return [News("expired", peer) for peer in expired if peer not in state.banned]
