@@ -34,15 +34,16 @@ def dialled(monkeypatch):
     def run(network, ips):
         calls = []
 
-        async def resolve(*_, **__):
-            return answers(ips)
-
-        async def connect(_loop, _factory, ip, _port):
+        async def connect(ip, _port):
             calls.append(ip)
             raise ConnectionRefusedError
 
-        monkeypatch.setattr(addresses.GuardedLoop, "getaddrinfo", resolve)
-        monkeypatch.setattr(addresses.GuardedLoop, "connect", connect)
+        async def is_router(*_):
+            return False
+
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: answers(ips))
+        monkeypatch.setattr(addresses, "open_socket", connect)
+        monkeypatch.setattr(addresses, "answers_at_first_hop", is_router)
         # The highest key there is, so that the caller does not wait to be dialled first.
         contact = Contact(b"\xff" * len(Identity(bytes(32)).key), "member.invalid:7433")
 
@@ -84,7 +85,7 @@ def test_the_organizers_address_sets_the_network(monkeypatch, host, ips, network
 
 def test_one_of_address_and_listen_implies_the_other():
     assert addresses.endpoints(None, None) == ("", "")
-    assert addresses.endpoints("me.example:7", None) == ("me.example:7", "0.0.0.0:7")
+    assert addresses.endpoints("me.example:7", None) == ("me.example:7", "*:7")
     assert addresses.endpoints("[fd12::1]:7", None) == ("[fd12::1]:7", "[::]:7")
     assert addresses.endpoints("127.0.0.1:7", None) == ("127.0.0.1:7", "127.0.0.1:7")
     assert addresses.endpoints(None, "10.0.0.5:7") == ("10.0.0.5:7", "10.0.0.5:7")

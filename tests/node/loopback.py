@@ -51,7 +51,7 @@ class Peer:
         self.changes.append("down")
 
     def dial_failed(self, key, reason):
-        self.failures.append(reason)
+        self.failures.append(str(reason))
 
     def received(self, key, header, blob):
         assert key in self.up

@@ -139,7 +139,7 @@ async def test_a_dropped_peer_is_refused_for_a_while(monkeypatch):
 async def test_failed_dials_say_why(monkeypatch):
     listener = await Peer(1).listen()
     stranger, misled = Peer(2, run=b"another run"), Peer(3)
-    monkeypatch.setattr(greeting, "VERSION", 2)
+    monkeypatch.setattr(greeting, "VERSION", 3)
     newer = Peer(4)
     stranger.want(listener)
     await until(lambda: stranger.failures)
@@ -148,7 +148,7 @@ async def test_failed_dials_say_why(monkeypatch):
     newer.want(listener)
     misled.transport.want({newer.key: listener.address})
     await until(lambda: newer.failures and misled.failures)
-    assert "wrong version: the peer speaks 1 and we speak 2" in newer.failures[0]
+    assert "wrong version: the peer speaks 2 and we speak 3" in newer.failures[0]
     assert "a different peer" in misled.failures[0]
     assert listener.changes == []
 

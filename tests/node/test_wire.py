@@ -78,9 +78,10 @@ class End:
             received=lambda key, header, blob: self.messages.append((header, blob)),
             turnstile=lambda link: Turnstile(1),
             opened=Mock(),
+            seen_as=Mock(),
         )
         stream = Mock(is_closing=lambda: False, writelines=lambda parts: self.sent.extend(b"".join(parts)))
-        stream.get_extra_info = {"peername": ("there", 1)}.get
+        stream.get_extra_info = {"peername": ("127.0.0.2", 1)}.get
         self.link = Link(hub, dialled_key)
         self.link.connection_made(stream)
 

@@ -27,6 +27,7 @@ from swarmgrad.node.events import Event, EventLog, recent_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.memory import peak_resident_bytes
 from swarmgrad.node.net.addresses import split_address
+from swarmgrad.node.net.failures import LinkError
 from swarmgrad.node.net.transport import Lane, Shaper, Transport
 from swarmgrad.node.storage.files import disk_errors
 from swarmgrad.node.storage.scrubbing import Scrubber
@@ -98,7 +99,7 @@ class Shell:
         )
         self.peer = parts.peer(options, memory)
         upload = settings.upload_mbit * 125_000 if settings.upload_mbit else None
-        self.transport = Transport(identity, run_id, self, upload, parts.shaper)
+        self.transport = Transport(identity, run_id, self, upload, parts.shaper, self._met_twin)
         self._workers = Workers(self._perform, self._done, self._disk_failed, self._crashed)
         self._evaluator = Evaluator(self.engine, self._workers, partial(self.note, "loss"))
         self._stopped: asyncio.Future[None] = self._loop.create_future()
@@ -181,7 +182,8 @@ class Shell:
             case fx.Connect():
                 contacts = self.settings.contacts if effect.searching else ()
                 wanted = {member.key: member.address for member in effect.members}
-                self.transport.want(wanted | {contact.key: contact.address for contact in contacts})
+                wanted |= {contact.key: contact.address for contact in contacts}
+                self.transport.want(wanted, searching=effect.searching)
             case fx.Disconnect() if effect.peer in self._keys:
                 self._complain(
                     "dropped", f"peer {effect.peer} keeps sending invalid messages: {effect.reason}"
@@ -277,11 +279,18 @@ class Shell:
                 del self._ids[key], self._keys[peer]
             self.feed(fx.LinkDown(peer))
 
-    def dial_failed(self, key: bytes, reason: str) -> None:
+    def dial_failed(self, key: bytes, reason: LinkError) -> None:
         if self.transport.links == 0:
-            self._complain("unreachable", reason)
+            self._complain("unreachable", str(reason))
         if self.is_member(key) and self._ids[key] not in self.peer.ctx.links:
             self.feed(fx.LinkDown(self._ids[key]))
+
+    def _met_twin(self, key: bytes) -> None:
+        """The peer may be lying, so this stops nothing."""
+        if self.is_member(key):
+            self._complain(
+                "twin", f"peer {self._ids[key]} says that another process is using this peer's key"
+            )
 
     def received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
         try:

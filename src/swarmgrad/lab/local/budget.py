@@ -1,11 +1,10 @@
 """Whether this machine can hold a swarm, asked before the swarm starts."""
 
-import resource
 import shutil
-from contextlib import suppress
 from pathlib import Path
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.net.descriptors import open_file_limit
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import amount, free_memory
 from swarmgrad.protocol.types.run import Run
@@ -30,13 +29,7 @@ def check_memory(peers: int, floats: int) -> None:
 
 def claim_descriptors(peers: int) -> None:
     """The launcher holds two sockets for each peer, and a peer may link to all. Peers inherit the limit."""
-    needed, (soft, hard) = 3 * peers + DESCRIPTORS, resource.getrlimit(resource.RLIMIT_NOFILE)
-    for limit in (hard, needed):
-        with suppress(ValueError, OSError):
-            if limit > soft != resource.RLIM_INFINITY:
-                resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard))
-                soft = limit
-    if soft != resource.RLIM_INFINITY and soft < needed:
+    if open_file_limit() < (needed := 3 * peers + DESCRIPTORS):
         raise UserError(f"{peers} peers need {needed} open files: raise `ulimit -Hn`, or use fewer peers")
 
 

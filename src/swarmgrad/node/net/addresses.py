@@ -1,15 +1,19 @@
 """Which addresses a peer will dial. Members choose their own, and must not steer others into their homes."""
 
 import asyncio
-import errno
 import socket
+import time
 from contextlib import suppress
-from ipaddress import IPv4Address, IPv6Address, ip_address, ip_network
+from functools import partial
+from ipaddress import IPv4Address, IPv6Address, ip_address, ip_interface, ip_network
 from typing import Any
 
+import psutil
 import uvloop
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.net.connecting import Resolver, answers_at_first_hop, first_of, open_socket
+from swarmgrad.node.net.failures import Cause, LinkError
 from swarmgrad.node.settings import Network, Settings
 from swarmgrad.protocol.types.run import Run
 
@@ -17,6 +21,11 @@ _WIDENING: tuple[Network, ...] = ("machine", "private", "internet")
 _METADATA = frozenset(map(ip_address, ("100.100.100.200", "168.63.129.16", "192.0.0.192", "fd00:ec2::254")))
 """Cloud providers' services for a machine's own secrets, apart from the link-local ones."""
 _THIS_HOST, _NAT64 = ip_network("0.0.0.0/8"), ip_network("64:ff9b::/96")
+EVERY_INTERFACE = "*"
+"""As a host to listen on: both IPv4 and IPv6."""
+MAX_IPS_OF_A_NAME = 16
+REPORTS_DUE_S = 2.0
+"""By then a peer's first links have told it its public address."""
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -26,12 +35,17 @@ def split_address(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
-def network_of(ip: str) -> Network | None:
-    """How far an IP address is known, or None if no peer can be there."""
+def _unwrapped(ip: str) -> IPv4Address | IPv6Address:
     address = ip_address(ip)
     if isinstance(address, IPv6Address):
         inner = IPv4Address(address.packed[-4:]) if address in _NAT64 else None
         address = address.ipv4_mapped or address.sixtofour or inner or address
+    return address
+
+
+def network_of(ip: str) -> Network | None:
+    """How far an IP address is known, or None if no peer can be there."""
+    address = _unwrapped(ip)
     if address.is_loopback:
         return "machine"
     if address.is_link_local or address.is_multicast or address.is_reserved or address.is_unspecified:
@@ -66,35 +80,44 @@ def _is_ip(host: str) -> bool:
     return False
 
 
+def _is_on_link(address: IPv4Address) -> bool:
+    own = (a for found in psutil.net_if_addrs().values() for a in found if a.family == socket.AF_INET)
+    return any(address in ip_interface(f"{a.address}/{a.netmask or 32}").network for a in own)
+
+
 class GuardedLoop(uvloop.Loop):
-    """An event loop that opens connections only within a run's network.
+    """An event loop that opens connections only within a run's network, and never to its own router.
 
     A name is resolved once, and what is dialled is the address that was checked.
     """
 
-    network: Network = "internet"
+    def __init__(self, network: Network) -> None:
+        super().__init__()
+        self._network, self._resolver, self._started = network, Resolver(), time.monotonic()
+        self.seen_as: dict[bytes, IPv4Address] = {}
+        """This machine's address, according to each peer that it has dialled."""
 
     async def create_connection(self, factory: Any, host: str, port: int) -> Any:  # type: ignore[override]
-        failure = OSError(errno.EACCES, "the address is outside this run's network")
-        for *_, target in await self.getaddrinfo(host, port, type=socket.SOCK_STREAM):
-            if belongs(network_of(target[0]), self.network):
-                try:
-                    return await self.connect(factory, target[0], port)
-                except OSError as error:
-                    failure = error
-        raise failure
+        found = [host] if _is_ip(host) else await self._resolver.resolve(host)
+        if not (ips := [ip for ip in found if belongs(network_of(ip), self._network)]):
+            raise LinkError(Cause.OUTSIDE_NETWORK)
+        stream = await first_of(partial(self._connect, port=port), ips[:MAX_IPS_OF_A_NAME])
+        return await super().create_connection(factory, sock=stream)
 
-    async def connect(self, factory: Any, ip: str, port: int) -> Any:
-        return await super().create_connection(factory, ip, port)
+    async def _connect(self, ip: str, port: int) -> socket.socket:
+        address = _unwrapped(ip)
+        # Neither sign would do alone: a peer can lie, and some networks pass any packet in one hop.
+        suspect = address in self.seen_as.values() or time.monotonic() < self._started + REPORTS_DUE_S
+        routed = (
+            suspect and isinstance(address, IPv4Address) and address.is_global and not _is_on_link(address)
+        )
+        if routed and await answers_at_first_hop(str(address), port):
+            raise LinkError(Cause.OWN_ROUTER)
+        return await open_socket(ip, port)
 
 
 def runner(network: Network) -> asyncio.Runner:
-    def make() -> GuardedLoop:
-        loop = GuardedLoop()
-        loop.network = network
-        return loop
-
-    return asyncio.Runner(loop_factory=make)
+    return asyncio.Runner(loop_factory=partial(GuardedLoop, network))
 
 
 def run_network(settings: Settings, run: Run) -> Network:
@@ -104,7 +127,7 @@ def run_network(settings: Settings, run: Run) -> Network:
 def endpoints(address: str | None, listen: str | None) -> tuple[str, str]:
     """The address to announce and the one to listen on, of which the user may have given just one."""
     if not address:
-        if listen and split_address(listen)[0] in ("0.0.0.0", "::"):
+        if listen and split_address(listen)[0] in ("0.0.0.0", "::", EVERY_INTERFACE):
             raise UserError(f"nobody can dial {listen}: add --address with where others reach this machine")
         return listen or "", listen or ""
     host, port = split_address(address)
@@ -113,4 +136,6 @@ def endpoints(address: str | None, listen: str | None) -> tuple[str, str]:
         return address, listen
     if host == "localhost" or (_is_ip(host) and network_of(host) == "machine"):
         return address, address
+    if not _is_ip(host):
+        return address, f"{EVERY_INTERFACE}:{port}"
     return address, f"[::]:{port}" if ":" in host else f"0.0.0.0:{port}"

@@ -57,10 +57,10 @@ class Crowd:
             if room < 0:
                 other.dismiss(Farewell.CROWDED)
 
-    def make_room_for_visitor(self) -> None:
-        if len(self._links) >= MAX_VISITORS:
+    def make_room_for_visitor(self, sockets: int) -> None:
+        if len(self._links) >= (most := min(MAX_VISITORS, sockets)):
             visitors = [link for key, link in self._links.items() if self.is_visitor(key)]
-            for link in visitors[: max(0, len(visitors) + 1 - MAX_VISITORS)]:
+            for link in visitors[: max(0, len(visitors) + 1 - most)]:
                 link.dismiss(Farewell.CROWDED)
 
     def shed_visitor(self, blob_bytes: int, drop: Callable[[bytes], None]) -> None:

@@ -1,26 +1,28 @@
 """Dials each missing peer until it is linked or no longer wanted."""
 
 import asyncio
-import errno
-import os
-import random
-import socket
+import secrets
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from math import inf
 
-from swarmgrad.node.net.frames import FAREWELLS, Farewell
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.node.net.backoff import STEADY_S, Backoff, jitter, short_wait_s
+from swarmgrad.node.net.failures import Cause, LinkError, from_socket
+from swarmgrad.node.net.frames import Farewell
+from swarmgrad.node.net.greeting import Credentials
 from swarmgrad.node.net.link import Hub, Link
 
-_FIRST_BACKOFF_S = 0.05
-_MAX_BACKOFF_S = 2.0
 _CONNECT_TIMEOUT_S = 6.0
+_SEARCHING_WAIT_S = 30.0
 
 
 @dataclass(slots=True)
 class _Dial:
+    address: str
     task: asyncio.Task[None]
     link: Link | None = None
-    ended: asyncio.Event | None = None
+    ended: asyncio.Future[LinkError] | None = None
 
 
 class Dialer:
@@ -28,23 +30,38 @@ class Dialer:
         self,
         hub: Hub,
         wrap: Callable[[Link], asyncio.BaseProtocol],
-        failed: Callable[[bytes, str], None],
+        failed: Callable[[bytes, LinkError], None],
     ) -> None:
         self._hub = hub
         self._wrap = wrap
         self._failed = failed
         self._dials: dict[bytes, _Dial] = {}
+        self._call_backs: dict[bytes, asyncio.Task[None]] = {}
+        self._backoff = Backoff()
+        self.searching = False
+        """The swarm cannot go on without new links, so waits stay short however long that lasts."""
 
     def start(self, key: bytes, address: str, delay_s: float) -> None:
         self.stop(key)
-        self._dials[key] = _Dial(asyncio.get_running_loop().create_task(self._persist(key, address, delay_s)))
+        task = asyncio.get_running_loop().create_task(self._persist(key, address, delay_s))
+        self._dials[key] = _Dial(address, task)
 
     def stop(self, key: bytes) -> None:
         """Give up on `key`. A link that is already up is left alone."""
         if dial := self._dials.pop(key, None):
             dial.task.cancel()
-            if dial.link and not dial.link.up:
-                dial.link.close("the dial was abandoned")
+            if dial.link and dial.link.up:
+                self._backoff.answered(key, dial.address)
+            elif dial.link:
+                # Or a member could have any number of dials, by changing its address before each has failed.
+                self._backoff.failed(key, dial.address)
+                dial.link.close(Cause.LOCAL)
+
+    def stop_all(self) -> None:
+        for key in list(self._dials):
+            self.stop(key)
+        for task in self._call_backs.values():
+            task.cancel()
 
     def attempt(self, key: bytes) -> Link | None:
         """The link on which `key` is being greeted."""
@@ -54,55 +71,84 @@ class Dialer:
     def attempts(self) -> list[Link]:
         return [dial.link for dial in self._dials.values() if dial.link]
 
-    def closed(self, link: Link) -> None:
+    def closed(self, link: Link, reason: LinkError) -> None:
         dial = self._dials.get(link.key)
         if dial and dial.link is link and dial.ended:
             dial.link = None
-            dial.ended.set()
+            dial.ended.set_result(reason)
+
+    def call_back(self, key: bytes, address: str) -> None:
+        """Greet a peer once and hang up. A new key keeps the call from displacing our link."""
+        if key not in self._call_backs and self._backoff.wait_s(key, address, inf) <= 0:
+            task = self._call_backs[key] = asyncio.get_running_loop().create_task(self._greet(key, address))
+            task.add_done_callback(lambda _: self._call_backs.pop(key))
+
+    async def _greet(self, key: bytes, address: str) -> None:
+        ended = asyncio.Event()
+        hub = replace(
+            self._hub,
+            credentials=Credentials(Identity(secrets.token_bytes(32)), self._hub.credentials.run_id),
+            greeted=lambda link: link.dismiss(Farewell.UNWANTED),
+            closed=lambda *_: ended.set(),
+        )
+        link = Link(hub, key)
+        timer = asyncio.get_running_loop().call_later(2 * _CONNECT_TIMEOUT_S, link.close, Cause.SILENT)
+        try:
+            await self._connect(link, address)
+            await ended.wait()
+        finally:
+            timer.cancel()
+            link.close(Cause.LOCAL)
+        self._score(link, address)
+
+    def _score(self, link: Link, address: str) -> None:
+        (self._backoff.failed if link.greeting.needs else self._backoff.answered)(link.key, address)
+
+    def _wait_s(self, key: bytes, address: str) -> float:
+        return self._backoff.wait_s(key, address, _SEARCHING_WAIT_S if self.searching else inf)
 
     async def _persist(self, key: bytes, address: str, delay_s: float) -> None:
-        backoff_s = _FIRST_BACKOFF_S
+        """Success cancels the task."""
+        dial, refusals = self._dials[key], 0
+        await asyncio.sleep(delay_s)
+        if self._wait_s(key, address) > STEADY_S:
+            self._report(key, LinkError(Cause.NO_ANSWER))
         while True:
-            await asyncio.sleep(delay_s)
-            reason = await self._try_once(key, address)
-            if reason != FAREWELLS[Farewell.DUPLICATE]:
-                try:
-                    self._failed(key, f"cannot link to {address!r}: {reason}")
-                except Exception as error:
-                    context = {"message": "dial_failed raised", "exception": error}
-                    asyncio.get_running_loop().call_exception_handler(context)
-            delay_s = backoff_s * random.SystemRandom().uniform(0.5, 1)
-            backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+            while (wait_s := self._wait_s(key, address)) > 0:
+                await asyncio.sleep(min(wait_s + 0.001, _SEARCHING_WAIT_S))
+            dial.link = link = Link(self._hub, key)
+            dial.ended = ended = asyncio.get_running_loop().create_future()
+            await self._connect(link, address)
+            reason = await asyncio.shield(ended)
+            self._score(link, address)
+            if reason.cause is not Cause.DUPLICATE:
+                self._report(key, reason)
+            if not link.greeting.needs:
+                # The peer is there, and has turned us away.
+                refusals += 1
+                await asyncio.sleep(short_wait_s(refusals) * jitter(0.5, 1))
 
-    async def _try_once(self, key: bytes, address: str) -> str:
-        """Returns why the attempt failed. Success cancels the task."""
-        dial = self._dials[key]
-        dial.link = link = Link(self._hub, key)
-        dial.ended = ended = asyncio.Event()
+    def _report(self, key: bytes, reason: LinkError) -> None:
+        try:
+            self._failed(key, reason)
+        except Exception as error:
+            context = {"message": "dial_failed raised", "exception": error}
+            asyncio.get_running_loop().call_exception_handler(context)
+
+    async def _connect(self, link: Link, address: str) -> None:
+        """A failure closes the link."""
         try:
             async with asyncio.timeout(_CONNECT_TIMEOUT_S):
                 await asyncio.get_running_loop().create_connection(lambda: self._wrap(link), *_split(address))
-        except TimeoutError:
-            link.close("nothing answers: the machine may be off or behind a firewall")
-        except OSError as error:
-            link.close(describe(error))
-        except ValueError:
-            link.close("the address is not of the form host:port")
-        await ended.wait()
-        return link.reason
-
-
-def describe(error: OSError | UnicodeError) -> str:
-    if isinstance(error, socket.gaierror | UnicodeError):
-        return "the host name is unknown"
-    if error.errno == errno.EACCES and error.strerror:
-        return error.strerror.lower()
-    return os.strerror(error.errno).lower() if error.errno else "no address of that host works"
+        except LinkError as error:
+            link.close(error)
+        except (OSError, UnicodeError) as error:
+            link.close(from_socket(error))
 
 
 def _split(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     host = host.strip("[]")
-    if not host or not host.isprintable() or not 0 < int(port) < 65536:
-        raise ValueError(address)
+    if not host or not host.isprintable() or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise LinkError(Cause.MALFORMED_ADDRESS)
     return host, int(port)

@@ -32,6 +32,7 @@ class Signal(IntEnum):
     ACCEPT = 3
     CLOSE = 4
     WANT = 5
+    SEEN = 6
 
 
 class Farewell(IntEnum):
@@ -42,15 +43,8 @@ class Farewell(IntEnum):
     REFUSED = 2
     CROWDED = 3
     UNWANTED = 4
+    REPLACED = 5
 
-
-FAREWELLS: dict[int, str] = {
-    Farewell.LEAVING: "the peer is shutting down",
-    Farewell.DUPLICATE: "the peer is already linked to us",
-    Farewell.REFUSED: "the peer refuses us for now",
-    Farewell.CROWDED: "the peer has no room for us now",
-    Farewell.UNWANTED: "neither side needs the link",
-}
 
 BATCH = len(Lane)
 """The channel of a batch. A piece's channel is its lane."""

@@ -11,9 +11,10 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
+from swarmgrad.node.net.failures import Cause, LinkError
 from swarmgrad.node.net.noise import KEY_BYTES, TAG_BYTES, HandshakeState
 
-VERSION = 1
+VERSION = 2
 
 _MAGIC = b"SWGR"
 _PREAMBLE = struct.Struct(">4sH")
@@ -99,9 +100,8 @@ class Greeting:
         if magic != _MAGIC:
             raise Invalid("something other than swarmgrad answered")
         if theirs != ours:
-            raise Invalid(
-                f"wrong version: the peer speaks {theirs} and we speak {ours}, so upgrade the older"
-            )
+            versions = f"the peer speaks {theirs} and we speak {ours}, so upgrade the older"
+            raise LinkError(Cause.WRONG_VERSION, versions)
 
     def _begin(self, initiator: bool) -> HandshakeState:
         return HandshakeState(initiator, self._preamble + self._credentials.run_id, self._credentials.static)

@@ -7,14 +7,15 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from ipaddress import IPv4Address
 from typing import cast
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.node.memory import uninitialised
+from swarmgrad.node.net.failures import Cause, LinkError
 from swarmgrad.node.net.frames import (
     BATCH,
-    FAREWELLS,
     MAX_PIECE_BYTES,
     PREFIX,
     Farewell,
@@ -40,6 +41,7 @@ _SLOW_WRITE_S = 0.1
 _KEEPALIVE_TICKS = 5
 _UNWANTED_TICKS = 5
 _DEAD_TICKS = 14
+_FAREWELLS = {farewell.value: Cause[farewell.name] for farewell in Farewell}
 
 
 @dataclass(frozen=True)
@@ -52,13 +54,15 @@ class Hub:
     """Reads land here unless a record is half received, so an idle link holds no buffer."""
     greeted: Callable[["Link"], None]
     """The link is authenticated and, if we dialled, accepted. It is now to be started or closed."""
-    closed: Callable[["Link"], None]
+    closed: Callable[["Link", LinkError], None]
     limits: Callable[[bytes], tuple[int, int]]
     received: Callable[[bytes, bytes, Blob | None], None]
     turnstile: Callable[["Link"], Turnstile]
     """Where a link waits that we have not asked for."""
     opened: Callable[["Link"], None]
     """A large message has begun to arrive."""
+    seen_as: Callable[[bytes, IPv4Address], None]
+    """A peer that we have dialled says where the call came from."""
 
 
 class Link(asyncio.BufferedProtocol):
@@ -70,8 +74,8 @@ class Link(asyncio.BufferedProtocol):
         self.outbox = Outbox()
         self.inbox = Inbox(self._limits, self._on_message, self._on_signal, self._on_open)
         self.up = self.writable = self.wanted = self.wanted_by_peer = False
-        self.reason = ""
-        """Why the link closed. Empty while it is open."""
+        self.reason: LinkError | None = None
+        """Why the link closed."""
         self._hub = hub
         self._stream: asyncio.Transport | None = None
         self._ticks = self._heard_at = self._spoke_at = self._wanted_at = 0
@@ -87,6 +91,8 @@ class Link(asyncio.BufferedProtocol):
         self._frame_pace, self._wanted_at = frame_pace, self._ticks
         if not self.dialled:
             self.signal(Signal.ACCEPT, next(self._hub.credentials.serials))
+            if self.host and ":" not in self.host and (caller := IPv4Address(self.host)).is_global:
+                self.signal(Signal.SEEN, int(caller))
 
     def set_wanted(self, wanted: bool) -> None:
         if wanted != self.wanted:
@@ -106,7 +112,7 @@ class Link(asyncio.BufferedProtocol):
         if self._throttled:
             self._heard_at += 1
         if now - (self._heard_at if self.up else 0) >= _DEAD_TICKS:
-            self.close("the peer does not answer")
+            self.close(Cause.SILENT)
         elif now - self._wanted_at >= _UNWANTED_TICKS and self._is_idle():
             self.dismiss(Farewell.UNWANTED)
         elif now - self._spoke_at >= _KEEPALIVE_TICKS and self.up:
@@ -117,12 +123,12 @@ class Link(asyncio.BufferedProtocol):
 
     def dismiss(self, farewell: Farewell) -> None:
         self.signal(Signal.CLOSE, farewell)
-        self.close(FAREWELLS[farewell])
+        self.close(Cause.LOCAL)
 
-    def close(self, reason: str) -> None:
+    def close(self, reason: Cause | LinkError) -> None:
         if self.reason:
             return
-        self.reason = reason
+        self.reason = LinkError(reason) if isinstance(reason, Cause) else reason
         self.writable = False
         self.outbox, self._partial = Outbox(), None
         self.inbox.unfinished.clear()
@@ -131,7 +137,7 @@ class Link(asyncio.BufferedProtocol):
             self._stream.abort()
         elif self._stream:
             self._stream.close()
-        self._hub.closed(self)
+        self._hub.closed(self, self.reason)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._stream = stream = cast(asyncio.Transport, transport)
@@ -148,10 +154,7 @@ class Link(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._stream = None
-        if self.dialled and self.greeting.needs:
-            self.close("the peer hung up without a greeting: it may belong to another run")
-        else:
-            self.close("the connection was lost")
+        self.close(Cause.NO_GREETING if self.dialled and self.greeting.needs else Cause.LOST)
 
     def write_some(self, max_piece_bytes: int, last_lane: int) -> None:
         if not self.writable:
@@ -228,10 +231,10 @@ class Link(asyncio.BufferedProtocol):
                     return
                 data = data[needed:]
         except Invalid as error:
-            self.close(str(error))
+            self.close(error if isinstance(error, LinkError) else LinkError(Cause.BROKEN_RULE, str(error)))
         except Exception:
             # The rest of `data` is lost, and loss must always show as a link going down.
-            self.close("a message could not be handled")
+            self.close(Cause.LOCAL)
             raise
 
     def _pause(self, data: memoryview) -> Callable[[], None]:
@@ -287,9 +290,12 @@ class Link(asyncio.BufferedProtocol):
 
     def _on_signal(self, kind: Signal, value: int) -> None:
         if kind is Signal.CLOSE:
-            self.close(FAREWELLS.get(value, "the peer closed the link"))
+            self.close(_FAREWELLS.get(value, Cause.CLOSED))
         elif kind is Signal.WANT:
             self.wanted_by_peer = bool(value)
+        elif kind is Signal.SEEN:
+            if self.dialled:
+                self._hub.seen_as(self.key, IPv4Address(value))
         elif self.up or self.reason:
             raise Invalid("the link was accepted twice")
         else:

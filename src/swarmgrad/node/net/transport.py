@@ -2,18 +2,22 @@
 
 import asyncio
 import errno
-import random
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping
+from ipaddress import IPv4Address
 from typing import Protocol
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.memory import uninitialised
+from swarmgrad.node.net.addresses import EVERY_INTERFACE, GuardedLoop
+from swarmgrad.node.net.backoff import jitter
 from swarmgrad.node.net.crowd import Crowd
-from swarmgrad.node.net.dialer import Dialer, describe
+from swarmgrad.node.net.descriptors import open_file_limit
+from swarmgrad.node.net.dialer import Dialer
+from swarmgrad.node.net.failures import Cause, LinkError, from_socket
 from swarmgrad.node.net.frames import Farewell, Lane, Signal
 from swarmgrad.node.net.greeting import Credentials
 from swarmgrad.node.net.link import FRAME_BURST_S, FRAMES_PER_S, SCRATCH_BYTES, Hub, Link
@@ -24,6 +28,8 @@ __all__ = ["Handler", "Lane", "Shaper", "Transport"]
 TICK_S = 1.0
 REFUSAL_S = 4.0
 MAX_HANDSHAKES = 256
+STRANGERS_SHARE = 8
+"""Callers, and visitors too, may hold one in so many of the files that the process may open."""
 MAX_QUEUED_MESSAGES = 16384
 MAX_QUEUED_BYTES = 64 * 2**20
 """For each lane of each link, on top of room for four of the largest blobs."""
@@ -44,7 +50,7 @@ class Handler(Protocol):
     def link_down(self, key: bytes) -> None:
         """Messages to or from `key` may have been lost. They are lost in no other way."""
 
-    def dial_failed(self, key: bytes, reason: str) -> None: ...
+    def dial_failed(self, key: bytes, reason: LinkError) -> None: ...
 
     def received(self, key: bytes, header: bytes, blob: Blob | None) -> None: ...
 
@@ -72,7 +78,10 @@ class Transport:
         handler: Handler,
         upload_bytes_per_s: float | None = None,
         shaper: Shaper | None = None,
+        on_twin: Callable[[bytes], None] = lambda _: None,
     ) -> None:
+        """`on_twin` gets the key of a peer that has dropped us for another process with our key."""
+        self._on_twin, self._room = on_twin, open_file_limit() // STRANGERS_SHARE
         caps = [cap for cap in (upload_bytes_per_s, shaper.upload_bytes_per_s if shaper else None) if cap]
         self._key = identity.key
         self._handler = handler
@@ -91,6 +100,7 @@ class Transport:
             self._received,
             self._crowd.turnstile,
             self._crowd.opened,
+            _seen_as,
         )
         self._dialer = Dialer(self._hub, self._wrap, handler.dial_failed)
         self._callers: dict[Link, None] = {}
@@ -115,17 +125,19 @@ class Transport:
         if not 0 <= port < 65536:
             raise UserError(f"there is no port {port}: choose one up to 65535")
         try:
-            server = await asyncio.get_running_loop().create_server(self._answer, host, port, backlog=1024)
+            hosts = None if host == EVERY_INTERFACE else host
+            server = await asyncio.get_running_loop().create_server(self._answer, hosts, port, backlog=1024)
         except (OSError, UnicodeError) as error:
             if isinstance(error, OSError) and error.errno == errno.EADDRINUSE:
                 raise UserError(f"port {port} is in use: choose another, or stop what uses it") from error
-            raise UserError(f"cannot listen on {host}:{port} ({describe(error)}): change it") from error
+            raise UserError(f"cannot listen on {host}:{port} ({from_socket(error)}): change it") from error
         self._servers.append(server)
         self._keep_ticking()
         return int(server.sockets[0].getsockname()[1])
 
-    def want(self, peers: Mapping[bytes, str]) -> None:
+    def want(self, peers: Mapping[bytes, str], *, searching: bool = False) -> None:
         """Keep links to `peers`, and dial those that have a `host:port`. Replaces the last set."""
+        self._dialer.searching = searching
         if peers == self._wanted or self._closing:
             return
         self._keep_ticking()
@@ -135,6 +147,14 @@ class Transport:
                 link.set_wanted(key in peers)
             else:
                 self._redial(key)
+
+    def call_back(self, key: bytes, address: str) -> None:
+        """Let a peer find out whether it can be dialled at an address."""
+        if not self._closing:
+            self._dialer.call_back(key, address)
+
+    def is_incoming(self, key: bytes) -> bool:
+        return key in self._links and not self._links[key].dialled
 
     def send(
         self,
@@ -184,17 +204,16 @@ class Transport:
         self._closing = True
         for server in self._servers:
             server.close()
-        for key in self._wanted:
-            self._dialer.stop(key)
+        self._dialer.stop_all()
         for link in list(self._callers):
-            link.close("we are shutting down")
+            link.close(Cause.LOCAL)
         await _linger(lambda: all(link.outbox.first_lane() is None for link in self._links.values()))
         # The other side closes first. If we did, with input unread, TCP would discard our last output.
         for link in self._links.values():
             link.signal(Signal.CLOSE, Farewell.LEAVING)
         await _linger(lambda: not self._links)
         for link in list(self._links.values()):
-            link.close("we are shutting down")
+            link.close(Cause.LOCAL)
         if self._ticker:
             self._ticker.cancel()
         await asyncio.sleep(0)
@@ -203,11 +222,11 @@ class Transport:
         return self._shaper.wrap(link) if self._shaper else link
 
     def _answer(self) -> asyncio.BaseProtocol:
-        if len(self._callers) >= MAX_HANDSHAKES:
+        if len(self._callers) >= min(MAX_HANDSHAKES, self._room):
             # The oldest caller of the busiest host goes, and one that knows the run goes last.
             hosts = Counter(caller.host for caller in self._callers)
             victim = max(self._callers, key=lambda caller: (hosts[caller.host], not caller.greeting.knocked))
-            victim.close("too many handshakes are unfinished")
+            victim.close(Cause.LOCAL)
         link = Link(self._hub)
         self._callers[link] = None
         return self._wrap(link)
@@ -216,7 +235,7 @@ class Transport:
         key = link.key
         self._callers.pop(link, None)
         if self._shaper and not self._shaper.reaches(key):
-            link.close("the peer cannot be reached")
+            link.close(Cause.NO_ANSWER)
             return
         pace = self._frame_paces.setdefault(key, Pace(FRAMES_PER_S))
         if pace.wait_s(FRAME_BURST_S) > 0 or self._refusal_s(key) or key == self._key or self._closing:
@@ -225,10 +244,13 @@ class Transport:
         if not link.dialled and self._is_duplicate(link):
             link.dismiss(Farewell.DUPLICATE)
             return
-        if stale := self._links.get(key):
-            stale.close("the peer has linked again")
+        if (stale := self._links.get(key)) and stale.greeting.remote.static != link.greeting.remote.static:
+            # After a restart nobody hears this. A process that does has a twin.
+            stale.dismiss(Farewell.REPLACED)
+        elif stale:
+            stale.close(Cause.LOCAL)
         if self._crowd.is_visitor(key):
-            self._crowd.make_room_for_visitor()
+            self._crowd.make_room_for_visitor(self._room)
         if self._refusal_s(key):  # The handler has just dropped it.
             link.dismiss(Farewell.REFUSED)
             return
@@ -252,13 +274,15 @@ class Transport:
         if not self._closing:
             self._handler.received(key, header, blob)
 
-    def _closed(self, link: Link) -> None:
+    def _closed(self, link: Link, reason: LinkError) -> None:
         self._callers.pop(link, None)
-        self._dialer.closed(link)
+        self._dialer.closed(link, reason)
         if self._links.get(link.key) is link:
             del self._links[link.key]
-            self._redial(link.key, pause_s=random.SystemRandom().uniform(0.02, 0.1))
+            self._redial(link.key, pause_s=jitter(0.02, 0.1))
             self._report_down(link.key)
+            if reason.cause is Cause.REPLACED:
+                self._on_twin(link.key)
 
     def _report_down(self, key: bytes) -> None:
         if not self._closing:
@@ -286,6 +310,11 @@ class Transport:
         for key in self._frame_paces.keys() - self._links.keys():
             if self._frame_paces[key].wait_s(FRAME_BURST_S) < -FRAME_BURST_S / 2:
                 del self._frame_paces[key]
+
+
+def _seen_as(key: bytes, address: IPv4Address) -> None:
+    if isinstance(loop := asyncio.get_running_loop(), GuardedLoop):
+        loop.seen_as[key] = address
 
 
 async def _linger(done: Callable[[], bool]) -> None:

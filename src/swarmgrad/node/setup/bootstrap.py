@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
+from swarmgrad.node.net.failures import Cause, LinkError
 from swarmgrad.node.net.transport import Transport
 from swarmgrad.node.settings import Contact
 from swarmgrad.protocol.types.blocks import encode
@@ -22,20 +23,23 @@ class _Caller:
         # A key of its own keeps this call from displacing the link of a peer that is running.
         self.transport = Transport(Identity(secrets.token_bytes(32)), run_id, self)
         self.answer: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
-        self.failures: dict[bytes, str] = {}
+        self.failures: dict[bytes, LinkError] = {}
 
     def link_up(self, key: bytes) -> None:
-        self.failures[key] = "a contact answers, but does not send the run file"
+        self.failures[key] = LinkError(Cause.BROKEN_RULE, "it does not send the run file")
         self.transport.send(key, encode(Want(self._run_id)))
 
     def link_down(self, key: bytes) -> None:
         pass
 
-    def dial_failed(self, key: bytes, reason: str) -> None:
+    def dial_failed(self, key: bytes, reason: LinkError) -> None:
         self.failures[key] = reason
-        hopeless = all("wrong version" in self.failures.get(contact.key, "") for contact in self._contacts)
-        if hopeless and not self.answer.done():
+        if len(self.outdated) == len({contact.key for contact in self._contacts}) and not self.answer.done():
             self.answer.set_result(None)
+
+    @property
+    def outdated(self) -> list[LinkError]:
+        return [failure for failure in self.failures.values() if failure.cause is Cause.WRONG_VERSION]
 
     def received(self, key: bytes, header: bytes, blob: Blob | None) -> None:
         if blob and blob.digest == self._run_id and not self.answer.done():
@@ -57,9 +61,9 @@ async def fetch_run(run_id: bytes, contacts: Sequence[Contact], seconds: float =
         await caller.transport.close()
     if caller.answer.done() and (data := caller.answer.result()):
         return data
-    reasons = list(caller.failures.values())
-    if outdated := [reason for reason in reasons if "wrong version" in reason]:
-        raise UserError(outdated[0])
+    if caller.outdated:
+        raise UserError(str(caller.outdated[0]))
+    reasons = [f"{c.address!r}: {caller.failures[c.key]}" for c in contacts if c.key in caller.failures]
     raise UserError(
         f"no contact in the invitation can be reached ({'; '.join(reasons) or 'nothing answers'}): "
         "try again once one is running, or have a member renew it with `swarmgrad invite --renew`"

@@ -1,0 +1,57 @@
+"""How long to wait before the next dial. An address is only a member's word, and may be a third party's."""
+
+import time
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from random import SystemRandom
+
+FIRST_S, STEADY_S = 0.05, 2.0
+STEADY_FAILURES = 40
+PATIENCE = 0.06
+"""After so many failures, each wait is longer than the last by this share, and so is about this share of
+the time for which dials have failed."""
+
+jitter = SystemRandom().uniform
+
+
+def short_wait_s(failures: int) -> float:
+    return min(FIRST_S * 2.0 ** min(failures - 1, 16), STEADY_S)
+
+
+@dataclass
+class _History:
+    failures: Counter[str] = field(default_factory=Counter)
+    true: set[str] = field(default_factory=set)
+    """The addresses at which the member has answered."""
+    first: float = 0.0
+    last: float = 0.0
+    jitter: float = 1.0
+
+
+class Backoff:
+    """A member's failures count together, whatever addresses it names, until it answers at one of them."""
+
+    def __init__(self) -> None:
+        self._members: defaultdict[bytes, _History] = defaultdict(_History)
+
+    def failed(self, key: bytes, address: str) -> None:
+        history = self._members[key]
+        history.last, history.jitter = time.monotonic(), jitter(0.5, 1)
+        if not history.failures:
+            history.first = history.last
+        history.failures[address] += 1
+
+    def answered(self, key: bytes, address: str) -> None:
+        """Only this address's failures are forgiven, or a true one would pay for any number of false."""
+        self._members[key].true.add(address)
+        self._members[key].failures.pop(address, None)
+
+    def wait_s(self, key: bytes, address: str, longest_s: float) -> float:
+        """What is left of the wait."""
+        history = self._members[key]
+        counted = [address] if address in history.true else history.failures.keys() - history.true
+        if not (failures := sum(history.failures[name] for name in counted)):
+            return 0.0
+        grown = short_wait_s(failures) * (1 + PATIENCE) ** min(max(0, failures - STEADY_FAILURES), 1000)
+        wait_s = min(grown, longest_s, max(STEADY_S, PATIENCE * (history.last - history.first)))
+        return history.last + history.jitter * wait_s - time.monotonic()

@@ -1,0 +1,151 @@
+"""Dialling by name, and what a member's false address can make a peer do. All traffic stays on loopback."""
+
+import asyncio
+import json
+import resource
+import shutil
+import socket
+import subprocess
+import sys
+import threading
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from swarmgrad.node.net import addresses, backoff, connecting, transport
+
+from .loopback import PEERS, Peer, linked, on_uvloop, until
+
+DAY = 86400
+
+
+def on_guarded_loop(scene):
+    async def run():
+        try:
+            await scene()
+        finally:
+            await asyncio.gather(*(peer.transport.close() for peer in PEERS))
+            PEERS.clear()
+
+    with addresses.runner("machine") as runner:
+        runner.run(run())
+
+
+@pytest.fixture
+def names(monkeypatch):
+    """Other names hang until the test is over."""
+    known, over = {}, threading.Event()
+
+    def look_up(host, *_, **__):
+        if host not in known:
+            over.wait()
+            raise socket.gaierror
+        return [(0, 0, 0, "", (ip, 0)) for ip in known[host]]
+
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    yield known
+    over.set()
+
+
+def test_dead_name_servers_hold_up_no_other_name(names):
+    async def scene():
+        caller, callee = Peer(1), await Peer(2).listen()
+        slow = {bytes([255 - n]) * 32: f"{n}.slow.test:7433" for n in range(40)}
+        names["good.test"] = ["127.0.0.1"]
+        caller.transport.want(slow)
+        await asyncio.sleep(0.05)
+        caller.transport.want(slow | {callee.key: f"good.test:{callee.port}"})
+        await until(lambda: caller.up)
+        assert not caller.failures
+
+    on_guarded_loop(scene)
+
+
+def test_a_silent_first_address_does_not_hide_the_second(names, monkeypatch):
+    async def open_socket(ip, port):
+        await asyncio.sleep(DAY if ip == "127.0.0.2" else 0)
+        return await connecting.open_socket(ip, port)
+
+    async def scene():
+        caller, callee = Peer(1), await Peer(2).listen()
+        caller.transport.want({callee.key: f"two.test:{callee.port}"})
+        await until(lambda: caller.up)
+        assert not caller.failures
+
+    names["two.test"] = ["127.0.0.2", "127.0.0.1"]
+    monkeypatch.setattr(addresses, "open_socket", open_socket)
+    on_guarded_loop(scene)
+
+
+@on_uvloop
+async def test_a_call_back_reaches_a_peer_and_leaves_its_link_alone():
+    a, b = await linked(await Peer(1).listen(), Peer(2))
+    b.transport.call_back(a.key, a.address)
+    await until(lambda: len(a.changes) == 3)
+    assert a.up == {b.key} and b.changes == ["up"]
+
+
+@on_uvloop
+async def test_a_process_is_told_when_another_uses_its_key():
+    told = []
+    _, host = await linked(Peer(1, on_twin=told.append), Peer(2))
+    Peer(1).want(host)
+    await until(lambda: told)
+    assert told[0] == host.key
+
+
+@on_uvloop
+async def test_idle_callers_get_a_small_share_of_the_open_files(monkeypatch):
+    monkeypatch.setattr(transport, "open_file_limit", lambda: 64)
+    host = await Peer(1).listen()
+    callers = [await asyncio.open_connection("127.0.0.1", host.port) for _ in range(20)]
+    await until(lambda: sum(reader.at_eof() for reader, _ in callers) == 12)
+    await linked(Peer(2), host)
+    for _, writer in callers:
+        writer.close()
+
+
+def test_a_peer_raises_its_limit_on_open_files():
+    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    script = (
+        f"import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (256, {hard}))\n"
+        "from swarmgrad.node.net.descriptors import open_file_limit; print(open_file_limit())"
+    )
+    assert int(subprocess.check_output([sys.executable, "-c", script])) >= min(hard, 10240)
+
+
+def dials(monkeypatch, seconds, address_of, longest_s=float("inf"), answering=()):
+    """The times of the failed dials, on a clock that jumps over each wait."""
+    clock, waits, times = SimpleNamespace(now=0.0), backoff.Backoff(), []
+    monkeypatch.setattr(backoff, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    while clock.now < seconds:
+        address = address_of(len(times))
+        clock.now += max(0, waits.wait_s(b"key", address, longest_s))
+        waits.failed(b"key", address)
+        times.append(clock.now)
+        for true in answering:
+            waits.answered(b"key", true)
+    return times
+
+
+@pytest.mark.parametrize("address_of", [lambda _: "victim:25", lambda n: f"victim:{n}"])
+def test_a_false_address_is_dialled_ever_less_whatever_its_owner_does(monkeypatch, address_of):
+    times = dials(monkeypatch, 365 * DAY, address_of, answering=["true:1"])
+    assert sum(time < DAY for time in times) < 250 and len(times) < 400
+
+
+def test_a_paused_peer_keeps_looking_for_the_others(monkeypatch):
+    times = dials(monkeypatch, DAY, lambda _: "asleep:1", longest_s=30)
+    assert times[-1] - times[-2] <= 30
+
+
+@pytest.mark.skipif(
+    not (shutil.which("ip") and shutil.which("unshare"))
+    or subprocess.run(["unshare", "-rn", "true"]).returncode,
+    reason="it needs network namespaces",
+)
+def test_a_peer_does_not_dial_its_own_router_by_its_public_address():
+    script = Path(__file__).with_name("behind_router.py")
+    found = json.loads(subprocess.check_output(["unshare", "-rn", sys.executable, script], timeout=120))
+    assert found == {"at first": "OWN_ROUTER", "beyond": "linked", "later": "OWN_ROUTER", "calls": 0}
