@@ -1,16 +1,23 @@
+import bz2
+import gzip
 import json
+import lzma
 import tracemalloc
 
 import numpy as np
 import pytest
 
-from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import UserError
+from swarmgrad.tasks import Machine, Setup
 from swarmgrad.tasks.corpus import Corpus, cut_corpus
-from swarmgrad.tasks.shards import MAX_SHARD_BYTES, write_shards
+from swarmgrad.tasks.documents import read_passages, zstd
+from swarmgrad.tasks.registry import prepare_task
+from swarmgrad.tasks.shards import MAX_SHARD_BYTES, write_data
+from swarmgrad.tasks.sources import Source, find_files
 
 pytest.importorskip("torch")
 DOCUMENTS = [f"Document {n}: naïve\n\ntext." for n in range(4000)]
+KEY = "swarmgrad-key-1 " + "0f" * 32 + "\n"
 CLEAN = {
     "a.txt": "\n\n".join(DOCUMENTS),
     "a.jsonl": "\n".join(json.dumps({"id": 1, "text": text}, ensure_ascii=False) for text in DOCUMENTS),
@@ -21,7 +28,7 @@ CLEAN = {
 def shards_of(founder, tmp_path):
     def prepare(name, content, **options):
         (tmp_path / name).write_bytes(content if isinstance(content, bytes) else content.encode())
-        return founder.prepare("text", tmp_path / name, **options).shards
+        return founder.prepare("text", tmp_path / name, **options).shard_names
 
     return prepare
 
@@ -33,19 +40,19 @@ def shards_of(founder, tmp_path):
     ids=["crlf", "bom", "blank lines"],
 )
 def test_files_as_people_save_them_give_the_same_shards(shards_of, name, save):
-    assert shards_of(name, save(CLEAN[name])) == shards_of("clean.txt", CLEAN["a.txt"])
+    assert shards_of(name, save(CLEAN[name])) == shards_of("clean" + name, CLEAN[name])
 
 
 def test_blank_lines_and_empty_records_are_skipped(shards_of):
     messy = CLEAN["a.jsonl"].replace("\n", '\n\n{"text": null}\n{"text": " "}\n')
-    assert shards_of("a.jsonl", messy) == shards_of("a.txt", CLEAN["a.txt"])
+    assert shards_of("a.jsonl", messy) == shards_of("a.jsonl", CLEAN["a.jsonl"])
 
 
 def test_parquet_gives_the_same_shards(founder, shards_of, tmp_path):
     arrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
     path = tmp_path / "a.parquet"
     parquet.write_table(arrow.table({"body": [None, *DOCUMENTS]}), path, row_group_size=999)
-    assert founder.prepare("text", path, field="body").shards == shards_of("a.txt", CLEAN["a.txt"])
+    assert founder.prepare("text", path, field="body").shard_names == shards_of("a.jsonl", CLEAN["a.jsonl"])
     with pytest.raises(UserError, match=r"no field 'text'.*body"):
         founder.prepare("text", path)
     with pytest.raises(UserError, match="not a readable Parquet"):
@@ -64,8 +71,17 @@ def test_parquet_gives_the_same_shards(founder, shards_of, tmp_path):
         ("a.json", '[{"text": "a"}]', "one on each line"),
         ("a.jsonl", '{"body": "a"}', "no field 'text'"),
         ("a.jsonl", '{"text": 5}', "not text"),
+        ("a.jsonl", '{"text": "a", "b": ' + "[" * 100_000 + "]" * 100_000 + "}", "line 1"),
+        ("a.jsonl.gz", gzip.compress(CLEAN["a.jsonl"].encode())[:-99], "cut short"),
+        ("a.jsonl.zst", zstd.compress(CLEAN["a.jsonl"].encode())[:-99], "cut short"),
+        ("a.txt.xz", "not packed at all", "damaged"),
+        ("a.npy", "not an array", "numpy.save"),
+        ("a.jsonl", '{"text": [1, 256]}', "knows 0 to 255"),
+        ("a.txt", CLEAN["a.txt"] + KEY, "secret"),
+        ("a.jsonl", CLEAN["a.jsonl"] + '\n{"text": "swarmgrad1-' + "a2" * 60 + '"}', "secret"),
+        ("id_rsa", "-----BEGIN OPENSSH PRIVATE KEY-----\n" + CLEAN["a.txt"], "secret"),
     ],
-    ids=range(9),
+    ids=range(18),
 )
 def test_bad_data_gets_one_line(shards_of, name, content, message):
     with pytest.raises(UserError, match=message) as caught:
@@ -85,28 +101,117 @@ def test_folders_are_read_without_hidden_files(founder, story, tmp_path):
     assert founder.prepare("text", folder) == founder.prepare("text", story)
 
 
+def texts(*paths):
+    return [content for content, _ in read_passages(find_files(paths, text=True), "text")]
+
+
+def test_text_and_records_read_as_the_same_words(tmp_path):
+    for name, content in CLEAN.items():
+        (tmp_path / name).write_text(content, encoding="utf-8")
+    assert texts(tmp_path / "a.jsonl") == DOCUMENTS
+    assert "".join(texts(tmp_path / "a.txt")) == CLEAN["a.txt"]
+
+
+@pytest.mark.parametrize(("ending", "packer"), [("gz", gzip), ("bz2", bz2), ("xz", lzma), ("zst", zstd)])
+def test_compressed_files_read_like_plain_ones_even_in_several_frames(shards_of, ending, packer):
+    plain = CLEAN["a.jsonl"].encode()
+    packed = packer.compress(plain[:999]) + packer.compress(plain[999:])
+    assert shards_of(f"a.jsonl.{ending}", packed) == shards_of("a.jsonl", plain)
+
+
+def test_a_long_record_is_cut_between_words(tmp_path):
+    words = "some words go here. " * 50_000 + "End"
+    (tmp_path / "a.jsonl").write_text(json.dumps({"text": words}))
+    parts = texts(tmp_path / "a.jsonl")
+    assert "".join(parts) == words
+    assert max(map(len, parts)) < 140_000
+    assert all(part.startswith(" ") for part in parts[1:])
+
+
+def test_a_saved_dataset_gives_its_training_split_and_says_what_it_left_out(founder, tmp_path):
+    arrow, folder, said = pytest.importorskip("pyarrow"), tmp_path / "set", []
+    for split, rows in ("train", DOCUMENTS), ("test", ["unseen"]):
+        (folder / split).mkdir(parents=True)
+        table = arrow.table({"text": rows})
+        with arrow.ipc.new_stream(folder / split / "data-00000-of-00001.arrow", table.schema) as writer:
+            writer.write_table(table)
+        for name in "dataset_info.json", "state.json", "README.md", "_SUCCESS":
+            (folder / split / name).write_text("{}")
+    assert texts(folder) == DOCUMENTS
+    prepare_task("text", {}, [folder], founder.folder, 1, said.append)
+    assert f"4,000 documents and {len(CLEAN['a.txt'].encode()) + 2:,} tokens" in said[0]
+    assert "training split" in said[1] and "set/test" in said[1]
+    assert "README.md" in said[2] and "1 more" in said[2]
+
+
+def test_tokens_that_are_made_already_are_taken_as_they_are(founder, tmp_path):
+    tokens = np.arange(5000) % 251
+    np.save(tmp_path / "a.npy", tokens.astype("<u2").reshape(50, 100))
+    (tmp_path / "a.jsonl").write_text(json.dumps({"input_ids": tokens.tolist()}))
+    spec = founder.prepare("text", tmp_path / "a.npy")
+    assert spec.dataset == founder.prepare("text", tmp_path / "a.jsonl", field="input_ids").dataset
+
+
+def test_links_are_followed_and_nothing_is_read_twice_in_silence(tmp_path):
+    for name in "data/a", "disk/b", "disk/c":
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text("same" if name != "disk/b" else "else")
+    for name, target in ("books", "../disk"), ("loop", "."), ("z", "a"):
+        (tmp_path / "data" / name).symlink_to(target)
+    source = find_files([tmp_path / "data", tmp_path / "disk/b"])
+    assert [str(path.relative_to(tmp_path / "data")) for path in source.files] == ["a", "books/b", "books/c"]
+    _, once, copy = source.account()
+    assert "only once" in once and all(name in once for name in ("data/loop", "data/z", "disk/b"))
+    assert "a copy" in copy and "books/c" in copy
+    (tmp_path / "data/novel").symlink_to("../unmounted/novel")
+    with pytest.raises(UserError, match="novel' is a link to"):
+        find_files([tmp_path / "data"])
+
+
+def test_no_key_becomes_a_shard_by_any_road(tmp_path):
+    for name, content in ("notes", "words"), ("peer/key", KEY), ("peer/ledger", "x"), ("new/shards/00", "x"):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(content)
+    assert find_files([tmp_path], output=tmp_path / "new/shards").files == [tmp_path / "notes"]
+    for named in "peer", "peer/key":
+        with pytest.raises(UserError, match="secret"):
+            find_files([tmp_path / named])
+    with pytest.raises(UserError, match="secret"):
+        write_data([b"what a sharder found elsewhere: " + KEY.encode()], tmp_path)
+
+
 def test_a_large_file_without_line_ends_is_streamed(founder, tmp_path):
-    (path := tmp_path / "large.txt").write_bytes(b"word " * 12_000_000)
+    (path := tmp_path / "large.txt").write_text(np.random.default_rng(0).bytes(30_000_000).hex())
     tracemalloc.start()
-    spec = founder.prepare("text", path)
+    spec = founder.prepare("text", path, batch=256)
     _, peak = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     assert peak < 7 * MAX_SHARD_BYTES
-    contents = [founder.fetch(shard).read_bytes() for shard in spec.shards]
-    assert tuple(map(digest, contents)) == spec.shards
-    assert max(map(len, contents)) <= MAX_SHARD_BYTES
-    assert sum(map(len, contents)) > 59_999_000
+    sizes = [founder.fetch(name).stat().st_size for name in spec.shard_names]
+    assert max(sizes) <= MAX_SHARD_BYTES
+    assert sum(sizes) > 60_000_000
 
 
-def test_batches_read_one_shard_cover_the_data_evenly_and_avoid_held_out_tokens(founder):
+def corpus_of(founder, passages, window, rows):
     founder.folder.mkdir(parents=True)
+    shards, dataset = write_data(cut_corpus(passages, "<u4", window, rows, Source()), founder.folder)
+    corpus = Corpus(Setup({}, 1, shards, Machine(founder.fetch), dataset), window)
+    return corpus, np.stack([corpus.batch(n.to_bytes(32), rows) for n in range(dataset.batches)])
+
+
+def test_an_epoch_predicts_each_token_once_in_mixed_batches_and_avoids_held_out_tokens(founder):
     tokens = np.arange(2_100_000, dtype="<u4")
-    corpus = Corpus(write_shards(cut_corpus([tokens.tobytes()], "<u4", 9), founder.folder), founder.fetch, 9)
-    corpus.batch(b"first", 64)
-    assert len(founder.fetched) == 2, "the index and one shard"
-    windows = np.concatenate([corpus.batch(b"%d" % n, 16) for n in range(1000)])
-    assert (np.diff(windows) == 1).all()
-    assert np.mean(windows >= 2_000_000) == pytest.approx(0.046, abs=0.02)
-    held_out = corpus.held_out(1_000_000)
-    assert held_out.size > 140_000
-    assert not np.isin(windows, held_out).any()
+    corpus, batches = corpus_of(founder, [tokens.tobytes()], 9, 64)
+    held_out = np.frombuffer(founder.fetch(corpus._setup.shards[0]).read_bytes(), "<u4")
+    assert len(held_out) == pytest.approx(210_000, rel=0.1)
+    counts = np.bincount(np.concatenate([batches[:, :, 1:].ravel(), held_out]))
+    assert np.count_nonzero(counts == 0) <= 1
+    assert np.count_nonzero(counts > 1) < 64 * 9, "only the last batch is filled up"
+    assert np.median(np.ptp(batches[:, :, 0], axis=1)) > 500_000
+
+
+def test_no_copy_of_a_held_out_document_is_trained_on(founder):
+    documents = [np.arange(20 * n, 20 * n + 20, dtype="<u4").tobytes() for n in range(500)]
+    corpus, batches = corpus_of(founder, documents + documents[::-1], 9, 4)
+    assert corpus.held_out(999).size > 500
+    assert not np.isin(corpus.held_out(999), batches).any()

@@ -126,7 +126,7 @@ def test_the_language_loss_is_cross_entropy(founder, story):
 
     spec = founder.prepare("text", story, width=32, layers=1, context=8, batch=2)
     task = founder.load(spec)
-    windows = torch.from_numpy(Corpus(spec.shards, founder.fetch, 9).held_out(16))
+    windows = torch.from_numpy(Corpus(Setup({}, 1, spec.data_shards, Machine(founder.fetch)), 9).held_out(16))
     with task.model_at(task.initial()) as model:
         expected = nn.functional.cross_entropy(model(windows[:, :-1]).transpose(1, 2), windows[:, 1:])
     assert task.loss(task.initial()) == pytest.approx(float(expected), rel=1e-5)

@@ -57,7 +57,8 @@ def _prepare(home: Home, arguments: Namespace) -> None:
         # A member that resumes on a full disk waits for room instead.
         capacity.check_disk(run, home.path)
     if new or arguments.disk_gb is not None:
-        settings = replace(settings, disk_bytes=_disk_budget(run, arguments.disk_gb))
+        limit = None if arguments.disk_gb is None else int(arguments.disk_gb * 1e9)
+        settings = capacity.with_disk_limit(settings, run, limit)
 
     had_key = home.key_file.exists()
     if new:
@@ -127,14 +128,3 @@ def _check_installation(run: Run, device: str) -> None:
             open_device(device)
     else:
         import_factory(run.task.name, run.task.code_digest)
-
-
-def _disk_budget(run: Run, gigabytes: float | None) -> int:
-    if gigabytes is None:
-        return capacity.store_budget(run, Settings().disk_bytes)
-    budget, needed = capacity.store_budget(run, int(gigabytes * 1e9)), capacity.history_needed(run)
-    if budget < needed:
-        raise UserError(
-            f"this run must keep {capacity.amount(needed)} of history beside its data: raise --disk-gb"
-        )
-    return budget

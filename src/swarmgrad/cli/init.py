@@ -38,11 +38,13 @@ def run(arguments: Namespace) -> None:
             "or --address 127.0.0.1:7433 to try it on this machine alone"
         )
     network = addresses.locate(address)
-    charter = RunFile(file).charter(home.shards)
-    say(f"Prepared {len(charter.task.shards)} data shards. Calibrating the task.")
+    charter = RunFile(file).charter(home.shards, say)
+    dataset = charter.task.dataset
+    epoch = f": an epoch is {dataset.batches:,} batches" if dataset else ""
+    say(f"Prepared {len(charter.task.shard_names):,} data shards{epoch}. Calibrating the task.")
     founded, initial = found(charter, home.shards, [member_of(home.create_identity(), address)])
-    budget = capacity.store_budget(founded, Settings().disk_bytes)
-    home.save_settings(Settings(listen=listen, address=address, network=network, disk_bytes=budget))
+    settings = Settings(listen=listen, address=address, network=network)
+    home.save_settings(capacity.with_disk_limit(settings, founded))
     settle(home, founded.encode(), initial)
 
     measured, option = (
@@ -58,8 +60,9 @@ def run(arguments: Namespace) -> None:
     else:
         say(f"Its gradients are not exact, so audits allow each block to be {measured.suspend_gap:.1%} off.")
     memory, disk = capacity.memory_needed(founded), capacity.history_needed(founded)
+    disk += capacity.data_needed(founded)
     say(f"A peer needs {capacity.amount(memory)} of memory beside libraries, frozen weights and activations.")
-    say(f"It needs {capacity.amount(disk)} of disk beside the data.")
+    say(f"It needs {capacity.amount(disk)} of disk. Yours keeps all the data besides.")
     if network != "internet":
         where = "on this machine" if network == "machine" else "in your network"
         say(f"At {address}, only peers {where} can join.")

@@ -25,6 +25,7 @@ _SENTENCES = {
     "unreachable": "No peer can be reached ({reason}). Still trying.",
     "refused": "Not admitted: {reason}.",
     "downloading": "Downloading the model of step {step}.",
+    "awaiting_data": "Waiting for training data. Peers {holders} may hold it, and {online} are in reach.",
     "stocking": "Downloading the task's files: {held} of {shards} are here.",
     "diverged": "This machine's model differs from the swarm's at step {step}. Fetching the swarm's.",
     "disk": "The disk is in trouble: {reason}.",

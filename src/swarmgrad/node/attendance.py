@@ -24,14 +24,12 @@ QUIET_SECONDS = 3.0
 
 
 class _Listener(Peer):
-    """A peer that notes how far its neighbours have come, when one last asked for data, and what it lacks."""
+    """A peer that notes how far its neighbours have come, and when one last asked for data."""
 
     def __init__(self, options: Options, memory: Memory) -> None:
         super().__init__(options, memory)
         self.heights: dict[PeerId, int] = {}
         self.asked_at = 0.0
-        self.awaited: dict[bytes, float] = {}
-        """Data shards, with when each was asked for."""
 
     def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
         if isinstance(event, fx.Received):
@@ -39,14 +37,7 @@ class _Listener(Peer):
                 self.asked_at = now
             elif isinstance(event.message, Status) and event.sender >= 0:
                 self.heights[event.sender] = event.message.height
-        elif isinstance(event, fx.Need):
-            self.awaited[event.digest] = now
-        effects = super().handle(event, now)
-        if self.awaited:
-            for effect in effects:
-                if isinstance(effect, fx.Obtained):
-                    self.awaited.pop(effect.blob.digest, None)
-        return effects
+        return super().handle(event, now)
 
 
 class Attendance:
@@ -122,10 +113,9 @@ class Attendance:
             )
 
     def _report_data(self) -> None:
-        """A pretrained model's shards can take many minutes, and one that nobody holds takes for ever."""
+        """A pretrained model's shards can take many minutes."""
         due = time.monotonic() - REPORT_SECONDS
-        stuck = any(asked < due for asked in self._peer.awaited.values())
-        if self._reported_at < due and (stuck or self._peer.replica.model is None):
+        if self._reported_at < due and self._peer.replica.model is None:
             self._reported_at, shards = time.monotonic(), set(self._ctx.view.run.task.shards)
             held = sum((self._home.shards / shard.hex()).exists() for shard in shards)
             if held < len(shards):

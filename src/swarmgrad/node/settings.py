@@ -39,6 +39,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     upload_mbit: Annotated[float, Meta(gt=0)] | None = None
     disk_bytes: Annotated[int, Meta(ge=0)] = 4 << 30
     """History beyond what the protocol needs is kept until the store is this large."""
+    data_bytes: Annotated[int, Meta(ge=0)] | None = None
+    """The most that training data may take, by default as much again. A source or an archive keeps it all."""
     archive: bool = False
     evaluate: bool = True
     stop_at: Annotated[int, Meta(ge=1)] | None = None

@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import os
-import random
 import secrets
 import threading
 import time
@@ -29,6 +28,7 @@ from swarmgrad.node.memory import peak_resident_bytes
 from swarmgrad.node.net.addresses import split_address
 from swarmgrad.node.net.failures import LinkError
 from swarmgrad.node.net.transport import Lane, Shaper, Transport
+from swarmgrad.node.setup.capacity import data_limit
 from swarmgrad.node.storage.files import disk_errors
 from swarmgrad.node.storage.scrubbing import Scrubber
 from swarmgrad.node.storage.shelf import Shelf
@@ -37,14 +37,12 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.selftest import check_arithmetic
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import Options
-from swarmgrad.protocol.jobs import CHUNK_BYTES, Job
+from swarmgrad.protocol.jobs import CHUNK_BYTES, Job, Queue
 from swarmgrad.protocol.peer import Memory, Peer
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, decode_message
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.signing import Domain
-from swarmgrad.tasks.base import Machine
-from swarmgrad.tasks.registry import load_task
 
 LOAD_SECONDS = 1.0
 _LANES = {"control": Lane.CONTROL, "step": Lane.STEP, "background": Lane.BACKGROUND}
@@ -83,19 +81,23 @@ class Shell:
             event["step"] for event in recent_events(home.events_file) if event.get("event") == "applied"
         ]
         self._logged_step = max(applied, default=0)
-        self._shelf = Shelf(home.shards, self._request_shard)
-        self._shard_digests = frozenset(run.task.shards)
-        machine = Machine(self._shelf.path, settings.threads, settings.device)
+        room = data_limit(run, identity.key, settings)
+        self._shelf = shelf = Shelf(home.shards, self._request_shard, room, run.task)
+        load_task = partial(shelf.load_task, run.task, settings.threads, settings.device)
         disk_bytes = None if settings.archive else settings.disk_bytes
-        self.engine = parts.engine(
-            run, store, lambda: load_task(run.task, machine), disk_bytes, self._read_file
-        )
+        self.engine = parts.engine(run, store, load_task, disk_bytes, self._read_file, shelf.loans_were_sound)
         invitation = (Identity(given.seed), given.grant) if (given := settings.invitation) else None
         founder = any(member.key == identity.key for member in run.founders)
         application = None if founder else Domain(run_id).apply(identity, settings.address, invitation)
         stop_at = settings.stop_at or run.steps
         options = Options(
-            identity, secrets.token_bytes(32), settings.address, stop_at, application, settings.archive
+            identity,
+            secrets.token_bytes(32),
+            settings.address,
+            stop_at,
+            application,
+            settings.archive,
+            data_bytes=room,
         )
         self.peer = parts.peer(options, memory)
         upload = settings.upload_mbit * 125_000 if settings.upload_mbit else None
@@ -123,11 +125,6 @@ class Shell:
                 await self.transport.listen(*split_address(self.settings.listen))
             self.note("started", pid=os.getpid(), height=self.peer.ctx.view.state.height)
             self.feed(fx.Start())
-            shards = random.SystemRandom().sample(sorted(self._shard_digests), len(self._shard_digests))
-            if shards:
-                threading.Thread(
-                    target=self._shelf.stock, args=(shards, self.settings.disk_bytes), daemon=True
-                ).start()
             await self._stopped
         finally:
             self.stop()
@@ -189,8 +186,6 @@ class Shell:
                     "dropped", f"peer {effect.peer} keeps sending invalid messages: {effect.reason}"
                 )
                 self.transport.drop(self._keys[effect.peer])
-            case fx.Obtained():
-                self._shelf.deliver(effect.blob)
 
     def note(self, name: str, **fields: Any) -> None:
         event = self._log.write(name, fields)
@@ -209,6 +204,7 @@ class Shell:
                 "cpu_seconds": time.process_time(),
                 "task_cpu_seconds": self.engine.task_cpu_seconds,
                 "uploaded_bytes": self.transport.sent_bytes,
+                "fetched_data_bytes": self._shelf.fetched_bytes,
                 "memory_bytes": self._process.memory_info().rss,
                 "peak_memory_bytes": peak_resident_bytes(),
                 "links": self.transport.links,
@@ -225,6 +221,8 @@ class Shell:
             self._loop.call_soon(self.feed, fx.Load(psutil.cpu_percent() / 100))
 
     def _perform(self, job: Job[Any]) -> Any:
+        if job.queue is Queue.DATA:
+            return self._shelf.perform(job)
         return self._evaluator.measure() if isinstance(job, Evaluate) else self.engine.perform(job)
 
     def _done(self, request: fx.Perform, result: Any) -> None:
@@ -250,7 +248,7 @@ class Shell:
     def _read_file(self, digest: bytes) -> Blob | None:
         if digest == self._run_blob.digest:
             return self._run_blob
-        return self._shelf.read(digest) if digest in self._shard_digests else None
+        return self._shelf.serve(digest)
 
     def _learn_members(self) -> None:
         """A guest that the ledger now lists changes its id, which the protocol sees as a new link."""

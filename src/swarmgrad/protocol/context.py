@@ -39,6 +39,8 @@ class Options:
     archive: bool = False
     anchor: tuple[int, bytes] | None = None
     """The height and digest of a block that my invitation names. I follow no ledger without it."""
+    data_bytes: int | None = None
+    """The room for training data, if it is limited."""
 
 
 class Pace:
@@ -90,6 +92,8 @@ class Context:
         self.unhurried: set[bytes] = set()
         """Held blobs for which no step waits."""
         self.forever = Scope(self)
+        self.submit: Callable[[Perform], None] = lambda request: self.effects.append(request)
+        """Hands a job to the host. A peer puts its `Loader` in between."""
 
     @property
     def seated(self) -> bool:
@@ -99,6 +103,12 @@ class Context:
     def presence(self) -> Presence:
         """What I would have the ledger say of me."""
         return Presence(self.view.height, self.options.address, self.leaving, self.for_good)
+
+    @property
+    def data_share(self) -> float:
+        """How much of all the training data fits on my disk."""
+        room, total = self.options.data_bytes, self.view.run.task.disk_bytes
+        return 1.0 if room is None or room >= total else room / total
 
     @property
     def member_links(self) -> set[PeerId]:
@@ -218,4 +228,4 @@ class Scope:
             if then and (self.open or even_if_closed):
                 then(result)
 
-        self._ctx.effects.append(Perform(job, finish, lambda: self.open))
+        self._ctx.submit(Perform(job, finish, lambda: self.open))

@@ -63,6 +63,8 @@ class Note:
 
 @dataclass(slots=True)
 class Obtained:
+    """What was needed has been shelved."""
+
     blob: Blob
 
 
@@ -98,7 +100,7 @@ class Done:
 
 @dataclass(slots=True)
 class Need:
-    """The task needs a data shard. The answer is `Obtained`."""
+    """Training data that the task waits for, or that is damaged. The answer is `Obtained`."""
 
     digest: bytes
 

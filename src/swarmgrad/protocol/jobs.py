@@ -26,6 +26,7 @@ class Queue(Enum):
     DISK = auto()
     SERVE = auto()
     CHORES = auto()
+    DATA = auto()
 
 
 class Job(Generic[R]):
@@ -222,6 +223,25 @@ class Archive(Job[None]):
 class ReadBlobs(Job[list[Blob | None]]):
     queue = Queue.SERVE
     digests: list[bytes]
+
+
+class ListData(Job[set[bytes]]):
+    """The names of the training data on my disk."""
+
+    queue = Queue.DATA
+
+
+@dataclass(frozen=True)
+class Shelve(Job[list[bytes]]):
+    """Keep fetched data, which is checked already. Returns the names that are not on the disk after that."""
+
+    queue = Queue.DATA
+    blob: Blob
+    needed: bool
+    """Even a single batch is worth the disk."""
+    own: frozenset[bytes]
+    spares: frozenset[bytes]
+    """What to drop last: the shards that I will use, and before those the ones that I keep for others."""
 
 
 @dataclass(frozen=True)

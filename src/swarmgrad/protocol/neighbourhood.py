@@ -6,6 +6,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Connect, Disconnect
 from swarmgrad.protocol.net.addresses import Addresses
+from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.rules.grid import Grid, quorum
 from swarmgrad.protocol.types.run import PeerId, name_peers
 
@@ -15,8 +16,8 @@ PAUSE_SECONDS = 2
 
 
 class Neighbourhood:
-    def __init__(self, ctx: Context, court: Court) -> None:
-        self._ctx, self._court = ctx, court
+    def __init__(self, ctx: Context, court: Court, loader: Loader) -> None:
+        self._ctx, self._court, self._loader = ctx, court, loader
         self.addresses = Addresses(ctx)
         self.stalled = False
         """The ledger has stood still for unusually long."""
@@ -48,7 +49,7 @@ class Neighbourhood:
     def update(self) -> None:
         ctx, view = self._ctx, self._ctx.view
         self.seated = self._neighbours(view.grid)
-        wanted = self.seated | self._court.exhibits.links()
+        wanted = self.seated | self._court.exhibits.links() | self._loader.links()
         if not view.meshed:
             wanted |= view.dues.partners(ctx.me) | view.later_dues.partners(ctx.me)
         if view.state.next_layout:

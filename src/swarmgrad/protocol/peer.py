@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from swarmgrad.crypto.hashing import Blob, derive
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.departures import Departures
@@ -17,10 +17,11 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.inbox import Inbox
-from swarmgrad.protocol.jobs import CHUNK_BYTES, Promises
+from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules.state import State
@@ -76,7 +77,9 @@ class Peer:
         self._recovery = Recovery(
             ctx, self._census, partial(self._sync.say, "hello"), self._reconsider, blank=memory.blank
         )
-        self._neighbourhood = Neighbourhood(ctx, self._court)
+        self._loader = Loader(ctx, self.fetcher, lambda: self._neighbourhood.update())
+        ctx.submit = self._loader.submit
+        self._neighbourhood: Neighbourhood = Neighbourhood(ctx, self._court, self._loader)
         self._arrears = Arrears(ctx, self._court.exhibits, self._neighbourhood.update)
         tail = [decode_block(commit.block) for commit in memory.tail]
         self.replica = Replica(ctx, self.fetcher, self._vault, tail, self._begin)
@@ -150,7 +153,7 @@ class Peer:
                 if self._height and peer in ctx.down:
                     self._height.on_link_down(peer)
             case fx.Need(digest):
-                self.fetcher.get(digest, range(CHUNK_BYTES + 1), ctx.forever, self._obtained)
+                self._loader.need(digest)
             case fx.Load(busy):
                 ctx.busy = busy
             case fx.Leave(for_good):
@@ -162,14 +165,12 @@ class Peer:
                 self._docket_changed()
             case fx.Start():
                 ctx.stopwatch.restart(ctx.now, exact=False)
+                self._loader.start()
                 self._neighbourhood.update()
                 self._court.review()
                 self.replica.advance()
                 self._arrears.search()
                 self._heartbeat()
-
-    def _obtained(self, blob: Blob) -> None:
-        self.ctx.effects.append(fx.Obtained(blob))
 
     def _status(self) -> wire.Status:
         if self._height:
@@ -204,6 +205,7 @@ class Peer:
         ctx.sweep()
         self.fetcher.sweep()
         self._router.refill()
+        self._loader.review()
         self._court.review()
         self._neighbourhood.update()
         self._early.expire(view.height)
@@ -235,6 +237,7 @@ class Peer:
             # Once newcomers are most of the voters, the median would be their own default.
             self._census.adopt_pace()
         self._court.exhibits.record(ctx.view.news, self._arrears.attempted)
+        self._loader.keep_evidence()
         self.replica.learn(block)
         if block.work:
             self._contributor.learn(block.work)

@@ -2,5 +2,6 @@
 
 from swarmgrad.tasks.base import Machine, Task, Vector
 from swarmgrad.tasks.factory import Setup, task_factory
+from swarmgrad.tasks.shards import BatchData
 
-__all__ = ["Machine", "Setup", "Task", "Vector", "task_factory"]
+__all__ = ["BatchData", "Machine", "Setup", "Task", "Vector", "task_factory"]

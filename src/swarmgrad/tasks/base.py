@@ -27,9 +27,17 @@ class Machine:
     """What one volunteer offers a task. None of it may change a gradient by more than rounding error."""
 
     shard: Callable[[bytes], Path]
-    """Returns the verified file with this digest, and blocks while it is being fetched."""
+    """Returns the verified file with this digest, and blocks while it is being fetched.
+
+    Read it at once: a peer that runs short of disk drops it again.
+    """
     threads: int = 1
     device: str = "cpu"
+    content: Callable[[bytes], bytes] | None = None
+    """The same without a file, on a peer. It can also give a single batch of the dataset."""
+
+    def read(self, name: bytes) -> bytes:
+        return self.content(name) if self.content else self.shard(name).read_bytes()
 
 
 class Task(ABC):

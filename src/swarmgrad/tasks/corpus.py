@@ -1,22 +1,29 @@
-"""A stream of tokens stored as shards: the training shards, then the held-out one, then an index."""
+"""A stream of tokens as a dataset of batches, and two plain shards: the held-out tokens and an index.
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import cached_property, lru_cache
-from pathlib import Path
-from typing import Annotated, Literal
+The stream is cut into windows that overlap by one token, so that an epoch predicts each token once. Each few
+megabytes of windows are shuffled before they are grouped, so that a batch is not one stretch of text.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
+from itertools import accumulate
+from typing import Literal
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.draws import draw_integers
-from swarmgrad.tasks.shards import MAX_SHARD_BYTES, decode_shard, even_pieces
+from swarmgrad.tasks.factory import Setup
+from swarmgrad.tasks.shards import MAX_SHARD_BYTES, BatchData, decode_shard
+from swarmgrad.tasks.sources import Source
 
 HELD_OUT_ONE_IN = 10
-HELD_OUT_TOKENS_PER_SHARD = 1 << 16
-HELD_OUT_FROM_SHARDS = 8
-CACHED_SHARDS = 4
+HELD_OUT_TOKENS = 1 << 19
+SECTION_WINDOWS = 8
+"""A document is held out, or not, in sections of so many windows."""
 
 TokenType = Literal["u1", "<u2", "<u4"]
 Windows = NDArray[np.int64]
@@ -24,9 +31,9 @@ Windows = NDArray[np.int64]
 
 
 class _Index(msgspec.Struct, frozen=True):
-    format: Literal[1]
     token_type: TokenType
-    lengths: Annotated[list[Annotated[int, msgspec.Meta(ge=1)]], msgspec.Meta(min_length=1)]
+    lengths: list[int] = []
+    """A migrated run has no dataset. It trains on plain shards of these lengths, before the other two."""
 
 
 def check_length(tokens: int, window: int) -> None:
@@ -38,58 +45,95 @@ def check_length(tokens: int, window: int) -> None:
         )
 
 
-def cut_corpus(stream: Iterable[bytes], token_type: TokenType, window: int) -> Iterator[bytes]:
-    """Cut encoded tokens into the shards that `Corpus` reads, holding one or two in memory at a time."""
-    lengths: list[int] = []
-    held_out: list[bytes] = []
-    for piece in even_pieces(stream, MAX_SHARD_BYTES):
-        tokens = np.frombuffer(piece, token_type)
-        if not lengths:
-            check_length(len(tokens), window)
-        elif len(tokens) < HELD_OUT_ONE_IN * window:
-            break  # A scrap after a full shard, too short to draw windows from.
-        if len(held_out) < HELD_OUT_FROM_SHARDS:
-            split = len(tokens) - min(len(tokens) // HELD_OUT_ONE_IN, HELD_OUT_TOKENS_PER_SHARD)
-            held_out.append(tokens[split:].tobytes())
-            tokens = tokens[:split]
-        lengths.append(len(tokens))
-        yield tokens.tobytes()
-    if not lengths:
-        check_length(0, window)
-    yield b"".join(held_out)
-    yield msgspec.msgpack.encode(_Index(1, token_type, lengths))
+def cut_corpus(
+    passages: Iterable[bytes], token_type: TokenType, window: int, rows: int, source: Source
+) -> Iterator[bytes]:
+    """Cut encoded tokens into what `Corpus` reads, a few megabytes at a time. `source` gets the counts."""
+    width = np.dtype(token_type).itemsize
+    if rows * window * width > MAX_SHARD_BYTES:
+        raise UserError(f"a batch of {rows * window:,} tokens is too large: lower `batch` or `context`")
+    held_out, pending = bytearray(), bytearray()
+    stride = rows * (window - 1) * width
+    span = MAX_SHARD_BYTES // stride * stride
+    for section in _set_aside(passages, width, window, held_out, source):
+        pending += section
+        # What stays behind fills the last batch, and is there to hold out if nothing else is.
+        if len(pending) >= span + stride + 2 * window * width:
+            yield from _batches(np.frombuffer(pending[: span + width], token_type), window, rows)
+            del pending[:span]
+    check_length(source.tokens, window)
+    size = window * width
+    if len(held_out) < size:
+        held_out += pending[-size:]
+        del pending[-size:]
+    if len(pending) < size:
+        raise UserError("the data only repeats a few lines, which leaves nothing to train on: add text")
+    yield from _batches(np.frombuffer(pending, token_type), window, rows)
+    source.held_out_tokens = len(held_out) // width
+    yield bytes(held_out)
+    yield msgspec.msgpack.encode(_Index(token_type))
+
+
+def _set_aside(
+    passages: Iterable[bytes], width: int, window: int, held_out: bytearray, source: Source
+) -> Iterator[bytes]:
+    """The training sections. Their hashes decide, so that no copy of a held-out document is trained on."""
+    size, taken = SECTION_WINDOWS * window * width, set[bytes]()
+    for passage in passages:
+        source.tokens += len(passage) // width
+        for at in range(0, len(passage), size):
+            name = digest(section := passage[at : at + size])
+            if name in taken:
+                source.repeated_tokens += len(section) // width
+            elif len(held_out) < HELD_OUT_TOKENS * width and int.from_bytes(name) % HELD_OUT_ONE_IN == 0:
+                taken.add(name)
+                held_out += section
+            else:
+                yield section
+
+
+def _batches(tokens: NDArray[np.unsignedinteger], window: int, rows: int) -> Iterator[bytes]:
+    """The last window ends with the last token, and the last batch is filled with windows of the first."""
+    last = len(tokens) - window
+    starts = np.minimum(np.arange(0, last + window - 1, window - 1), last)
+    order = np.argsort(draw_integers("corpus order", 0, len(starts), 1 << 62), kind="stable")
+    groups = np.resize(starts[order], (-(-len(starts) // rows), rows))
+    return map(BatchData, np.lib.stride_tricks.sliding_window_view(tokens, window)[groups])
 
 
 class Corpus:
-    """Seeded windows of tokens. A shard is fetched only when a batch falls in it."""
-
-    def __init__(self, shards: Sequence[bytes], fetch: Callable[[bytes], Path], window: int) -> None:
-        if len(shards) < 3:
+    def __init__(self, setup: Setup, window: int, first_shard: int = 0) -> None:
+        """The corpus has the task's plain shards from `first_shard` on."""
+        if len(setup.shards) < first_shard + 2:
             raise UserError("the run file lists too few shards for its task: get it again")
-        self._shards = shards
-        self._fetch = fetch
-        self._window = window
-        self._tokens = lru_cache(CACHED_SHARDS)(self._read)
+        self._setup, self._window, self._first_shard = setup, window, first_shard
 
     def batch(self, seed: bytes, rows: int) -> Windows:
-        """Windows from one shard, which is drawn in proportion to its length."""
-        ends = np.cumsum(self._index.lengths)
-        position = draw_integers("corpus shard", seed, 1, int(ends[-1]))[0]
-        tokens = self._tokens(int(np.searchsorted(ends, position, side="right")))
+        """The first `rows` windows of the batch that the seed names."""
+        if self._index.lengths:
+            return self._batch_from_plain_shard(seed, rows, self._index.lengths)
+        tokens = np.frombuffer(self._setup.batch(seed), self._index.token_type)
+        return tokens.reshape(-1, self._window)[:rows].astype(np.int64)
+
+    def _batch_from_plain_shard(self, seed: bytes, rows: int, lengths: Sequence[int]) -> Windows:
+        position = draw_integers("corpus shard", seed, 1, sum(lengths))[0]
+        number = int(np.searchsorted(list(accumulate(lengths)), position, side="right"))
+        tokens = np.frombuffer(self._setup.shard(self._first_shard + number), self._index.token_type)
         return self._cut(tokens, draw_integers("corpus windows", seed, rows, len(tokens) - self._window + 1))
 
     def held_out(self, rows: int) -> Windows:
         """Up to `rows` windows, spread evenly over text that no batch contains."""
-        tokens = self._tokens(-2)
+        tokens = self._held_out
         rows = min(rows, len(tokens) // self._window)
         return self._cut(tokens, np.arange(rows) * (len(tokens) // rows))
 
     @cached_property
     def _index(self) -> _Index:
-        return decode_shard(self._fetch(self._shards[-1]).read_bytes(), _Index)
+        return decode_shard(self._setup.shard(-1), _Index)
 
-    def _read(self, number: int) -> NDArray[np.unsignedinteger]:
-        return np.fromfile(self._fetch(self._shards[number]), self._index.token_type)
+    @cached_property
+    def _held_out(self) -> NDArray[np.unsignedinteger]:
+        return np.frombuffer(self._setup.shard(-2), self._index.token_type)
 
     def _cut(self, tokens: NDArray[np.unsignedinteger], starts: NDArray[np.int64]) -> Windows:
         return np.asarray(tokens[starts[:, None] + np.arange(self._window)], np.int64)

@@ -1,110 +1,210 @@
-"""Reads the founder's text, JSON Lines and Parquet files as a stream, so they may be larger than memory."""
+"""Reads the founder's text, records and tokens as a stream, so that they may be larger than memory."""
 
-from collections.abc import Iterable, Iterator, Sequence
+import bz2
+import gzip
+import io
+import lzma
+import re
+import sys
+import zlib
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, Any, NamedTuple
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.extras import require
+from swarmgrad.tasks.sources import COMPRESSED, Source, refuse_secrets
+
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
 
 PASSAGE_CHARACTERS = 1 << 16
-PARQUET_ROWS = 256
+MAX_LINE_CHARACTERS = 1 << 27
+TABLE_ROWS = 256
+
+_UNPACKERS: dict[str, Callable[[IO[bytes]], Any]] = {
+    ".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open, ".zst": zstd.open, ".zstd": zstd.open
+}  # fmt: skip
+_WORD_START = re.compile(r"(?<=\S)\s")
 
 
 class Passage(NamedTuple):
     """A document, or part of a long one."""
 
-    text: str
+    content: str | NDArray[np.integer]
+    """Text, or tokens that are made already."""
     ends_document: bool
 
 
-def read_passages(files: Sequence[Path], field: str) -> Iterator[Passage]:
-    """A text file is one document. In the other formats, the `field` of each record is one."""
-    for path in files:
+def read_passages(source: Source, field: str) -> Iterator[Passage]:
+    """A file of text or of tokens is one document. In other formats, the `field` of each record is one."""
+    for path in source.files:
         passage = None
-        try:
-            for passage in _read_file(path, field):
-                yield passage
-        except UnicodeDecodeError as error:
-            raise _not_text(path) from error
-        if passage is None:
+        for passage in _read_file(path, field, source):
+            source.documents += passage.ends_document
+            if isinstance(passage.content, str) and "swarmgrad" in passage.content:
+                refuse_secrets(passage.content.encode(), repr(str(path)))
+            yield passage
+        if passage is None and path in source.named:
             raise UserError(f"{str(path)!r} has no text in it: leave it out, or check the path")
+        if passage is None:
+            source.remarks["Left out as empty"].append(str(path))
 
 
-def _read_file(path: Path, field: str) -> Iterator[Passage]:
-    match path.suffix.lower():
-        case ".jsonl" | ".ndjson" | ".json":
-            return _records(_json_values(path, field), path, field)
-        case ".parquet":
-            return _records(_parquet_values(path, field), path, field)
-        case _:
-            return _plain_text(path)
+def check_tokens(tokens: NDArray[np.integer], vocabulary: int) -> None:
+    if len(tokens) and not 0 <= tokens.min() <= tokens.max() < vocabulary:
+        raise UserError(
+            f"the data has tokens from {tokens.min()} to {tokens.max()}, and the model knows 0 to "
+            f"{vocabulary - 1}: use the model's own tokenizer"
+        )
 
 
-def _plain_text(path: Path) -> Iterator[Passage]:
+def _read_file(path: Path, field: str, source: Source) -> Iterator[Passage]:
+    packed = path.suffix.lower() in COMPRESSED
+    kind, done = Path(path.stem if packed else path.name).suffix.lower(), 0
+    with path.open("rb") as raw, _reading(path):
+        file = _UNPACKERS[path.suffix.lower()](raw) if packed else raw
+        text = io.TextIOWrapper(file, encoding="utf-8-sig")
+        match kind:
+            case ".jsonl" | ".ndjson" | ".json":
+                passages = _records(_json_values(text, path, field), path, field, source)
+            case ".parquet" | ".arrow":
+                passages = _records(_table_values(file, kind, path, field), path, field, source)
+            case ".npy":
+                passages = _token_file(path)
+            case ".bin":
+                raise UserError(f"{str(path)!r} does not say what type its tokens have: save them as .npy")
+            case ".tar" | ".tgz" | ".zip":
+                raise UserError(f"{str(path)!r} is an archive: unpack it into a folder")
+            case _:
+                passages = _plain_text(text, path)
+        for passage in passages:
+            yield passage
+            if (position := raw.tell()) > done:
+                source.advance(position - done)
+                done = position
+    source.advance(path.stat().st_size - done)
+
+
+@contextmanager
+def _reading(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except UnicodeDecodeError as error:
+        raise _not_text(path) from error
+    except (OSError, EOFError, zlib.error, lzma.LZMAError, zstd.ZstdError) as error:
+        raise UserError(
+            f"{str(path)!r} is damaged or cut short ({error}): write or fetch it again"
+        ) from error
+
+
+def _plain_text(file: IO[str], path: Path) -> Iterator[Passage]:
     """Blank space around the text is dropped. Inside it, it is part of what the model learns."""
-    with path.open(encoding="utf-8-sig") as file:
-        held = ""
-        while not held and (line := file.readline(PASSAGE_CHARACTERS)):
-            held = line.lstrip()
-        if "\0" in held:  # UTF-16 and many binary formats happen to be valid UTF-8.
-            raise _not_text(path)
-        # Reading on to the line's end keeps words whole for a tokenizer.
-        while more := file.read(PASSAGE_CHARACTERS) + file.readline(PASSAGE_CHARACTERS):
-            if more.isspace():
-                held += more
-            else:
-                yield Passage(held, ends_document=False)
-                held = more
-        if held:
-            yield Passage(held.rstrip(), ends_document=True)
+    held = ""
+    while not held and (line := file.readline(PASSAGE_CHARACTERS)):
+        held = line.lstrip()
+    if "\0" in held:  # UTF-16 and many binary formats happen to be valid UTF-8.
+        raise _not_text(path)
+    # Reading on to the line's end keeps words whole for a tokenizer.
+    while more := file.read(PASSAGE_CHARACTERS) + file.readline(PASSAGE_CHARACTERS):
+        if more.isspace():
+            held += more
+        else:
+            yield Passage(held, ends_document=False)
+            held = more
+    if held:
+        yield Passage(held.rstrip(), ends_document=True)
 
 
 def _not_text(path: Path) -> UserError:
-    return UserError(f"{str(path)!r} is not UTF-8 text: unpack it, or save it as UTF-8")
+    return UserError(f"{str(path)!r} is not UTF-8 text: save it as UTF-8, or move it out of the data")
 
 
-def _records(values: Iterable[tuple[str, object]], path: Path, field: str) -> Iterator[Passage]:
+def _token_file(path: Path) -> Iterator[Passage]:
+    try:
+        array = np.load(path, mmap_mode="r")
+    except (ValueError, EOFError) as error:
+        raise UserError(f"{str(path)!r} is not an array that NumPy maps: save it with numpy.save") from error
+    if not isinstance(array, np.ndarray) or array.dtype.kind not in "iu":
+        raise UserError(f"{str(path)!r} does not hold whole numbers: save tokens in it")
+    for at in range(0, array.size, PASSAGE_CHARACTERS):
+        yield Passage(array.flat[at : at + PASSAGE_CHARACTERS], at + PASSAGE_CHARACTERS >= array.size)
+
+
+def _records(
+    values: Iterable[tuple[str, object]], path: Path, field: str, source: Source
+) -> Iterator[Passage]:
     for place, value in values:
-        if not isinstance(value, str | None):
-            raise UserError(f"{field!r} in {place} of {str(path)!r} is not text: set the task's `field`")
-        if value and not value.isspace():
-            yield Passage(value.strip(), ends_document=True)
+        if value is None or value == [] or (isinstance(value, str) and not (value := value.strip())):
+            source.empty_records += 1
+        elif isinstance(value, str):
+            yield from _split(value)
+        elif isinstance(value, list) and all(type(token) is int and 0 <= token < 1 << 32 for token in value):
+            yield Passage(np.array(value), ends_document=True)
+        else:
+            raise UserError(
+                f"{field!r} in {place} of {str(path)!r} is not text or tokens: set the task's `field`"
+            )
 
 
-def _json_values(path: Path, field: str) -> Iterator[tuple[str, object]]:
-    with path.open(encoding="utf-8-sig") as file:
-        for number, line in enumerate(file, 1):
-            if line.isspace():
-                continue
-            try:
-                record = msgspec.json.decode(line, type=dict)
-            except msgspec.DecodeError as error:
-                raise UserError(
-                    f"line {number} of {str(path)!r} is not a JSON object ({error}): write one on each line"
-                ) from error
-            _check_field(field, list(record), f"line {number} of {str(path)!r}")
-            yield f"line {number}", record[field]
+def _split(text: str) -> Iterator[Passage]:
+    """A tokenizer takes a hundred times a text's size in memory, so a long one is cut between words."""
+    start = 0
+    while len(text) - start > 2 * PASSAGE_CHARACTERS:
+        gap = _WORD_START.search(text, start + PASSAGE_CHARACTERS, start + 2 * PASSAGE_CHARACTERS)
+        end = gap.start() if gap else start + PASSAGE_CHARACTERS
+        yield Passage(text[start:end], ends_document=False)
+        start = end
+    yield Passage(text[start:], ends_document=True)
 
 
-def _parquet_values(path: Path, field: str) -> Iterator[tuple[str, object]]:
+def _json_values(file: IO[str], path: Path, field: str) -> Iterator[tuple[str, object]]:
+    for number, line in enumerate(iter(lambda: file.readline(MAX_LINE_CHARACTERS), ""), 1):
+        if line.isspace():
+            continue
+        if len(line) == MAX_LINE_CHARACTERS:
+            raise UserError(f"line {number} of {str(path)!r} has over {len(line):,} characters: split it")
+        try:
+            record = msgspec.json.decode(line, type=dict)
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise UserError(
+                f"line {number} of {str(path)!r} is not a JSON object ({error}): write one on each line"
+            ) from error
+        if field not in record:
+            raise _no_field(field, list(record), f"line {number} of {str(path)!r}")
+        yield f"line {number}", record[field]
+
+
+def _table_values(file: IO[bytes], kind: str, path: Path, field: str) -> Iterator[tuple[str, object]]:
     require("pyarrow")
-    from pyarrow import ArrowException
+    from pyarrow import ArrowException, ipc
     from pyarrow.parquet import ParquetFile
 
     try:
-        with ParquetFile(path, buffer_size=1 << 20, pre_buffer=False) as file:
-            _check_field(field, file.schema_arrow.names, repr(str(path)))
-            batches = file.iter_batches(PARQUET_ROWS, columns=[field])
-            values = (value for batch in batches for value in batch.column(0).to_pylist())
-            for number, value in enumerate(values, 1):
-                yield f"row {number}", value
+        if kind == ".parquet":
+            table = ParquetFile(file, buffer_size=1 << 20, pre_buffer=False)
+            names, batches = table.schema_arrow.names, table.iter_batches(TABLE_ROWS, columns=[field])
+        else:
+            # Arrow's file format is its stream format, behind a mark of eight bytes.
+            file.seek(8 if file.read(6) == b"ARROW1" else 0)
+            batches = ipc.open_stream(file)
+            names = batches.schema.names
+        if field not in names:
+            raise _no_field(field, names, repr(str(path)))
+        values = (value for batch in batches for value in batch.column(field).to_pylist())
+        for number, value in enumerate(values, 1):
+            yield f"row {number}", value
     except (ArrowException, OSError) as error:
-        raise UserError(f"{str(path)!r} is not a readable Parquet file: write or fetch it again") from error
+        problem = f"is not a readable {kind[1:].title()} file"
+        raise UserError(f"{str(path)!r} {problem}: write or fetch it again") from error
 
 
-def _check_field(field: str, present: list[str], place: str) -> None:
-    if field not in present:
-        raise UserError(f"{place} has no field {field!r}: set the task's `field` to one of {present[:12]}")
+def _no_field(field: str, present: list[str], place: str) -> UserError:
+    return UserError(f"{place} has no field {field!r}: set the task's `field` to one of {present[:12]}")

@@ -8,10 +8,13 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec import Struct
 
+from swarmgrad.crypto import merkle
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, Dataset
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.shards import whole_files
+from swarmgrad.tasks.sources import Source
 
 Options = TypeVar("Options", bound=Struct)
 Sharder = Callable[[Sequence[Path]], Iterable[bytes]]
@@ -25,10 +28,24 @@ class Setup:
     seed: int
     shards: tuple[bytes, ...]
     machine: Machine
+    dataset: Dataset | None = None
+    local_steps: int = 1
 
     def shard(self, index: int) -> bytes:
         """The content of one shard. Blocks while it is being fetched."""
-        return self.machine.shard(self.shards[index]).read_bytes()
+        return self.machine.read(self.shards[index])
+
+    def batch(self, seed: bytes) -> bytes:
+        """The `BatchData` that a gradient's seed names. A peer has it at hand before the gradient begins."""
+        if (dataset := self.dataset) is None:
+            raise UserError("the task asks for a batch, and its sharder made none: yield BatchData from it")
+        batch = dataset.batch(seed)
+        part = batch if self.machine.content else batch.within(dataset.shard_level)
+        leaf = merkle.leaf_of(self.machine.read(part.name), batch.number - (part.number << part.level))
+        # One leaf holds the batches of all local steps. `LocalSteps` says which is meant.
+        step = int.from_bytes(seed[:-BATCH_NUMBER_BYTES][-1:]) % self.local_steps
+        size = len(leaf) // self.local_steps
+        return leaf[step * size : (step + 1) * size]
 
 
 class TaskFactory:
@@ -51,7 +68,7 @@ class TaskFactory:
 class BuiltIn:
     """A task that ships with swarmgrad. Its module imports torch only inside these functions."""
 
-    prepare: Callable[[dict[str, Any], Sequence[Path]], tuple[Struct, Iterable[bytes]]]
+    prepare: Callable[[dict[str, Any], Source], tuple[Struct, Iterable[bytes]]]
     """From the founder's options and files to the run's options and shards."""
     load: Callable[[Setup], Task]
     optimizer: Callable[[dict[str, Any], int], OptimizerSpec]

@@ -4,7 +4,7 @@ Only the founder reads the hub or a model folder. The weights, the tokenizer and
 become shards, so volunteers need neither, and cannot disagree about a revision or a tokenizer's version.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from itertools import chain
 from pathlib import Path
 from typing import Annotated, Any
@@ -14,10 +14,13 @@ from msgspec import Meta, Struct, structs
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task
-from swarmgrad.tasks.corpus import check_length, cut_corpus
+from swarmgrad.tasks.corpus import HELD_OUT_ONE_IN, check_length, cut_corpus
 from swarmgrad.tasks.documents import read_passages
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.factory import BuiltIn, Setup, read_options
+from swarmgrad.tasks.sources import Source
+
+TRIAL_CHARACTERS = 1 << 25
 
 
 class HfOptions(Struct, frozen=True):
@@ -30,23 +33,36 @@ class HfOptions(Struct, frozen=True):
     field: str = "text"
 
 
-def _prepare(given: dict[str, Any], files: Sequence[Path]) -> tuple[Struct, Iterable[bytes]]:
+def _try_data(data: Source, field: str, window: int) -> None:
+    """Find bad data in seconds, before a model is downloaded, by reading the start of each file."""
+    length = 0
+    for path in data.files:
+        enough = length + max(TRIAL_CHARACTERS // len(data.files), HELD_OUT_ONE_IN * window)
+        for content, _ in read_passages(Source([path], data.named), field):
+            # No token is shorter than a byte.
+            length += len(content.encode()) + 1 if isinstance(content, str) else len(content)
+            if length >= enough:
+                break
+    check_length(length, window)
+
+
+def _prepare(given: dict[str, Any], data: Source) -> tuple[Struct, Iterable[bytes]]:
     if "model" not in given:
         raise UserError('the hf task needs a model: add one under [task], as model = "distilbert/distilgpt2"')
     options = read_options(given, HfOptions)
     folder = Path(options.model).expanduser()
     if options.model.startswith((".", "/", "~")) and not folder.is_dir():
         raise UserError(f"the model folder {options.model!r} does not exist: check the path")
-    if not files:
+    if not data.files:
         raise UserError("the hf task needs text to train on: give it data files")
     require("transformers", "torch")
-    # A pass over the bytes finds bad data in seconds, before a model is downloaded. No token is shorter.
     window = options.context + 1
-    check_length(sum(len(text.encode()) + 1 for text, _ in read_passages(files, options.field)), window)
+    _try_data(data, options.field, window)
     from swarmgrad.tasks.hf_source import Pretrained
 
     source = Pretrained(options)
-    corpus = cut_corpus(source.tokenize(read_passages(files, options.field)), source.token_type, window)
+    tokens = source.tokenize(read_passages(data, options.field))
+    corpus = cut_corpus(tokens, source.token_type, window, options.batch, data)
     label = folder.resolve().name if folder.is_dir() else options.model
     return structs.replace(options, model=label), chain(source.shards(), corpus)
 

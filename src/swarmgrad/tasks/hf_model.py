@@ -120,7 +120,7 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         ends = zip(sizes, accumulate(sizes.values()), strict=True)
         self._files = {name: stream[end - sizes[name] : end] for name, end in ends}
         first_data_shard = self._first_tensor_shard + _shard_count(sum(self._manifest.tensor_bytes.values()))
-        corpus = Corpus(setup.shards[first_data_shard:], setup.machine.shard, options.context + 1)
+        corpus = Corpus(setup, options.context + 1, first_data_shard)
         super().__init__(setup, self._pretrained, corpus, options.batch)
 
     def logits(self, model: PreTrainedModel, tokens: Tensor) -> Tensor:

@@ -2,12 +2,10 @@
 
 import tempfile
 from collections.abc import Iterable, Iterator
-from itertools import islice
 from pathlib import Path
 from typing import Any
 
 import msgspec
-import numpy as np
 import torch
 from torch import Tensor
 from transformers import AutoModelForCausalLM, AutoTokenizer, PreTrainedModel
@@ -29,8 +27,8 @@ from swarmgrad.tasks.hf_model import (
     longest_context,
 )
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces
+from swarmgrad.tasks.tokenizing import Encoder
 
-PASSAGES_AT_ONCE = 64
 ROUNDING_ERROR = 1e-4
 _ADVICE = "name a causal language model"
 
@@ -91,20 +89,15 @@ class Pretrained:
         )
 
     def tokenize(self, passages: Iterable[Passage]) -> Iterator[bytes]:
-        (start, end), begins = self._frame(), True
-        remaining, known = iter(passages), len(self._model.get_input_embeddings().weight)
-        while group := list(islice(remaining, PASSAGES_AT_ONCE)):
-            texts = [passage.text for passage in group]
-            encoded = self._tokenizer(texts, add_special_tokens=False, return_attention_mask=False).input_ids
-            for passage, ids in zip(group, encoded, strict=True):
-                tokens = (start if begins else []) + ids + (end if passage.ends_document else [])
-                begins = passage.ends_document
-                if (last := max(tokens, default=0)) >= known:
-                    raise UserError(
-                        f"the model has no embedding for the token {self._tokenizer.decode(last)!r}: "
-                        "save the model's own tokenizer beside it"
-                    )
-                yield np.array(tokens, self.token_type).tobytes()
+        def encode(texts: list[str]) -> list[list[int]]:
+            return [encoding.ids for encoding in backend.encode_batch_fast(texts, add_special_tokens=False)]
+
+        # Framing calls the tokenizer, which also switches off any truncation and padding of its backend.
+        (start, end), backend = self._frame(), self._tokenizer.backend_tokenizer
+        known = len(self._model.get_input_embeddings().weight)
+        return Encoder(
+            encode, lambda token: backend.decode([token], False), start, end, known, self.token_type
+        ).tokenize(passages)
 
     def _frame(self) -> tuple[list[int], list[int]]:
         """The tokens that the tokenizer puts before a document, and those that mark its end."""

@@ -14,6 +14,7 @@ from msgspec import structs
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES
 from swarmgrad.tasks.base import Task, Vector
 
 GAIN = 2
@@ -25,6 +26,12 @@ def outer_optimizer(plain: OptimizerSpec) -> OptimizerSpec:
     return structs.replace(plain, name="sgd", momentum=0.7, weight_decay=0.0)
 
 
+def _seed_of_step(seed: bytes, step: int) -> bytes:
+    """It names the same batch of the dataset, and before that the step's own part of it."""
+    ending = bytes([step]) + seed[-BATCH_NUMBER_BYTES:]
+    return derive("local step", seed, step)[: -len(ending)] + ending
+
+
 class LocalSteps(Task):
     def __init__(self, inner: Task, count: int, rate: float) -> None:
         if inner.buffer_floats:
@@ -34,7 +41,7 @@ class LocalSteps(Task):
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
         point, path, squares = parameters.copy(), np.zeros_like(parameters), np.zeros_like(parameters)
         for step in range(self._count):
-            slope = self._inner.gradient(point, derive("local step", seed, step), share)
+            slope = self._inner.gradient(point, _seed_of_step(seed, step), share)
             # The point is worked out anew below, so until then its memory serves as scratch.
             squares += np.square(slope, out=point)
             divisor = np.sqrt(squares, out=point)

@@ -1,10 +1,11 @@
 """From a task's name to the task: the founder prepares a spec, and every peer loads it."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from tqdm import tqdm
 
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
@@ -14,7 +15,8 @@ from swarmgrad.tasks.custom import code_digest, import_factory
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.hf import HF
 from swarmgrad.tasks.local_steps import LocalSteps, outer_optimizer
-from swarmgrad.tasks.shards import data_files, write_shards
+from swarmgrad.tasks.shards import write_data
+from swarmgrad.tasks.sources import find_files
 from swarmgrad.tasks.synthetic import SYNTHETIC
 from swarmgrad.tasks.table import adopt_table
 from swarmgrad.tasks.text import TEXT
@@ -27,9 +29,17 @@ LOCAL_STEPS = "local_steps"
 
 
 def prepare_task(
-    name: str, options: dict[str, Any], data: Sequence[Path], shard_dir: Path, seed: int
+    name: str,
+    options: dict[str, Any],
+    data: Sequence[Path],
+    shard_dir: Path,
+    seed: int,
+    report: Callable[[str], None] = lambda _: None,
 ) -> TaskSpec:
-    """Check the options, cut `data` into shards in `shard_dir`, and describe the task for other peers."""
+    """Check the options, cut `data` into shards in `shard_dir`, and describe the task for other peers.
+
+    `report` gets sentences that say what was read, and what was not.
+    """
     if SEED in options:
         raise UserError("the task has no option 'seed': set the run's seed instead")
     options, code = dict(options), b""
@@ -37,28 +47,33 @@ def prepare_task(
     if type(local_steps) is not int or not 1 <= local_steps <= MAX_LOCAL_STEPS:
         raise UserError(f"{LOCAL_STEPS} is {local_steps!r}: give a whole number from 1 to {MAX_LOCAL_STEPS}")
     try:
-        files = data_files(data)
+        source = find_files(data, text=name in BUILT_IN, output=shard_dir)
         if name in BUILT_IN:
-            checked, contents = BUILT_IN[name].prepare(options, files)
+            checked, contents = BUILT_IN[name].prepare(options, source)
             options = msgspec.json.decode(msgspec.json.encode(checked))
         else:
             code = code_digest(name)
-            contents = import_factory(name, code).cut(files)
+            contents = import_factory(name, code).cut(source.files)
         shard_dir.mkdir(parents=True, exist_ok=True)
-        shards = write_shards(contents, shard_dir)
+        # The bar shows only on a terminal, and only once the work has taken a while.
+        with tqdm(total=source.size, unit="B", unit_scale=True, delay=2, leave=False, disable=None) as bar:
+            source.advance = bar.update
+            shards, dataset = write_data(contents, shard_dir, local_steps, source.size)
     except OSError as error:
         raise UserError(f"cannot prepare the task's data: {error}") from error
-    return TaskSpec(name, {**options, SEED: seed}, shards, code, local_steps)
+    for sentence in source.account():
+        report(sentence)
+    return TaskSpec(name, {**options, SEED: seed}, shards, code, local_steps, dataset=dataset)
 
 
 def load_task(spec: TaskSpec, machine: Machine) -> Task:
-    setup = Setup(_own_options(spec), _seed(spec), spec.data_shards, machine)
+    setup = Setup(_own_options(spec), _seed(spec), spec.data_shards, machine, spec.dataset, spec.local_steps)
     load = BUILT_IN[spec.name].load if spec.name in BUILT_IN else import_factory(spec.name, spec.code_digest)
     task = load(setup)
     if not isinstance(task, Task):
         raise UserError(f"{spec.name} returned a {type(task).__name__}: return a swarmgrad.tasks.Task")
     if spec.tensors:
-        adopt_table(spec, task, machine.shard)
+        adopt_table(spec, task, machine.read)
     return LocalSteps(task, spec.local_steps, spec.local_rate) if spec.local_steps > 1 else task
 
 

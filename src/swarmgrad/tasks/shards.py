@@ -1,38 +1,33 @@
-"""Shards: the small files, named by their digest, in which a task's data travels between peers."""
+"""Shards: the small files in which a task's data travels between peers.
 
+A task reads a plain shard by its place, and its digest names it. The shards of a *dataset* hold batches,
+which the ledger deals and peers stream, and are named as parts of one Merkle tree.
+"""
+
+import shutil
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
+from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Buffer, digest
 from swarmgrad.errors import UserError
+from swarmgrad.protocol.types.run import MAX_SHARD_BYTES as MAX_SHARD_BYTES
+from swarmgrad.protocol.types.run import Dataset
+from swarmgrad.tasks.sources import refuse_secrets
 
-MAX_SHARD_BYTES = 4_000_000
+SHARD_LEVEL = 4
+"""A shard of the dataset holds 2 to the power of this many batches. Fewer mean less fetched ahead of need."""
+MANY_SHARDS = 1 << 16
+"""Shards of small batches grow as far as is needed to stay near this number of files."""
 
 Record = TypeVar("Record", bound=msgspec.Struct)
 
 
-def data_files(paths: Sequence[Path]) -> list[Path]:
-    """The named files, with each folder replaced by the visible files under it, in a fixed order."""
-    files: list[Path] = []
-    for path in paths:
-        if not path.exists():
-            raise UserError(f"the data {str(path)!r} does not exist: check the path")
-        found = _visible_files(path) if path.is_dir() else [path]
-        if not found:
-            raise UserError(f"the data folder {str(path)!r} has no files: check the path")
-        files += found
-    return files
-
-
-def _visible_files(folder: Path) -> list[Path]:
-    return sorted(
-        path
-        for path in folder.rglob("*")
-        if path.is_file() and not any(part.startswith(".") for part in path.relative_to(folder).parts)
-    )
+class BatchData(bytes):
+    """The data of one batch. A sharder yields these, all of one size, to have them streamed."""
 
 
 def whole_files(files: Sequence[Path]) -> Iterator[bytes]:
@@ -43,7 +38,8 @@ def whole_files(files: Sequence[Path]) -> Iterator[bytes]:
                 f"{str(path)!r} has {size:,} bytes and a shard holds 1 to {MAX_SHARD_BYTES:,}: "
                 "use other files, or give the task factory a sharder"
             )
-        yield path.read_bytes()
+        refuse_secrets(content := path.read_bytes(), repr(str(path)))
+        yield content
 
 
 def even_pieces(stream: Iterable[Buffer], size: int) -> Iterator[bytes]:
@@ -71,9 +67,92 @@ def write_shards(contents: Iterable[bytes], folder: Path) -> tuple[bytes, ...]:
     for content in contents:
         if len(content) > MAX_SHARD_BYTES:
             raise UserError(f"a shard has {len(content):,} bytes: make it {MAX_SHARD_BYTES:,} or fewer")
+        refuse_secrets(content, "the data")
         digests.append(digest(content))
         # The rename keeps an interrupted write from leaving wrong bytes under a digest's name.
         partial = folder / "partial"
         partial.write_bytes(content)
         partial.replace(folder / digests[-1].hex())
     return tuple(digests)
+
+
+def write_data(
+    contents: Iterable[bytes], folder: Path, local_steps: int = 1, expected_bytes: int = 0
+) -> tuple[tuple[bytes, ...], Dataset | None]:
+    """Store what a sharder yields: the digests of the plain shards, and the dataset if it yields batches."""
+    writer = _DatasetWriter(folder, local_steps, expected_bytes)
+    try:
+        return write_shards(writer.sift(contents), folder), writer.finish()
+    finally:
+        shutil.rmtree(writer.drafts, ignore_errors=True)
+
+
+class _DatasetWriter:
+    """A shard's name and path depend on all the others, so each is a draft until the last is written."""
+
+    def __init__(self, folder: Path, local_steps: int, expected_bytes: int) -> None:
+        self._folder, self._local_steps, self._expected_bytes = folder, local_steps, expected_bytes
+        self.drafts = folder / "drafts"
+        self._pending: list[bytes] = []
+        self._shards: list[tuple[bytes, int]] = []
+        """The top of each one's tree, and its number of leaves."""
+        self._size = self._level = 0
+
+    @property
+    def _leaf_bytes(self) -> int:
+        """The ledger deals the batches of one contribution together."""
+        return self._size * self._local_steps
+
+    def sift(self, contents: Iterable[bytes]) -> Iterator[bytes]:
+        """Take the batches, and pass on the rest."""
+        for content in contents:
+            if not isinstance(content, BatchData):
+                yield content
+                continue
+            if not self._size:
+                self._begin(len(content))
+            if len(content) != self._size:
+                raise UserError(
+                    f"batches have {self._size:,} and {len(content):,} bytes: pad them to one size"
+                )
+            self._pending.append(content)
+            if len(self._pending) == self._local_steps << self._level:
+                self._write()
+
+    def _begin(self, size: int) -> None:
+        self._size = size
+        if not 0 < self._leaf_bytes <= MAX_SHARD_BYTES:
+            raise UserError(
+                f"a peer's data for one step has {self._leaf_bytes:,} bytes and may have 1 to "
+                f"{MAX_SHARD_BYTES:,}: change the batch's size"
+            )
+        wanted = max(SHARD_LEVEL, (self._expected_bytes // self._leaf_bytes // MANY_SHARDS).bit_length())
+        self._level = min(wanted, (MAX_SHARD_BYTES // self._leaf_bytes).bit_length() - 1)
+        self.drafts.mkdir(exist_ok=True)
+
+    def _head(self, root: bytes, number: int, leaves: int) -> bytes:
+        return merkle.head(merkle.Part(root, self._level, number), self._leaf_bytes, leaves)
+
+    def _write(self) -> None:
+        leaves = -(-len(self._pending) // self._local_steps)
+        content = b"".join(self._pending[at % len(self._pending)] for at in range(leaves * self._local_steps))
+        refuse_secrets(content, "the data")
+        (self.drafts / str(len(self._shards))).write_bytes(self._head(b"", 0, leaves) + content)
+        self._shards.append((merkle.Tree.over(content, self._leaf_bytes, self._level).top, leaves))
+        self._pending.clear()
+
+    def finish(self) -> Dataset | None:
+        if self._pending:
+            self._write()
+        if not self._shards:
+            return None
+        tree = merkle.Tree([top for top, _ in self._shards])
+        batches = sum(leaves for _, leaves in self._shards)
+        dataset = Dataset(tree.top[: merkle.ROOT_BYTES], batches, self._leaf_bytes, self._level)
+        for number, (_, leaves) in enumerate(self._shards):
+            with (draft := self.drafts / str(number)).open("r+b") as file:
+                file.write(self._head(dataset.root, number, leaves))
+                file.seek(0, 2)
+                file.write(tree.path(number))
+            draft.replace(self._folder / dataset.shard(number).name.hex())
+        return dataset

@@ -6,9 +6,8 @@ Every operation is a single IEEE add or multiply, so all machines get the same b
 """
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from functools import cache, cached_property
-from pathlib import Path
 from typing import Annotated, Any
 
 import numpy as np
@@ -19,6 +18,7 @@ from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.factory import BuiltIn, Setup, read_options
+from swarmgrad.tasks.sources import Source
 
 CHUNK = 1 << 15
 """Small enough that a chunk stays in the processor's cache from one operation to the next."""
@@ -104,8 +104,8 @@ class SyntheticTask(Task):
             yield slice(start, start + size), bell[i : i + size], steepness[j : j + size]
 
 
-def _prepare(options: dict[str, Any], files: Sequence[Path]) -> tuple[Struct, Iterable[bytes]]:
-    if files:
+def _prepare(options: dict[str, Any], source: Source) -> tuple[Struct, Iterable[bytes]]:
+    if source.files:
         raise UserError("the synthetic task reads no data: leave it out, or choose the text task")
     return read_options(options, SyntheticOptions), ()
 

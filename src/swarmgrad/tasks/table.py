@@ -29,14 +29,14 @@ def with_table(spec: TaskSpec, task: Task, shard_dir: Path) -> TaskSpec:
     )
 
 
-def adopt_table(spec: TaskSpec, task: Task, shard: Callable[[bytes], Path]) -> None:
+def adopt_table(spec: TaskSpec, task: Task, read: Callable[[bytes], bytes]) -> None:
     shipped = [entry for entry in spec.tensors if entry.shipped]
     ends = dict(zip(shipped, accumulate(entry.shipped for entry in shipped), strict=True))
 
     def founders_bytes(entry: TensorSpec) -> bytes:
         first, offset = divmod(ends[entry] - entry.shipped, MAX_SHARD_BYTES)
         names = spec.shards[len(spec.data_shards) :][first : -(-ends[entry] // MAX_SHARD_BYTES)]
-        data = b"".join(shard(name).read_bytes() for name in names)[offset : offset + entry.shipped]
+        data = b"".join(map(read, names))[offset : offset + entry.shipped]
         if digest(data) != entry.digest:
             raise UserError(
                 f"the run's copy of {entry.name!r} does not match its hash: get the run file again"

@@ -1,7 +1,6 @@
 """The `text` task: a small byte-level transformer, trained from scratch."""
 
-from collections.abc import Iterable, Iterator, Sequence
-from pathlib import Path
+from collections.abc import Iterable, Iterator
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
@@ -9,9 +8,10 @@ from msgspec import Meta, Struct
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task
 from swarmgrad.tasks.corpus import cut_corpus
-from swarmgrad.tasks.documents import Passage, read_passages
+from swarmgrad.tasks.documents import Passage, check_tokens, read_passages
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.factory import BuiltIn, Setup, read_options
+from swarmgrad.tasks.sources import Source
 
 HEAD_WIDTH = 16
 
@@ -38,12 +38,18 @@ def _python_reference() -> Iterator[Passage]:
     return (Passage(text, ends_document=True) for text in prose)
 
 
-def _prepare(given: dict[str, Any], files: Sequence[Path]) -> tuple[Struct, Iterable[bytes]]:
+def _encode(passage: Passage) -> bytes:
+    if isinstance(passage.content, str):
+        return passage.content.encode() + b"\n\n" * passage.ends_document
+    check_tokens(passage.content, 256)
+    return passage.content.astype("u1").tobytes()
+
+
+def _prepare(given: dict[str, Any], source: Source) -> tuple[Struct, Iterable[bytes]]:
     options = read_options(given, TextOptions)
     require("torch")
-    passages = read_passages(files, options.field) if files else _python_reference()
-    stream = (f"{text}\n\n".encode() if ends else text.encode() for text, ends in passages)
-    return options, cut_corpus(stream, "u1", options.context + 1)
+    passages = read_passages(source, options.field) if source.files else _python_reference()
+    return options, cut_corpus(map(_encode, passages), "u1", options.context + 1, options.batch, source)
 
 
 def _load(setup: Setup) -> Task:

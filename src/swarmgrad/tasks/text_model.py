@@ -81,7 +81,7 @@ def _uniform(seed: bytes, count: int, bound: float) -> Tensor:
 
 class TextTask(LanguageModelTask[ByteTransformer]):
     def __init__(self, setup: Setup, options: TextOptions) -> None:
-        corpus = Corpus(setup.shards, setup.machine.shard, options.context + 1)
+        corpus = Corpus(setup, options.context + 1)
         super().__init__(setup, lambda: ByteTransformer(options, setup.seed), corpus, options.batch)
 
     def logits(self, model: ByteTransformer, tokens: Tensor) -> Tensor:

@@ -6,7 +6,7 @@ from pathlib import Path
 from swarmgrad.errors import UserError
 from swarmgrad.node.net.descriptors import open_file_limit
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.setup.capacity import amount, free_memory
+from swarmgrad.node.setup.capacity import amount, data_wanted, free_memory
 from swarmgrad.protocol.types.run import Run
 
 PROCESS_BYTES = 20 << 20
@@ -16,6 +16,8 @@ MODEL_BYTES_PER_FLOAT = 16
 CHECKPOINT_BYTES_PER_FLOAT = 8
 DESCRIPTORS = 256
 DISK_SHARE = 0.25
+DATA_SHARE = 0.01
+LEAST_DATA_BYTES = 4_000_000
 
 
 def check_memory(peers: int, floats: int) -> None:
@@ -44,6 +46,11 @@ def check_disk(folder: Path, run: Run, peers: int, *, archive: bool) -> None:
             f"{peers} peers need {amount(needed)} of disk and {amount(free)} is free: "
             "use fewer peers or steps, or another --dir"
         )
+
+
+def data_bytes(run: Run) -> int:
+    """As in a real run, a volunteer has room for little of the data, unless that is tiny."""
+    return max(int(DATA_SHARE * run.task.data_bytes), data_wanted(run), LEAST_DATA_BYTES)
 
 
 def history_bytes(folder: Path, peers: int) -> int:

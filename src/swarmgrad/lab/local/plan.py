@@ -10,7 +10,7 @@ from msgspec import Struct, structs
 from swarmgrad.arguments import between
 from swarmgrad.errors import UserError
 from swarmgrad.lab.local.scenario import Attack, Scenario, read_scenario
-from swarmgrad.tasks.shards import data_files
+from swarmgrad.tasks.sources import find_files
 
 FORMAT = 1
 PLAN_FILE = "plan.json"
@@ -59,7 +59,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
 
 def _digest(paths: list[Path]) -> str:
     whole = hashlib.sha256()
-    for path in data_files(paths):
+    for path in find_files(paths).files:
         with path.open("rb") as file:
             whole.update(hashlib.file_digest(file, "sha256").digest())
     return whole.hexdigest()

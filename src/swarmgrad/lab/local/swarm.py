@@ -26,9 +26,10 @@ from swarmgrad.node.settings import Contact, Pass, Settings
 from swarmgrad.node.setup.founding import Charter, found, settle
 from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
 from swarmgrad.numeric.specs import OptimizerSpec
-from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.run import MAX_SOURCES, PeerId, Rules, Run
 from swarmgrad.protocol.types.signing import Domain, member_of
 from swarmgrad.tasks.registry import default_optimizer, prepare_task
+from swarmgrad.terminal import say
 
 PEERS, UNFINISHED = "peers", ".founding"
 DISK_THREADS = 16
@@ -82,7 +83,11 @@ class Swarm:
             if address and (number >= self.plan.peers or address != self.run.founders[number].address)
         )
         self._common = Settings(
-            contacts=contacts, disk_bytes=disk_bytes, archive=archive, stop_at=self.plan.steps
+            contacts=contacts,
+            disk_bytes=disk_bytes,
+            data_bytes=budget.data_bytes(self.run),
+            archive=archive,
+            stop_at=self.plan.steps,
         )
         with ThreadPoolExecutor(DISK_THREADS) as pool:
             list(pool.map(self._save, addresses, addresses.values(), [s.invitation for s in before.values()]))
@@ -140,10 +145,23 @@ def _make_home(home: Home, key_seed: bytes, run: bytes, initial: Sequence[Blob])
 def _charter(plan: Plan, data: Sequence[Path], shards: Path) -> Charter:
     scenario = plan.scenario
     options = scenario.task | ({"floats": plan.floats} if plan.floats else {})
-    task = prepare_task(plan.task, options, data, shards, plan.seed)
+    task = prepare_task(plan.task, options, data, shards, plan.seed, say)
     chosen = msgspec.to_builtins(default_optimizer(task, plan.steps)) | scenario.optimizer
     optimizer = msgspec.convert(chosen, OptimizerSpec)
-    return Charter("local", plan.seed, plan.steps, task, optimizer, scenario.precision, scenario.rules)
+    rules = structs.replace(scenario.rules, sources=_sources(plan))
+    return Charter("local", plan.seed, plan.steps, task, optimizer, scenario.precision, rules)
+
+
+def _sources(plan: Plan) -> tuple[PeerId, ...]:
+    """Unless the scenario names them, one honest founder that it leaves alone. Failing that, several."""
+    scenario, attackers = plan.scenario, plan.attackers()
+    if scenario.rules.sources != Rules().sources:
+        if not set(scenario.rules.sources) <= set(range(plan.peers)):
+            raise UserError(f"rules.sources must be founders: give numbers under {plan.peers}")
+        return scenario.rules.sources
+    struck = {number for fault in scenario.event for number in fault.named}
+    able = [PeerId(n) for n in range(plan.peers) if n not in attackers and not scenario.traits(n).nat]
+    return tuple([number for number in able if number not in struck][:1] or able[:MAX_SOURCES] or [PeerId(0)])
 
 
 def _found(folder: Path, plan: Plan, data: Sequence[Path], site: Site) -> Run:
@@ -161,10 +179,14 @@ def _found(folder: Path, plan: Plan, data: Sequence[Path], site: Site) -> Run:
         home = Home(folder / str(number))
         _make_home(home, seeds[number], encoded, initial)
         home.save_settings(Settings(address=members[number].address))
-        try:
-            shutil.copytree(shards, home.shards, copy_function=os.link)
-        except OSError:
-            shutil.copytree(shards, home.shards, dirs_exist_ok=True)
+        # Beside a dataset the plain shards are the model's, and a peer that has them loads before the start.
+        plain = run.task.shards if run.task.dataset else ()
+        home.shards.mkdir()
+        for name in {*map(bytes.hex, run.task.shard_names if number in run.rules.sources else plain)}:
+            try:
+                os.link(shards / name, home.shards / name)
+            except OSError:
+                shutil.copy(shards / name, home.shards / name)
 
     with ThreadPoolExecutor(DISK_THREADS) as pool:
         list(pool.map(make, numbers))

@@ -11,6 +11,7 @@ from typing import TypeVarTuple
 from swarmgrad.lab.simulator.fakes import FakeIdentity, MemoryStore
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.shell import Parts
+from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.jobs import Queue
 from swarmgrad.protocol.peer import Peer
@@ -32,6 +33,8 @@ class Profile:
     """One way, added to what it sends."""
     upload_bytes_per_second: float = 1e9
     dialable: bool = True
+    data_bytes: int | None = None
+    """Its room for training data. Without a limit, a founder starts with all the data."""
     parts: Parts = field(default_factory=Parts)
 
 
@@ -45,6 +48,7 @@ class Host:
     """Change it while the host is down to give it a new address."""
     peer: Peer | None = None
     engine: Engine | None = None
+    shelf: Shelf | None = None
     life: int = 0
     paused: list[Action] | None = None
     links: dict[int, int] = field(default_factory=dict)

@@ -5,7 +5,7 @@ import heapq
 import itertools
 import random
 import tempfile
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import lru_cache
@@ -30,8 +30,7 @@ from swarmgrad.protocol.types import messages
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT, Rules
 from swarmgrad.protocol.types.signing import Domain, member_of
-from swarmgrad.tasks.base import Machine
-from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
+from swarmgrad.tasks.registry import default_optimizer, prepare_task
 
 STATEMENTS_PER_HOST = 4
 """The size of the caches of statements that all hosts share."""
@@ -47,6 +46,7 @@ class Simulation:
         rules: Rules | None = None,
         task: str = "synthetic",
         options: dict[str, Any] | None = None,
+        data: Sequence[Path] = (),
         scale: float = 1.0,
         archive: bool = False,
     ) -> None:
@@ -66,15 +66,15 @@ class Simulation:
         for profile in profiles:
             self._add(profile)
         self._shards = tempfile.TemporaryDirectory()
-        shards = Path(self._shards.name)
-        spec = prepare_task(task, {"floats": 300} if options is None else options, [], shards, seed)
+        shards = Path(self._shards.name, "all")
+        spec = prepare_task(task, {"floats": 300} if options is None else options, data, shards, seed)
         charter = Charter(
             "simulation", seed, steps, spec, default_optimizer(spec, steps), rules=rules or Rules()
         )
         self.run, _ = found(charter, shards, [member_of(host.identity, host.address) for host in self.hosts])
         self.run_id = digest(self.run.encode())
-        self.task = load_task(self.run.task, Machine(Shelf(shards).path))
-        if not spec.shards:
+        self.task = Shelf(shards).load_task(self.run.task)
+        if not self.run.task.shard_names:
             # Otherwise it goes at exit, which a pool's worker or a killed process never reaches.
             self._shards.cleanup()
         # Peers that start together share their views, so each block is checked once and not n times.
@@ -142,9 +142,17 @@ class Simulation:
         invitation = (ticket, self.hosts[0].identity.sign(domain.grant(ticket.key))) if invited else None
         address, secret = host.address, derive("simulated secret", self.seed, host.number, host.life)
         application = domain.apply(host.identity, address, invitation)
-        options = Options(host.identity, secret, address, self.stop_at, application, self.archive)
+        room = host.profile.data_bytes
+        options = Options(
+            host.identity, secret, address, self.stop_at, application, self.archive, data_bytes=room
+        )
+        # All hosts share one task, which reads the whole data. The protocol goes by the host's own shelf.
+        folder = Path(self._shards.name, "all" if room is None else str(host.number))
+        host.shelf = shelf = Shelf(folder, None, room, self.run.task)
         parts = host.profile.parts
-        host.engine = parts.engine(self.run, host.store, lambda: self.task, None if self.archive else 0)
+        host.engine = parts.engine(
+            self.run, host.store, lambda: self.task, None if self.archive else 0, shelf.serve
+        )
         host.peer = parts.peer(options, memory or remember(host.store, self.run, self.run_id, FakeVerifier()))
         host.store.created = False
         self.feed(host, fx.Start())
@@ -233,7 +241,8 @@ class Simulation:
 
     def _finish(self, host: Host, request: fx.Perform) -> None:
         try:
-            result = host.engine.perform(request.job) if host.engine else None
+            worker = host.shelf if request.job.queue is jobs.Queue.DATA else host.engine
+            result = worker.perform(request.job) if worker else None
         except OSError:
             self._clock.later(host, RETRY_SECONDS, self._finish, host, request)
             return

@@ -43,10 +43,14 @@ class Engine:
         load_task: Callable[[], Task],
         disk_bytes: int | None,
         files: Callable[[bytes], Blob | None] = lambda _: None,
+        data_was_sound: Callable[[], bool] = lambda: True,
     ) -> None:
-        """`disk_bytes` is None for an archive. `files` finds blobs that live outside the store."""
+        """`disk_bytes` is None for an archive. `files` finds blobs that live outside the store.
+
+        `data_was_sound` tells whether the files that the task has been reading by itself are still whole.
+        """
         self.run, self.store = run, store
-        self._load_task, self._files = load_task, files
+        self._load_task, self._files, self._data_was_sound = load_task, files, data_was_sound
         self.history = History(store, run, lambda: regenerate(self.task, run))
         self._keeper = Keeper(store, run, self.history, disk_bytes)
         self._calculator = Calculator(run, lambda: self.task, lambda *arguments: self.gradient(*arguments))
@@ -72,9 +76,21 @@ class Engine:
             self.task_cpu_seconds += time.thread_time() - start
 
     def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
-        """One call of the task, in its own buffer, which its next call overwrites."""
-        with self._in_task():
-            return self.task.contribution(parameters, spec.batch_seed, spec.effort)
+        """In the task's own buffer, which its next call overwrites.
+
+        A task that may have read damaged data is built anew and asked again, whatever it made of it.
+        """
+        while True:
+            try:
+                with self._in_task():
+                    gradient = self.task.contribution(parameters, spec.batch_seed, spec.effort)
+            except Exception:
+                if self._data_was_sound():
+                    raise
+            else:
+                if self._data_was_sound():
+                    return gradient
+            self.__dict__.pop("task", None)
 
     def loss(self) -> tuple[int, float] | None:
         with self._in_task():

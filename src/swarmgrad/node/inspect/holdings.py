@@ -7,12 +7,12 @@ from pathlib import Path
 
 import msgspec
 
-from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.node.events import EventLog, parse_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.packs import Packs, check_packs
 from swarmgrad.node.storage.records import cast_suspicion
+from swarmgrad.node.storage.shelf import is_right
 from swarmgrad.node.storage.store import DATABASE, Store
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.sync import stripes
@@ -94,8 +94,8 @@ def pruned_through(home: Home, run: Run) -> int:
 
 def _held_shards(home: Home, run: Run) -> dict[Path, bool]:
     """Each data shard that is here, and whether it is right."""
-    paths = {home.shards / shard.hex(): shard for shard in run.task.shards}
-    return {path: digest(path.read_bytes()) == shard for path, shard in paths.items() if path.exists()}
+    paths = {home.shards / name.hex(): name for name in run.task.shard_names}
+    return {path: is_right(name, path.read_bytes()) for path, name in paths.items() if path.exists()}
 
 
 def check_files(home: Home, run: Run) -> int:

@@ -13,8 +13,7 @@ from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import require
-from swarmgrad.tasks.base import Machine, Task
-from swarmgrad.tasks.registry import load_task
+from swarmgrad.tasks.base import Task
 
 
 class Reader:
@@ -25,7 +24,7 @@ class Reader:
 
     @cached_property
     def task(self) -> Task:
-        return load_task(self.run.task, Machine(Shelf(self.home.shards).path))
+        return Shelf(self.home.shards).load_task(self.run.task)
 
     def genesis(self) -> View:
         if self.store.height():

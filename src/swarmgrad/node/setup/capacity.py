@@ -6,8 +6,11 @@ from math import ceil
 from pathlib import Path
 
 import psutil
+from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.settings import Settings
+from swarmgrad.protocol.rules.batches import hand_bytes
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES
@@ -42,9 +45,38 @@ def history_needed(run: Run) -> int:
     return 4 * floats + checkpoints * _state_bytes(run) + steps * floats * run.precision.slice_bits // 8
 
 
-def store_budget(run: Run, disk_bytes: int) -> int:
-    """What history may take, so that it and the data shards, which get as much, fit in `disk_bytes`."""
-    return max(disk_bytes - len(run.task.shards) * MAX_SHARD_BYTES, disk_bytes // 2)
+def data_needed(run: Run) -> int:
+    """Two shards of training data. Beside a dataset, the plain shards are the model's, and all stay."""
+    total, dataset = run.task.disk_bytes, run.task.dataset
+    if dataset is None:
+        return min(total, (2 + run.task.fixed_shards) * total // max(len(run.task.shards), 1))
+    plain = min(total - dataset.batches * dataset.batch_bytes, len(run.task.shards) * MAX_SHARD_BYTES)
+    return min(total, plain + 2 * total // dataset.shards)
+
+
+def data_wanted(run: Run) -> int:
+    """With this much, a member has each of its own batches before it is drawn."""
+    return data_needed(run) + (hand_bytes(run, run.task.dataset) if run.task.dataset else 0)
+
+
+def with_disk_limit(settings: Settings, run: Run, limit: int | None = None) -> Settings:
+    """Share a volunteer's disk between history and data. The default limit grows to what the run needs."""
+    history, data = history_needed(run), data_needed(run)
+    if limit is None:
+        limit = max(Settings().disk_bytes, 2 * history, 2 * data_wanted(run))
+    if limit < history + data:
+        raise UserError(
+            f"this run must keep {amount(history)} of history and {amount(data)} of data: raise --disk-gb"
+        )
+    data = min(run.task.disk_bytes, limit - history, max(data_wanted(run), limit // 2))
+    return replace(settings, disk_bytes=limit - data, data_bytes=data)
+
+
+def data_limit(run: Run, key: bytes, settings: Settings) -> int | None:
+    """None for a peer that keeps all the data."""
+    if settings.archive or any(run.founders[peer].key == key for peer in run.rules.sources):
+        return None
+    return settings.disk_bytes if settings.data_bytes is None else settings.data_bytes
 
 
 def free_memory() -> int:

@@ -13,7 +13,7 @@ from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.storage.files import sync_directory
-from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.node.storage.shelf import Shelf, room_for
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
@@ -72,9 +72,11 @@ def found(
     spec = with_table(spec, task, shards)
     twin = None if spec.name == "synthetic" else Twin(spec, shards)
     calibration = calibrate(task, charter.seed, initial=initial, twin=twin)
-    if spec.shards:
+    # Members found a successor each by themselves, and need not hold all the data.
+    if files := {shards / name.hex() for name in (() if inherited else spec.shard_names)}:
         # Until others have fetched them these are the only copies, and the run can never take other ones.
-        sync_directory(shards, (shards / shard.hex() for shard in spec.shards))
+        sync_directory(shards, files)
+        spec = replace(spec, data_bytes=room_for(files))
     origin, inviter = (inherited.origin, inherited.inviter) if inherited else (None, founders[0].key)
     blobs = checkpoints.initial(initial, *((inherited.origin.step, [inherited.moments]) if inherited else ()))
     run = Run(

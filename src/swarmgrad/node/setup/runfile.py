@@ -1,7 +1,8 @@
 """The TOML file in which an organizer describes a run."""
 
+import os
 import tomllib
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from difflib import get_close_matches
 from pathlib import Path
@@ -25,8 +26,8 @@ steps = 1000
 
 [task]
 name = "text"  # a small transformer from scratch. To fine-tune: name = "hf", model = "distilbert/distilgpt2"
-# Text, JSON Lines or Parquet files, or folders of them, relative to this file.
-# With none, the text task reads Python's language reference.
+# Text, JSON Lines (also compressed), Parquet or token files, or folders of them,
+# relative to this file. With none, the text task reads Python's language reference.
 data = []
 context = 64  # the length of a window of text
 batch = 16  # windows for each peer and step
@@ -64,7 +65,7 @@ class _TaskKeys(Struct, frozen=True):
 class RunFile:
     path: Path
 
-    def charter(self, shards: Path) -> Charter:
+    def charter(self, shards: Path, report: Callable[[str], None] = lambda _: None) -> Charter:
         """Check every key first, and only then cut the data into `shards`, which can take long."""
         document = self._table(self._read(), _Document, "")
         rules = self._table(document.rules, Rules, "rules")
@@ -74,11 +75,13 @@ class RunFile:
             check_choices(document.optimizer, precision, rules)
         except ValueError as error:
             raise UserError(f"{self.path}: {error}") from error
+        if rules.sources != Rules().sources:
+            raise UserError(f"{self.path}: you are the run's only founder and source: remove rules.sources")
         if rules.admission == "open" and rules.min_peers > 1:
             # Only voters count, and a newcomer to an open run becomes one by passing audits during training.
             raise UserError(f"{self.path}: an open run cannot wait for peers on probation: set min_peers = 1")
         name, options, data = self._task(document.task)
-        spec = prepare_task(name, options, data, shards, document.seed)
+        spec = prepare_task(name, options, data, shards, document.seed, report)
         chosen = structs.asdict(default_optimizer(spec, document.steps)) | document.optimizer
         optimizer = self._table(chosen, OptimizerSpec, "optimizer")
         return Charter(document.name, document.seed, document.steps, spec, optimizer, precision, rules)
@@ -92,7 +95,7 @@ class RunFile:
             ) from None
         except IsADirectoryError:
             raise UserError(f"{self.path} is a folder: name the run file, such as run.toml") from None
-        except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
+        except (ValueError, RecursionError) as error:
             raise UserError(f"{self.path} is not TOML in UTF-8 ({error}): fix it") from error
 
     def _task(self, table: dict[str, Any]) -> tuple[str, dict[str, Any], list[Path]]:
@@ -102,6 +105,10 @@ class RunFile:
         keys = self._table({key: table[key] for key in own if key in table}, _TaskKeys, "task")
         # Other peers get the options as plain values, so the founder must too.
         options = msgspec.to_builtins({key: value for key, value in table.items() if key not in own})
+        try:
+            msgspec.msgpack.encode(options)
+        except (OverflowError, RecursionError) as error:
+            raise UserError(f"{self.path}: an option under [task] is too large ({error}): fix it") from error
         if kind := _TASK_OPTIONS.get(keys.name):
             self._check_keys(options, (*own, LOCAL_STEPS, *kind.__struct_fields__), "task")
         model = options.get("model")
@@ -111,7 +118,7 @@ class RunFile:
         return keys.name, options, [self._beside(name) for name in data]
 
     def _beside(self, name: str) -> Path:
-        return self.path.parent / Path(name).expanduser()
+        return self.path.parent / os.path.expanduser(name)
 
     def _table(self, table: dict[str, Any], kind: type[Table], title: str) -> Table:
         self._check_keys(table, kind.__struct_fields__, title)

@@ -1,63 +1,247 @@
-"""The data shards that a peer holds, and getting the ones that it lacks."""
+"""The training data on a peer's disk: checked at every read, and never more than the volunteer allows."""
 
+import os
 import threading
-from collections.abc import Callable
+from collections import OrderedDict
+from collections.abc import Callable, Collection, Iterable
+from concurrent.futures import Future
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 
-from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto import merkle
+from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import UserError
-from swarmgrad.node.storage.files import write_durably
+from swarmgrad.node.storage.files import disk_errors
+from swarmgrad.protocol import jobs
+from swarmgrad.protocol.types.run import TaskSpec
+from swarmgrad.tasks.base import Machine, Task
+from swarmgrad.tasks.registry import load_task
+
+BLOCK_BYTES = 4096
+"""A file takes whole blocks of the disk."""
+RECENT_BATCHES = 16
+
+_Stamp = tuple[int, int, int]
+
+
+def is_right(name: bytes, data: Buffer) -> bool:
+    part = merkle.part_named(name)
+    return (part is not None and merkle.is_part(part, data)) or digest(data) == name
+
+
+def _footprint(size: int) -> int:
+    return -(-size // BLOCK_BYTES) * BLOCK_BYTES
+
+
+def room_for(files: Iterable[Path]) -> int:
+    """The limit under which a shelf can keep all these files."""
+    return sum(_footprint(path.stat().st_size) for path in files)
 
 
 class Shelf:
-    """Safe from several threads."""
+    """Each file is named by a digest, or as a part of the dataset's tree. Safe from several threads."""
 
-    def __init__(self, folder: Path, request: Callable[[bytes], None] | None = None) -> None:
-        """`request` asks the swarm for a shard, which then comes to `deliver`. Without it, I am offline."""
-        self._folder, self._request = folder, request
-        self._verified: set[bytes] = set()
-        self._awaited: set[bytes] = set()
-        self._delivered: dict[bytes, Blob] = {}
-        self._changed = threading.Condition()
+    def __init__(
+        self,
+        folder: Path,
+        request: Callable[[bytes], None] | None = None,
+        limit: int | None = None,
+        shared: TaskSpec | None = None,
+    ) -> None:
+        """`request` asks the swarm for data, which comes as a `Shelve` job. Without it, I am offline.
 
-    def read(self, digest: bytes) -> Blob | None:
-        with suppress(FileNotFoundError):
-            blob = Blob.of((self._folder / digest.hex()).read_bytes())
-            return blob if blob.digest == digest else None
+        Other peers are served the data of `shared`, and nothing else that is in the folder.
+        """
+        self._shared = (
+            {*shared.shards, *([shared.dataset.root] if shared.dataset else ())} if shared else set()
+        )
+        self._folder, self._request, self._limit = folder, request, limit
+        self._lock = threading.RLock()
+        self._recent: OrderedDict[bytes, Buffer] = OrderedDict()
+        """Single batches, which are fetched for one gradient and so stay off the disk."""
+        self._awaited: dict[bytes, Future[Buffer]] = {}
+        self._own: Collection[bytes] = ()
+        self._spares: Collection[bytes] = ()
+        self._basic: set[bytes] = set()
+        """What the task read while it was being built, and will read again after a restart."""
+        self._building = False
+        self._loans: dict[bytes, _Stamp | None] = {}
+        """Files whose paths the task has, as they were then."""
+        self._fresh_loans: set[bytes] = set()
+        self._spoilt = False
+        self.fetched_bytes = 0
+
+    def load_task(self, spec: TaskSpec, threads: int = 1, device: str = "cpu") -> Task:
+        """The task, reading from this shelf."""
+        self._building = True
+        try:
+            return load_task(spec, Machine(self.path, threads, device, self.content))
+        finally:
+            self._building = False
+
+    @cached_property
+    def _files(self) -> OrderedDict[bytes, int]:
+        """The footprint of each file, from the least recently used on."""
+        found = []
+        with suppress(FileNotFoundError, NotADirectoryError):
+            for entry in os.scandir(self._folder):
+                with suppress(ValueError, OSError):
+                    found.append((entry.stat().st_mtime, bytes.fromhex(entry.name), entry.stat().st_size))
+        return OrderedDict((name, _footprint(size)) for _, name, size in sorted(found))
+
+    @cached_property
+    def _levels(self) -> set[int]:
+        """Those of the tree at which I have held parts."""
+        return {part.level for part in map(merkle.part_named, self._files) if part}
+
+    @disk_errors()
+    def perform(self, job: jobs.Job[object]) -> set[bytes] | list[bytes]:
+        with self._lock:
+            if isinstance(job, jobs.Shelve):
+                self._own, self._spares = job.own, job.spares
+                return self._put(job.blob.digest, job.blob.data, job.needed)
+            self._make_room(0)
+            return set(self._files)
+
+    def serve(self, name: bytes) -> Blob | None:
+        """For another peer. It never waits."""
+        part = merkle.part_named(name)
+        data = self._find(name) if (part.root if part else name) in self._shared else None
+        return None if data is None else Blob.of(data)
+
+    def content(self, name: bytes) -> bytes:
+        """For the task: the very bytes that were checked. Blocks while they are fetched."""
+        if self._building:
+            self._basic.add(name)
+        data = self._find(name)
+        return bytes(self._await(name) if data is None else data)
+
+    def path(self, name: bytes) -> Path:
+        """For the task: a file that has just been checked. `loans_were_sound` tells if it stayed so."""
+        data = self.content(name)
+        with self._lock:
+            self._fresh_loans.add(name)
+            if name in self._write(name, data):
+                raise UserError("one shard of this run's data is over your disk limit: raise --disk-gb")
+            stamp = self._stamp(name)
+            self._spoilt |= self._loans.setdefault(name, stamp) != stamp
+        return self._folder / name.hex()
+
+    def loans_were_sound(self) -> bool:
+        """Whether every file that the task has had the path of is unharmed. If not, it must be built anew.
+
+        Those lent since the last call are hashed again. So is one of the others, in turn.
+        """
+        with self._lock:
+            hashed = {*self._fresh_loans, *list(self._loans)[:1]}
+            for name in hashed & self._loans.keys():
+                self._spoilt |= self._load(name) is None
+                self._loans[name] = self._loans.pop(name)
+            sound = not self._spoilt and all(self._stamp(name) == was for name, was in self._loans.items())
+            self._fresh_loans.clear()
+            self._spoilt = False
+            if not sound:
+                self._loans.clear()
+            return sound
+
+    def _stamp(self, name: bytes) -> _Stamp | None:
+        with suppress(OSError):
+            status = (self._folder / name.hex()).stat()
+            return status.st_ino, status.st_size, status.st_mtime_ns
         return None
 
-    def deliver(self, blob: Blob) -> None:
-        with self._changed:
-            self._delivered[blob.digest] = blob
-            self._changed.notify_all()
-
-    def path(self, digest: bytes) -> Path:
-        """A verified file. Blocks while it is fetched."""
-        path = self._folder / digest.hex()
-        if digest in self._verified or self.read(digest):
-            self._verified.add(digest)
-            return path
-        if self._request is None:
-            raise UserError(f"this peer lacks the data shard {digest.hex()[:12]}: let it run until it has it")
-        with self._changed:
-            if digest not in self._awaited:
-                self._awaited.add(digest)
-                self._request(digest)
-            self._changed.wait_for(lambda: digest in self._delivered or digest in self._verified)
-            if digest in self._delivered:
-                self._folder.mkdir(exist_ok=True)
-                write_durably(path, bytes(self._delivered[digest].data))
-                del self._delivered[digest]
-                self._verified.add(digest)
-                self._changed.notify_all()
-        return path
-
-    def stock(self, digests: list[bytes], limit_bytes: int) -> None:
-        """Fetch shards ahead of need, so that the data outlives the founder."""
+    def _bytes_of(self, name: bytes) -> bytes | None:
         with suppress(OSError):
-            # What is here counts first, or each restart would fetch another limit's worth.
-            for digest in sorted(digests, key=lambda digest: not (self._folder / digest.hex()).exists()):
-                limit_bytes -= self.path(digest).stat().st_size
-                if limit_bytes <= 0:
-                    return
+            return (self._folder / name.hex()).read_bytes()
+        return None
+
+    def _load(self, name: bytes) -> bytes | None:
+        data = self._bytes_of(name)
+        return data if data is not None and is_right(name, data) else None
+
+    def _find(self, name: bytes) -> Buffer | None:
+        part = merkle.part_named(name)
+        with self._lock:
+            if name in self._recent:
+                return self._recent[name]
+            wholes = (
+                [part.within(level) for level in self._levels if level] if part and not part.level else []
+            )
+            wholes = [whole for whole in wholes if whole.name in self._files]
+        data = self._load(name)
+        self._note_use(name, sound=data is not None)
+        for whole in wholes:
+            if part and data is None:
+                content = self._bytes_of(whole.name) or b""
+                data = merkle.extract(part, whole, content)
+                self._note_use(whole.name, sound=data is not None or merkle.is_part(whole, content))
+        return data
+
+    def _note_use(self, name: bytes, *, sound: bool) -> None:
+        """A damaged file stays until a good one replaces it, since it may be all that is left of the data."""
+        with self._lock:
+            if name in self._files:
+                self._files.move_to_end(name)
+                if not sound and self._request:
+                    self._request(name)
+
+    def _await(self, name: bytes) -> Buffer:
+        if self._request is None:
+            raise UserError(f"this peer lacks the data {name.hex()[:20]}: let it run until it has fetched it")
+        with self._lock:
+            arrival = self._awaited.setdefault(name, Future())
+        self._request(name)
+        return arrival.result()
+
+    def _put(self, name: bytes, data: Buffer, needed: bool) -> list[bytes]:
+        """Returns the names that are not on the disk after all, which may include this one."""
+        self.fetched_bytes += len(data)
+        if name in self._awaited:
+            self._awaited.pop(name).set_result(data)
+        part = merkle.part_named(name)
+        if part and part.level == 0 and not (needed or name in self._own or name in self._spares):
+            self._recent[name] = data
+            if len(self._recent) > RECENT_BATCHES:
+                self._recent.popitem(last=False)
+            return [name]
+        return self._write(name, data)
+
+    @disk_errors()
+    def _write(self, name: bytes, data: Buffer) -> list[bytes]:
+        """Without fsync, since every read is checked."""
+        size, path = _footprint(len(data)), self._folder / name.hex()
+        if name in self._files and self._load(name) is not None:
+            return []
+        if self._limit is not None and size > self._limit:
+            return [name]
+        self._files.pop(name, None)
+        dropped = self._make_room(size)
+        self._folder.mkdir(parents=True, exist_ok=True)
+        path.unlink(missing_ok=True)  # It may be a link that other peers share.
+        self._files[name] = size
+        path.write_bytes(data)
+        if part := merkle.part_named(name):
+            self._levels.add(part.level)
+        return dropped
+
+    def _make_room(self, size: int) -> list[bytes]:
+        dropped: list[bytes] = []
+        excess = 0 if self._limit is None else sum(self._files.values()) + size - self._limit
+        for name in sorted(self._files, key=self._worth) if excess > 0 else ():
+            # Used shards go several at a time, which spares a large shelf this sorting at each write.
+            if excess <= 0 and (any(self._worth(name)) or len(dropped) > len(self._files) // 16):
+                break
+            if name in self._loans:
+                self._spoilt |= self._load(name) is None
+                del self._loans[name]
+            (self._folder / name.hex()).unlink(missing_ok=True)
+            dropped.append(name)
+            excess -= self._files.pop(name)
+        return dropped
+
+    def _worth(self, name: bytes) -> tuple[bool, ...]:
+        """Used shards go first, and last what the task needs to start, such as the self-test's batch."""
+        part = merkle.part_named(name)
+        basic = name in self._basic or part is None or part.level == 0
+        return name in self._fresh_loans, name in self._basic, basic, name in self._own, name in self._spares

@@ -115,7 +115,7 @@ class Stage:
         efforts, unusual = self.view.state.efforts, self.view.dues.unusual
         for given in inputs:
             peer = given.signer
-            key = column, peer if peer in unusual or peer in efforts else None
+            key = column, peer if peer in unusual or peer in efforts or self.view.state.hands else None
             if key not in self._input_heads:
                 spec = gradients.owed(self.view, peer, column, self.model.state_hash)
                 blank = spec and spec.statement(self.height, column, self.grid.columns, bytes(32))

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from math import inf
 
+from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.net.serving import READS_PER_PEER
@@ -31,6 +32,7 @@ class _Pull:
     exclusive: bool
     bulk: bool
     givers: set[PeerId] | None
+    ranked: bool
     tried: set[PeerId] = field(default_factory=set)
     source: PeerId | None = None
     asked_at: float = 0
@@ -65,16 +67,17 @@ class Fetcher:
         exclusive: bool = False,
         bulk: bool = False,
         givers: set[PeerId] | None = None,
+        ranked: bool = False,
     ) -> None:
         """`delay` lets a blob that is probably on its way arrive. `exclusive` asks only `preferred`.
 
         `bulk` pulls may fill my link, so each is overdue only once there has been time for them all.
-        Whoever answers is added to `givers`.
+        Whoever answers is added to `givers`. `ranked` asks `preferred` in order, the lately silent last.
         """
         sizes = size if isinstance(size, range) else range(size, size + 1)
         if (blob := self._ctx.held(digest)) and blob.size in sizes:
             return then(blob)
-        pull = _Pull(digest, sizes, scope, then, preferred, exclusive, bulk, givers)
+        pull = _Pull(digest, sizes, scope, then, preferred, exclusive, bulk, givers, ranked)
         self._pulls.setdefault(digest, []).append(pull)
         return self._retry(pull, delay)
 
@@ -105,6 +108,10 @@ class Fetcher:
         go_on()
 
     def arrived(self, sender: PeerId, blob: Blob) -> None:
+        # A part of the dataset goes by the name that it begins with, once it has proved that.
+        name = bytes(blob.data[: len(blob.digest)]) if self._pulls else b""
+        if name in self._pulls and (part := merkle.part_named(name)) and merkle.is_part(part, blob.data):
+            blob = Blob(name, blob.data)
         for pull in self._pulls.pop(blob.digest, ()):
             pull.attempt = -1  # Cancels its timer.
             self._bulk_bytes += blob.size * pull.bulk
@@ -158,6 +165,8 @@ class Fetcher:
         """Asking a silent peer costs a timeout, so the responsive get a few sweeps first."""
         ctx = self._ctx
         choices = [peer for peer in pull.preferred if peer in ctx.links and peer not in pull.tried]
+        if pull.ranked and choices:
+            return min(choices, key=lambda peer: ctx.strikes["fetch", peer])
         picky = not pull.exclusive and pull.sweeps % PICKY_SWEEPS != PICKY_SWEEPS - 1
         if picky:
             choices = [peer for peer in choices if self._is_responsive(peer) or self._is_untried(peer)]

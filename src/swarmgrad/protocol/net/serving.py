@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Urgency
@@ -24,6 +25,7 @@ class Server:
         self._ctx = ctx
         self._served: Counter[tuple[PeerId, bytes]] = Counter()
         self._reading: Counter[PeerId] = Counter()
+        self._shards = frozenset(ctx.view.run.task.shards)
         self._since = 0.0
         self._spent: Counter[PeerId] = Counter()
         self._urgent: Counter[PeerId] = Counter()
@@ -72,12 +74,16 @@ class Server:
         return allowed
 
     def want(self, sender: PeerId, digest: bytes) -> None:
-        ctx = self._ctx
+        ctx, part = self._ctx, merkle.part_named(digest)
+        # A voter with a small disk drops data and wants it again, and a gradient waits for a single batch.
+        repeatable = (part is not None or digest in self._shards) and self._is_rationed(sender)
+        awaited = repeatable and part is not None and part.level == 0
 
         def answer(blob: Blob | None, *, fresh: bool) -> None:
-            if blob and self._has_ration(sender) and self.allow(sender, digest):
+            if blob and self._has_ration(sender) and (repeatable or self.allow(sender, digest)):
                 self._spent[sender] += blob.size
-                ctx.send([sender], Give(), blob, self.lane(sender) if fresh else "background")
+                lane: Urgency = self.lane(sender) if fresh else "background"
+                ctx.send([sender], Give(), blob, "step" if awaited else lane)
             else:
                 ctx.send([sender], Lack(digest))
 
@@ -88,7 +94,7 @@ class Server:
         if (blob := ctx.held(digest)) or self._reading[sender] >= READS_PER_PEER:
             answer(blob, fresh=self._is_neighbour(sender) and digest not in ctx.unhurried)
         elif not self._has_ration(sender) or (
-            self._served[sender, digest] >= REPEATS and not self.allow(sender, digest)
+            not repeatable and self._served[sender, digest] >= REPEATS and not self.allow(sender, digest)
         ):
             answer(None, fresh=False)
         else:

@@ -7,7 +7,7 @@ Odd and even steps form two lanes. What a step leaves unused is due again two st
 slice of a batch that the step between them draws. With one lane, a leader would know that batch as it chose.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import cached_property
 
 from msgspec import Struct
@@ -62,10 +62,16 @@ class Lane(Struct, frozen=True):
 
 
 class Dues:
-    """What one step asks of each member. `draw` decides its new batches."""
+    """What one step asks of each member. `draw` decides its new batches.
 
-    def __init__(self, lane: Lane, step: int, draw: bytes, grid: Grid) -> None:
+    In a run with a dataset, `number` gives each member's draw an ending that names its batch.
+    """
+
+    def __init__(
+        self, lane: Lane, step: int, draw: bytes, grid: Grid, number: Callable[[PeerId], bytes] | None = None
+    ) -> None:
         self._step, self._grid, self._usual = step, grid, Batch(step, draw, ())
+        self._number, self.members = number, grid.place.keys()
         # Slices cut for another number of columns fit no tile.
         self._lane = lane if lane.columns == grid.columns else Lane()
         self.unusual = self._lane.kept.keys() | self._lane.debts.keys()
@@ -74,8 +80,8 @@ class Dues:
     def batch(self, peer: PeerId) -> Batch:
         if kept := self._lane.kept.get(peer):
             return kept
-        debts = self._lane.debts.get(peer)
-        return Batch(self._step, self._usual.draw, tuple(debts)) if debts else self._usual
+        debts, ending = self._lane.debts.get(peer, ()), self._number(peer) if self._number else b""
+        return Batch(self._step, self._usual.draw + ending, tuple(debts)) if debts or ending else self._usual
 
     def debts(self, peer: PeerId) -> dict[int, Source]:
         """By column, those that this step accepts."""

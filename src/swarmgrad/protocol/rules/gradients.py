@@ -6,7 +6,7 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Input, read_as
+from swarmgrad.protocol.types.statements import DRAW_BYTES, Input, read_as
 
 
 @dataclass(frozen=True)
@@ -20,12 +20,13 @@ class GradientSpec:
     effort: int
     """How many eighths of the batch it covers."""
     draw: bytes
-    """The start of the beacon that drew its batch."""
+    """The start of the beacon that drew its batch, and then the batch's number if there is a dataset."""
 
     @property
     def batch_seed(self) -> bytes:
         """Draws the batch, and whatever else is random in the task."""
-        return derive("batch", self.draw, self.peer)
+        seed, number = derive("batch", self.draw, self.peer), self.draw[DRAW_BYTES:]
+        return seed[: len(seed) - len(number)] + number
 
     @property
     def rounding_key(self) -> bytes:

@@ -6,7 +6,7 @@ from math import sqrt
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import admission, cases, clock, efforts, membership
+from swarmgrad.protocol.rules import admission, batches, cases, clock, efforts, membership
 from swarmgrad.protocol.rules.debts import Lane
 from swarmgrad.protocol.rules.grid import Layout
 from swarmgrad.protocol.rules.state import News, State
@@ -72,6 +72,7 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
         layout=Layout((), (), 1, 0, 0),
     )
     state.layout = membership.first_layout(rules, state)
+    batches.deal(run, state)
     return View(run, Domain(run_id), verifier, state)
 
 
@@ -186,6 +187,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     state.step, state.redraws, state.vetoes = state.step + 1, 0, 0
     settled = view.dues.settle(work, block.state_hash, {peer: view.effort(peer) for peer in grid.place})
     state.lanes, state.draw = (state.lanes[1], settled), state.beacon[:DRAW_BYTES]
+    batches.strike_off(state, view.dues)
     membership.note_deliveries(view, state, work)
     return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
 
@@ -236,6 +238,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     hasty = block.redraw or block.handover or (view.handing_over and not block.work)
     news += cases.summon(view, state, redraw=hasty, idle=not (block.work or hasty or veto))
     news += membership.reseat(view, state, block)
+    batches.deal(view.run, state)
     after = View(view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.proven)
     view.successors[tip] = after
     return after

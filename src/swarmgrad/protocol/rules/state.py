@@ -141,6 +141,13 @@ class State(Struct, kw_only=True):
     lanes: tuple[Lane, Lane] = Lane(), Lane()
     """What is still owed to the next step, and to the one after it."""
 
+    hands: dict[PeerId, bytes] = {}
+    """The numbers of the dataset's batches that each member has been dealt and has not used."""
+    dealt: int = 0
+    """How many shards have been dealt, over all epochs."""
+    returned: bytes = b""
+    """The hands of departed members, until they are dealt again."""
+
     layout: Layout
     layout_since: int = 0
     roster: Roster | None = None

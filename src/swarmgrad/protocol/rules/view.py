@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cache, cached_property, partial
 from itertools import islice
 from math import sqrt
 
@@ -11,7 +11,7 @@ from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.protocol.rules import roll
+from swarmgrad.protocol.rules import batches, roll
 from swarmgrad.protocol.rules.debts import Dues
 from swarmgrad.protocol.rules.grid import Grid, Layout, grid_of, majority, quorum, tolerated
 from swarmgrad.protocol.rules.state import News, State
@@ -168,7 +168,8 @@ class View:
 
     @cached_property
     def dues(self) -> Dues:
-        return Dues(self.state.lanes[0], self.state.step + 1, self.state.draw, self.grid)
+        number = cache(partial(batches.drawn, self.run, self.state)) if self.run.task.dataset else None
+        return Dues(self.state.lanes[0], self.state.step + 1, self.state.draw, self.grid, number)
 
     @cached_property
     def later_dues(self) -> Dues:

@@ -32,6 +32,8 @@ class Circumstances:
     """A second gradient would no longer hide behind the step's messages."""
     gradient_fills_step: bool
     """Its gradient is nearly all of a step."""
+    fetches_batches: bool = False
+    """It does not hold all the data, so whoever it asks for a batch learns its target."""
     failed_rounds: int = 0
     judging: bool = False
     """A trial has taken the time that it had for an audit."""
@@ -45,6 +47,8 @@ class AuditPlan:
     """A block may carry its note of a passed audit."""
     replaces_gradient: bool
     """It audits instead of contributing."""
+    starts_early: bool
+    """It recomputes before its target has sent anything."""
     one_gradient_fits: bool
     """The step has time for only one gradient of its own or of another's."""
     may_overrun: bool
@@ -75,7 +79,9 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     may_overrun = not keeps_to_one or me.failed_rounds > (1 if slow else 0)
     short_step = one_gradient_fits and view.redoing
     idle = me.machine_load < BUSY_SHARE and not (slow or me.gradient_outlasts_exchange)
-    replaces_gradient = keeps_to_one and counted_on and len(voters) > 3
+    # A hostile holder could tell its allies which of them are audited. So some audits must begin unannounced.
+    starts_early = not me.fetches_batches or (counted_on and me.lot >= COVERT_SHARE)
+    replaces_gradient = keeps_to_one and counted_on and starts_early and len(voters) > 3
 
     # Whether it audits.
     duty_is_safe = len(view.on_duty) >= SAFE_DUTY
@@ -98,6 +104,7 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
         audits=(counted_on or volunteers or reinforces) and not busy_judging,
         drawn=is_drawn(me.failed_rounds),
         replaces_gradient=replaces_gradient,
+        starts_early=starts_early,
         one_gradient_fits=one_gradient_fits,
         may_overrun=may_overrun,
         may_retarget=may_overrun and bool(me.failed_rounds or not short_step),

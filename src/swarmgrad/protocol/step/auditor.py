@@ -43,7 +43,12 @@ class Auditor:
         self.judging = False
         """A trial has taken the time that I had for an audit."""
         self._me = Circumstances(
-            ctx.me, ticket_lot(self._ticket), ctx.busy, contributor.compute_bound, contributor.dominant
+            ctx.me,
+            ticket_lot(self._ticket),
+            ctx.busy,
+            contributor.compute_bound,
+            contributor.dominant,
+            fetches_batches=ctx.data_share < 1,
         )
         self._plan = audit_plan(view, self._me)
 
@@ -98,7 +103,7 @@ class Auditor:
             self._begin(target, wide=wide, eager=False)
             target = self._choose(peers - unlikely)
         if target is not None:
-            self._begin(target, wide=wide)
+            self._begin(target, wide=wide, eager=self.plan.starts_early)
 
     def _choose(self, peers: set[PeerId]) -> PeerId | None:
         stage, me = self._stage, self._stage.ctx.me

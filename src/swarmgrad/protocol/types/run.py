@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.crypto.merkle import ROOT_BYTES, Part
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
 
@@ -15,6 +16,10 @@ FULL_EFFORT = 8
 """A contribution covers `effort` eighths of a batch."""
 MAX_LOCAL_STEPS = 8
 HOSTILE_PERCENT = 15
+MAX_SOURCES = 16
+MAX_SHARD_BYTES = 4_000_000
+BATCH_NUMBER_BYTES = 6
+"""The end of a gradient's seed says which batch of the dataset it reads."""
 
 PeerId = NewType("PeerId", int)
 """A member's place in the ledger's list of members. Never reused."""
@@ -39,6 +44,27 @@ class Member(Struct, frozen=True, array_like=True):
     """`host:port`, or empty for a peer that cannot be dialled."""
 
 
+class Dataset(Struct, frozen=True, forbid_unknown_fields=True):
+    """Data that peers stream. Its batches are the leaves of a Merkle tree, and its shards are subtrees."""
+
+    root: Annotated[bytes, Meta(min_length=ROOT_BYTES, max_length=ROOT_BYTES)]
+    batches: Annotated[int, Meta(ge=1, lt=1 << 32)]
+    batch_bytes: Annotated[int, Meta(ge=1, le=1 << 22)]
+    shard_level: Annotated[int, Meta(ge=0, le=22)]
+    """A shard holds 2 to the power of this many batches."""
+
+    @property
+    def shards(self) -> int:
+        return ((self.batches - 1) >> self.shard_level) + 1
+
+    def shard(self, number: int) -> Part:
+        return Part(self.root, self.shard_level, number)
+
+    def batch(self, seed: bytes) -> Part:
+        """The batch that a gradient's seed names. Any seed names one."""
+        return Part(self.root, 0, int.from_bytes(seed[-BATCH_NUMBER_BYTES:]) % self.batches)
+
+
 class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """Enough to build the same task on any machine."""
 
@@ -57,6 +83,18 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """How many of the last `shards` hold the model's fixed tensors."""
     portable_initial: bool = False
     """Whether every machine can compute the initial parameters, so that nobody stores them."""
+    dataset: Dataset | None = None
+    data_bytes: Annotated[int, Meta(ge=0)] = 0
+    """The disk that all the shards take, those of the dataset included. Zero if that is not known."""
+
+    @property
+    def disk_bytes(self) -> int:
+        return self.data_bytes or len(self.shards) * MAX_SHARD_BYTES
+
+    @property
+    def shard_names(self) -> list[bytes]:
+        streamed = map(self.dataset.shard, range(self.dataset.shards)) if self.dataset else ()
+        return [*self.shards, *(part.name for part in streamed)]
 
     @property
     def data_shards(self) -> tuple[bytes, ...]:
@@ -103,6 +141,10 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     checkpoint_steps: Positive = 32
     mesh_peers: Positive = 100
     """Up to this size every pair of peers is linked. Larger swarms relay along rows and columns."""
+    shuffle_batches: Annotated[int, Meta(ge=1, le=1 << 14)] = 1024
+    """Each batch is drawn from so many of its member's. More take more disk, and are harder to foresee."""
+    sources: Annotated[tuple[PeerId, ...], Meta(min_length=1, max_length=MAX_SOURCES)] = (PeerId(0),)
+    """The founders that hold all the data, and never drop any."""
 
 
 class Origin(Struct, frozen=True, forbid_unknown_fields=True):

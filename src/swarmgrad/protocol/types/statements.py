@@ -27,14 +27,14 @@ from swarmgrad.protocol.types.blocks import (
     encode,
     parse,
 )
-from swarmgrad.protocol.types.run import FULL_EFFORT, Address, PeerId
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, Address, PeerId
 
 Columns = Annotated[int, Meta(ge=1, le=MAX_COLUMNS)]
 Eighths = Annotated[int, Meta(ge=1, le=FULL_EFFORT)]
 FINGERPRINT_BYTES = 16
 Fingerprint = Annotated[bytes, Meta(min_length=FINGERPRINT_BYTES, max_length=FINGERPRINT_BYTES)]
 DRAW_BYTES = 16
-Draw = Annotated[bytes, Meta(min_length=DRAW_BYTES, max_length=DRAW_BYTES)]
+Draw = Annotated[bytes, Meta(min_length=DRAW_BYTES, max_length=DRAW_BYTES + BATCH_NUMBER_BYTES)]
 TileList = Annotated[tuple[tuple[Count, Fingerprint], ...], Meta(max_length=1 << 14)]
 """Rows with the start of their signed tile's digest. Full digests bind the result, in `Recipe`."""
 
@@ -94,7 +94,7 @@ class Input(Statement, frozen=True):
     effort: Eighths
     state_hash: Digest
     draw: Draw
-    """The start of the beacon that drew its batch."""
+    """The start of the beacon that drew its batch, and then the batch's number if there is a dataset."""
     digest: Digest
 
     @property

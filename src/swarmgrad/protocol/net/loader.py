@@ -1,0 +1,231 @@
+"""Getting training data before the model needs it: my own shards, others' batches and spare copies."""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from swarmgrad.crypto import merkle
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.effects import Obtained, Perform
+from swarmgrad.protocol.jobs import CHUNK_BYTES, ListData, Shelve
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.rules import batches, cases, gradients, holders
+from swarmgrad.protocol.rules.gradients import GradientSpec
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Charge
+
+DIAL_SECONDS = 1.0
+"""Data that my links have not brought by then is worth dialling its other holders for."""
+REPORT_SECONDS = 5.0
+STOCK_PULLS, STOCK_SECONDS = 3, 120.0
+"""How many shards I fetch ahead at once, and how long one may keep the others waiting."""
+
+
+@dataclass(eq=False)
+class _Order:
+    scope: Scope
+    holders: list[PeerId]
+    requests: list[Perform] = field(default_factory=list)
+    """Jobs that are held back until it is here."""
+    needed: bool = False
+    """The task is blocked on it, or my copy has gone bad."""
+    late: bool = False
+
+    @property
+    def awaited(self) -> bool:
+        return self.needed or any(request.wanted() for request in self.requests)
+
+
+class Loader:
+    def __init__(self, ctx: Context, fetcher: Fetcher, relink: Callable[[], None]) -> None:
+        """`relink` is called when `links` may have changed."""
+        self._ctx, self._fetcher, self._relink = ctx, fetcher, relink
+        self._task = task = ctx.view.run.task
+        self._places = {digest: place for place, digest in enumerate(task.shards)}
+        self._shards = len(task.shards) + (task.dataset.shards if task.dataset else 0)
+        self._room = ctx.data_share
+        self._held: set[bytes] | None = None
+        self._unlisted: list[Perform] = []
+        """Jobs that came before I knew what I hold."""
+        self._orders: dict[bytes, _Order] = {}
+        self._own: dict[int, bytes] = {}
+        """The shards of my hand, by number, as far as I keep them."""
+        self._seen: set[int] = set()
+        """All the shards of my hand, when I last looked."""
+        self._ring: holders.Ring | None = None
+        self._spares: frozenset[bytes] = frozenset()
+        """The shards that I keep for others."""
+        self._queue: deque[bytes] = deque()
+        """The shards to fetch ahead: my own, and behind those the spare copies."""
+        self._stocking: set[bytes] = set()
+        """Those that have left the queue and not yet come."""
+
+    def start(self) -> None:
+        def listed(names: set[bytes]) -> None:
+            self._held = names
+            while self._unlisted:
+                self.submit(self._unlisted.pop(0))
+            self.review()
+            self._relink()
+
+        if self._shards:
+            self._ctx.forever.run(ListData(), listed)
+
+    def links(self) -> set[PeerId]:
+        """A peer that streams keeps its links to the sources, since a dial would delay each audit."""
+        late = {peer for order in self._orders.values() if order.late for peer in order.holders}
+        return late.union(self._ctx.view.run.rules.sources if self._orders or self._room < 1 else ())
+
+    def submit(self, request: Perform) -> None:
+        """Pass a job on to the host, but a gradient only once its batch is here, lest it block the model."""
+        spec, dataset = getattr(request.job, "spec", None), self._task.dataset
+        if dataset is None or not isinstance(spec, GradientSpec):
+            self._ctx.effects.append(request)
+        elif self._held is None:
+            self._unlisted.append(request)
+        elif self._file_of(name := dataset.batch(spec.batch_seed).name) in self._held:
+            self._ctx.effects.append(request)
+        else:
+            self._order(name, owner=spec.peer).requests.append(request)
+
+    def need(self, name: bytes) -> None:
+        """The host has found this missing or damaged."""
+        if self._held is not None:
+            self._held.discard(file := self._file_of(name))
+            self._queue.appendleft(file)
+        self._order(name).needed = True
+
+    def keep_evidence(self) -> None:
+        """Call after each block. `swarmgrad verify` needs the batch behind a ban, long after it was used."""
+        view, dataset = self._ctx.view, self._task.dataset
+        for case in cases.behind_bans(view.news):
+            if dataset and self._room < 1 and case.charge is Charge.GRADIENT:
+                spec = gradients.signed(view, cases.accusation_of(case).statement)
+                self._order(dataset.batch(spec.batch_seed).name).needed = True
+
+    def review(self) -> None:
+        """Call after each commit."""
+        if self._held is None:
+            return
+        self._plan_own()
+        self._plan_spares()
+        for name, order in list(self._orders.items()):
+            if not (order.awaited or (name in self._stocking and self._is_wanted(name))):
+                self._cancel(name)
+                self._stocking.discard(name)
+        self._stock()
+
+    @property
+    def _keepers_hold(self) -> bool:
+        """Whether a keeper's share fits on a disk like mine. If not, copies cannot replace the sources."""
+        return self._ring is not None and 2 * self._ring.share <= self._room
+
+    def _plan_own(self) -> None:
+        """Only as many as fit: beyond those, single batches are cheaper than the same shards over again."""
+        if (dataset := self._task.dataset) is None:
+            return
+        numbers = batches.shards_of(dataset, self._ctx.view.state.hands.get(self._ctx.me, b""))
+        before = self._own
+        self._own = {number: before[number] for number in numbers if number in before}
+        room = self._shards if self._room == 1 else int(self._room * self._shards) - len(self._task.shards)
+        new = [number for number in numbers if number not in self._seen][: max(0, room - len(self._own))]
+        self._seen = set(numbers)
+        self._own |= {number: dataset.shard(number).name for number in new}
+        self._queue.extendleft(self._own[number] for number in reversed(new))
+
+    def _is_wanted(self, name: bytes) -> bool:
+        return name in self._spares or name in self._own.values()
+
+    def _plan_spares(self) -> None:
+        """Spare copies let the data outlive its sources."""
+        ctx, first = self._ctx, self._ring is None
+        if not first and self._room == 1:
+            return
+        before, self._ring = self._ring, holders.ring(ctx.view)
+        if self._ring is not before:
+            kept = self._ring.kept_by(ctx.me, self._shards) if self._keepers_hold else []
+            numbers = (
+                range(self._shards) if self._room == 1 else kept[: int(self._room * self._shards * 0.75)]
+            )
+            kept_before, self._spares = self._spares, frozenset(map(self._name_of, numbers))
+            self._queue += ctx.random.sample(
+                sorted(self._spares - kept_before), len(self._spares - kept_before)
+            )
+
+    def _stock(self) -> None:
+        def give_way(name: bytes) -> None:
+            self._stocking.discard(name)
+            self._queue.append(name)
+            self._stock()
+
+        while self._queue and len(self._stocking) < STOCK_PULLS:
+            if (name := self._queue.popleft()) not in (self._held or ()) and self._is_wanted(name):
+                self._stocking.add(name)
+                self._order(name, bulk=True).scope.after(STOCK_SECONDS, partial(give_way, name))
+
+    def _order(self, name: bytes, *, owner: PeerId | None = None, bulk: bool = False) -> _Order:
+        if name in self._orders:
+            return self._orders[name]
+        ctx, dataset, part = self._ctx, self._task.dataset, merkle.part_named(name)
+        order = self._orders[name] = _Order(ctx.forever.child(), self._holders(name, owner))
+        most = merkle.MAX_OVERHEAD + (dataset.batch_bytes << part.level) if dataset and part else CHUNK_BYTES
+
+        def dial() -> None:
+            order.late = True
+            self._relink()
+
+        def report() -> None:
+            if order.awaited:
+                ctx.note("awaiting_data", holders=order.holders, online=len(ctx.links & set(order.holders)))
+            order.scope.after(6 * REPORT_SECONDS, report)
+
+        order.scope.after(DIAL_SECONDS, dial)
+        order.scope.after(REPORT_SECONDS, report)
+        if not ctx.links.issuperset(ctx.view.run.rules.sources):
+            order.scope.after(0, self._relink)
+        arrived = partial(self._arrived, order)
+        self._fetcher.get(name, range(most + 1), order.scope, arrived, order.holders, bulk=bulk, ranked=True)
+        return order
+
+    def _holders(self, name: bytes, owner: PeerId | None) -> list[PeerId]:
+        """In the order of asking. Those who probably have a copy go first, to spare the sources."""
+        ctx, number = self._ctx, self._number_of(name)
+        sources = ctx.random.sample(ctx.view.run.rules.sources, len(ctx.view.run.rules.sources))
+        keepers = holders.ring(ctx.view).keepers(number, self._shards) if number is not None else []
+        likely = ctx.some_links(2) if self._room == 1 else keepers if self._keepers_hold else []
+        ranked = dict.fromkeys([*likely, *sources, *([] if owner is None else [owner]), *keepers])
+        return [peer for peer in ranked if peer != ctx.me]
+
+    def _arrived(self, order: _Order, blob: Blob) -> None:
+        ctx, name = self._ctx, blob.digest
+
+        def shelved(dropped: list[bytes]) -> None:
+            if self._held is not None:
+                self._held.add(name)
+                self._held.difference_update(dropped)
+            ctx.effects += order.requests
+            if order.needed:
+                ctx.effects.append(Obtained(blob))
+            self._stocking.discard(name)
+            self._stock()
+
+        self._cancel(name)
+        ctx.forever.run(Shelve(blob, order.needed, frozenset(self._own.values()), self._spares), shelved)
+
+    def _cancel(self, name: bytes) -> None:
+        self._orders.pop(name).scope.close()
+
+    def _file_of(self, name: bytes) -> bytes:
+        part, dataset = merkle.part_named(name), self._task.dataset
+        return part.within(dataset.shard_level).name if part and dataset else name
+
+    def _number_of(self, name: bytes) -> int | None:
+        """A place among all shards: the task's files, and then those of its dataset."""
+        part = merkle.part_named(self._file_of(name))
+        return len(self._task.shards) + part.number if part else self._places.get(name)
+
+    def _name_of(self, number: int) -> bytes:
+        files, dataset = self._task.shards, self._task.dataset
+        return dataset.shard(number - len(files)).name if dataset and number >= len(files) else files[number]

@@ -1,0 +1,70 @@
+"""Turning passages into a model's tokens on all processors, with bounded memory."""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+
+import numpy as np
+
+from swarmgrad.errors import UserError
+from swarmgrad.tasks.corpus import TokenType
+from swarmgrad.tasks.documents import Passage, check_tokens
+
+GROUP_CHARACTERS = 1 << 20
+GROUPS_AT_ONCE = 3
+"""The tokenizer spreads one group over the processors. Others keep them busy while Python reads and packs."""
+
+
+@dataclass(frozen=True)
+class Encoder:
+    encode: Callable[[list[str]], list[list[int]]]
+    """It must be safe from several threads."""
+    spell: Callable[[int], str]
+    start: list[int]
+    end: list[int]
+    """The tokens around a document of text. Tokens that are made already get none."""
+    vocabulary: int
+    token_type: TokenType
+
+    def tokenize(self, passages: Iterable[Passage]) -> Iterator[bytes]:
+        """The bytes of each passage's tokens, in order."""
+        with ThreadPoolExecutor(GROUPS_AT_ONCE) as pool:
+            running: deque[Future[list[bytes]]] = deque()
+            for group in _groups(passages):
+                running.append(pool.submit(self._tokenize_group, group))
+                if len(running) > GROUPS_AT_ONCE:
+                    yield from running.popleft().result()
+            for future in running:
+                yield from future.result()
+
+    def _tokenize_group(self, group: list[tuple[Passage, bool]]) -> list[bytes]:
+        texts = [passage.content for passage, _ in group if isinstance(passage.content, str)]
+        encoded = iter(self.encode(texts) if texts else ())
+        rows = [
+            np.array(self.start * begins + next(encoded) + self.end * ends, np.int64)
+            if isinstance(content, str)
+            else content
+            for (content, ends), begins in group
+        ]
+        tokens = np.concatenate(rows)
+        if len(texts) == len(group) and (last := int(tokens.max(initial=0))) >= self.vocabulary:
+            raise UserError(
+                f"the model has no embedding for the token {self.spell(last)!r}: "
+                "save the model's own tokenizer beside it"
+            )
+        check_tokens(tokens, self.vocabulary)
+        return [row.astype(self.token_type).tobytes() for row in rows]
+
+
+def _groups(passages: Iterable[Passage]) -> Iterator[list[tuple[Passage, bool]]]:
+    """Each passage comes with whether it begins a document."""
+    group, size, begins = [], 0, True
+    for passage in passages:
+        group.append((passage, begins))
+        size, begins = size + len(passage.content), passage.ends_document
+        if size >= GROUP_CHARACTERS:
+            yield group
+            group, size = [], 0
+    if group:
+        yield group

@@ -1,0 +1,110 @@
+import os
+import random
+
+import numpy as np
+import pytest
+
+from swarmgrad.crypto import merkle
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import UserError
+from swarmgrad.node.storage.shelf import Shelf, is_right
+from swarmgrad.protocol.jobs import ListData, Shelve
+from swarmgrad.protocol.types.run import TaskSpec
+from swarmgrad.tasks import BatchData
+from swarmgrad.tasks.shards import write_data
+
+BATCHES = [random.Random(n).randbytes(500) for n in range(100)]
+FILES = [random.Random(-n).randbytes(8000) for n in range(1, 21)]
+DAMAGE = {
+    "flipped": lambda path: path.write_bytes(path.read_bytes()[:99] + b"?!" + path.read_bytes()[101:]),
+    "cut": lambda path: os.truncate(path, 10),
+    "longer": lambda path: path.write_bytes(path.read_bytes() + bytes(32)),
+    "deleted": lambda path: path.unlink(),
+}
+
+
+@pytest.fixture
+def source(tmp_path):
+    (folder := tmp_path / "source").mkdir()
+    shards, dataset = write_data([*FILES, *map(BatchData, BATCHES)], folder)
+    spec = TaskSpec("any", shards=shards, dataset=dataset)
+    return spec, Shelf(folder, shared=spec)
+
+
+def volunteer(source, folder, limit=None):
+    def fetch(name, needed=True, own=()):
+        asked.append(name)
+        shelf.perform(Shelve(Blob(name, source[1].serve(name).data), needed, frozenset(own), frozenset()))
+
+    asked, shelf = [], Shelf(folder, fetch, limit, source[0])
+    return shelf, fetch, asked
+
+
+def test_each_batch_proves_itself_and_no_change_to_it_passes(source):
+    spec, shelf = source
+    for number, batch in enumerate(BATCHES):
+        name = spec.dataset.batch(number.to_bytes(32)).name
+        data = bytes(shelf.serve(name).data)
+        assert is_right(name, data) and merkle.leaf_of(data, 0) == batch
+    for at in range(len(data)):
+        assert not is_right(name, data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :])
+        assert not is_right(name, data[:at])
+    other = spec.dataset.batch(bytes(32)).name
+    assert not is_right(other, other + data[32:])
+
+
+def test_only_the_runs_own_data_is_served(source, tmp_path):
+    spec, shelf = source
+    (stray,), _ = write_data([b"left by an earlier init"], tmp_path / "source")
+    beyond = merkle.Part(spec.dataset.root, 0, len(BATCHES)).name
+    assert shelf.serve(stray) is shelf.serve(beyond) is shelf.serve(beyond[:4] + b"\xff" + beyond[5:]) is None
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+def test_damaged_data_is_never_read_or_served_and_is_fetched_again(source, tmp_path, damage):
+    spec, (shelf, fetch, _) = source[0], volunteer(source, tmp_path / "mine")
+    shard, batch = spec.dataset.shard(0).name, spec.dataset.batch(bytes(32)).name
+    for name in spec.shards[0], shard:
+        fetch(name)
+        DAMAGE[damage](tmp_path / "mine" / name.hex())
+    assert Shelf(tmp_path / "mine", shared=spec).serve(batch) is None
+    assert shelf.content(spec.shards[0]) == FILES[0]
+    assert merkle.leaf_of(shelf.content(batch), 0) == BATCHES[0]
+    assert all(
+        is_right(name, (tmp_path / "mine" / name.hex()).read_bytes()) for name in (spec.shards[0], shard)
+    )
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+@pytest.mark.parametrize("calls_later", [0, 3])
+def test_damage_to_a_file_that_the_task_has_open_is_noticed(source, tmp_path, damage, calls_later):
+    shelf, _, _ = volunteer(source, tmp_path / "mine")
+    paths = [shelf.path(name) for name in source[0].shards]
+    assert all(shelf.loans_were_sound() for _ in range(calls_later))
+    DAMAGE[damage](paths[9])
+    assert not shelf.loans_were_sound()
+    assert np.fromfile(shelf.path(source[0].shards[9]), "u1").tobytes() == FILES[9]
+    assert shelf.loans_were_sound()
+
+
+def test_the_limit_holds_at_every_moment_and_spares_the_shards_in_use(source, tmp_path):
+    spec, folder = source[0], tmp_path / "mine"
+    shelf, fetch, _ = volunteer(source, folder, 30_000)
+    own = [spec.dataset.shard(0).name]
+    for name in spec.shard_names[len(FILES) :]:
+        fetch(name, False, own)
+        assert sum(path.stat().st_blocks * 512 for path in folder.iterdir()) <= 30_000
+    assert own[0] in shelf.perform(ListData())
+    for name, content in 2 * list(zip(spec.shards, FILES, strict=True)):
+        assert shelf.path(name).read_bytes() == content
+        assert shelf.loans_were_sound()
+        assert sum(path.stat().st_size for path in folder.iterdir()) <= 30_000
+    assert len(Shelf(folder, limit=10_000).perform(ListData())) == len(list(folder.iterdir())) == 1
+
+
+def test_a_shard_over_the_limit_is_read_from_memory_or_refused(source, tmp_path):
+    shelf, _, _ = volunteer(source, tmp_path / "mine", 4096)
+    assert shelf.content(source[0].shards[0]) == FILES[0]
+    with pytest.raises(UserError, match="raise --disk-gb"):
+        shelf.path(source[0].shards[0])
+    assert not (tmp_path / "mine").exists()

@@ -1,0 +1,143 @@
+"""Data that no volunteer can hold: the ledger deals it, and peers fetch what they and their audits need."""
+
+import random
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from swarmgrad.crypto import merkle
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.records import simulated_records
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules import gradients
+from swarmgrad.protocol.rules.holders import KEEPERS, Ring
+from swarmgrad.protocol.types.messages import Want
+from swarmgrad.protocol.types.run import Rules
+
+BATCH_BYTES = 2048
+
+
+@pytest.fixture
+def streaming(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
+
+    def start(profiles, batches, steps, room=400_000, **rules):
+        (tmp_path / "data").write_bytes(random.Random(0).randbytes(BATCH_BYTES * (batches + 1)))
+        profiles = [profiles[0], *(replace(profile, data_bytes=room) for profile in profiles[1:])]
+        rules = Rules(**{"shuffle_batches": 16} | rules)
+        data = [tmp_path / "data"]
+        return Simulation(profiles, steps=steps, rules=rules, task="records:make", options={}, data=data)
+
+    return start
+
+
+def reaches(swarm, step, seconds=120, hosts=None):
+    return swarm.run_until(lambda: all(swarm.step_of(host) >= step for host in hosts or swarm.hosts), seconds)
+
+
+def events(swarm, name):
+    return [(number, note.fields) for _, number, note in swarm.notes if note.event == name]
+
+
+def used_batches(swarm):
+    """Each gradient that a step used, once, with its batch."""
+    used = {}
+    for view, work in simulated_records(swarm).works():
+        for peer in view.grid.place:
+            if work.share_of(peer):
+                spec = gradients.due(view, peer, b"")
+                used[peer, spec.draw] = swarm.run.task.dataset.batch(spec.batch_seed).number
+    return list(used.values())
+
+
+def test_no_batch_is_used_twice_in_an_epoch_and_little_more_is_fetched(streaming):
+    profiles = [Profile(dialable=number % 3 == 0) for number in range(12)]
+    swarm = streaming(profiles, 4000, 80, mesh_peers=4)
+    assert reaches(swarm, 80)
+    used = used_batches(swarm)
+    assert len(set(used)) == len(used) > 0.8 * 12 * 80
+    assert sum(host.shelf.fetched_bytes for host in swarm.hosts) < 3 * BATCH_BYTES * len(used)
+    assert not events(swarm, "awaiting_data")
+
+
+def test_epochs_follow_each_other_and_a_departed_members_batches_are_not_lost(streaming):
+    swarm = streaming([Profile() for _ in range(6)], 500, 200, room=300_000, absence_blocks=16)
+    assert reaches(swarm, 10)
+    swarm.feed(swarm.hosts[5], fx.Leave())
+    assert reaches(swarm, 200, hosts=swarm.hosts[:5])
+    counts = Counter(used_batches(swarm))
+    assert len(counts) == 500
+    assert max(counts.values()) <= 3 and np.mean([count == 2 for count in counts.values()]) > 0.7
+
+
+def test_a_liar_that_serves_nothing_is_banned_and_its_batch_is_kept_as_evidence(streaming):
+    liar = Profile(parts=parts_for("sign-flip", first_step=3, settings={}, allies=(7,)))
+    swarm = streaming([*(Profile() for _ in range(7)), liar], 2000, 60)
+    swarm.hosts[7].engine._files = lambda _: None
+    assert swarm.run_until(lambda: events(swarm, "banned"), 60)
+    assert reaches(swarm, 60, hosts=swarm.hosts[:7])
+    assert {fields["peer"] for _, fields in events(swarm, "banned")} == {7}
+    for host in swarm.hosts[1:7]:
+        assert any((part := merkle.part_named(name)) and part.level == 0 for name in host.shelf._files)
+
+
+def test_a_holder_that_forges_data_is_passed_over(streaming):
+    swarm = streaming([Profile() for _ in range(6)], 2000, 30, sources=(0, 1))
+    honest = swarm.hosts[0].engine._files
+
+    def forged(name):
+        data = bytes(honest(name).data)
+        return Blob.of(data[:50] + bytes(100) + data[150:])
+
+    swarm.hosts[1].engine._files = forged
+    assert reaches(swarm, 30)
+    assert not events(swarm, "accused")
+    assert all(host.shelf.serve(name) for host in swarm.hosts[1:] for name in list(host.shelf._files))
+
+
+def test_without_any_holder_the_run_waits_says_so_and_goes_on_when_one_returns(streaming):
+    swarm = streaming([Profile() for _ in range(8)], 4000, 120)
+    assert reaches(swarm, 10)
+    swarm.crash(swarm.hosts[0])
+    assert reaches(swarm, 20, hosts=swarm.hosts[1:]), "what was fetched ahead carries it for a while"
+    assert not reaches(swarm, 120, 60, swarm.hosts[1:])
+    assert any(0 in fields["holders"] for _, fields in events(swarm, "awaiting_data"))
+    swarm.start(swarm.hosts[0])
+    assert reaches(swarm, 120, 600)
+    assert not events(swarm, "banned") and not events(swarm, "suspended")
+
+
+def test_keepers_with_room_let_the_data_outlive_its_source(streaming):
+    swarm = streaming([Profile() for _ in range(13)], 640, 70, room=1_400_000)
+    assert swarm.run.task.data_bytes > 1_400_000
+    assert reaches(swarm, 10)
+    swarm.crash(swarm.hosts[0])
+    assert reaches(swarm, 70, hosts=swarm.hosts[1:])
+
+
+@pytest.mark.parametrize("members", [1, 3, 4, 50])
+def test_a_keeper_keeps_the_shards_that_others_ask_it_for(members):
+    ring = Ring(frozenset(range(members)))
+    kept = Counter((shard, peer) for peer in range(members) for shard in ring.kept_by(peer, 333))
+    assert kept == Counter((shard, peer) for shard in range(333) for peer in ring.keepers(shard, 333))
+    assert len(kept) == 333 * min(members, KEEPERS)
+
+
+def test_some_audits_ask_for_their_batch_only_after_the_target_has_signed(streaming):
+    swarm = streaming([Profile(gradient_seconds=0.01, delay_seconds=0.03) for _ in range(16)], 4000, 20)
+    asked = Counter()
+
+    def watch(host, effect):
+        if isinstance(effect, fx.Send) and isinstance(effect.message, Want):
+            part, height = merkle.part_named(effect.message.digest), host.peer._height
+            if part and part.level == 0 and height and height.stage.step > 3:
+                asked["after" if "gradient" in height.stage.marks else "before"] += 1
+
+    swarm.observers.append(watch)
+    assert reaches(swarm, 20)
+    assert asked["after"] > 20 < asked["before"]
