@@ -13,6 +13,7 @@ from swarmgrad.cli.options import add_folder
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.salvage import last_good_model
 from swarmgrad.node.storage.drafts import atomically
 from swarmgrad.tasks.base import Vector
 from swarmgrad.terminal import say
@@ -35,7 +36,8 @@ def run(arguments: Namespace) -> None:
         as_folder = target.suffix != ".safetensors" and task.exports_folder
         _check_target(target, reader.home, as_folder=as_folder)
         view = reader.view()
-        model = reader.latest_model(view)
+        latest = reader.latest_model(view)
+        model = last_good_model(reader, latest, task)
     state_hash = model.state_hash().hex()
     with atomically(target) as draft:
         if as_folder:
@@ -48,7 +50,9 @@ def run(arguments: Namespace) -> None:
             except SafetensorError as error:
                 raise UserError(f"cannot write {target} ({error}): check the disk's free space") from error
     say(f"Wrote step {model.step}, with state hash {state_hash}, to {arguments.file}")
-    if model.step < view.state.step:
+    if model is not latest:
+        say(f"The run had diverged by step {latest.step}, so this is its last good step.")
+    if latest.step < view.state.step:
         say(f"The ledger has reached step {view.state.step}, but this peer does not hold the later steps.")
 
 

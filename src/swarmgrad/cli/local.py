@@ -12,6 +12,7 @@ from swarmgrad.lab.local.plan import add_options
 from swarmgrad.lab.local.report import Report, build_report, summary, write_report
 from swarmgrad.lab.local.sites import Loopback
 from swarmgrad.lab.local.swarm import open_swarm
+from swarmgrad.node.compute.divergence import blown_up, has_blown_up
 from swarmgrad.node.compute.engine import regenerate
 from swarmgrad.node.compute.history import History
 from swarmgrad.node.home import Home
@@ -57,8 +58,12 @@ def run(options: argparse.Namespace) -> int:
             report = build_report(launcher.trace, chronicle, launcher.joiner_keys(), launcher.startup_seconds)
             report["violations"] += launcher.crashes
             write_report(path, report)
+        if launcher.divergence:
+            raise launcher.divergence
         sample = _inspect_model(swarm.home(witness), report)
         write_report(path, report)
+        if (last := report["last_loss"]) is not None and has_blown_up(swarm.run, last):
+            raise blown_up(swarm.run, report["steps"], last)
     print(f"{summary(report)}\nreport: {path}")
     if sample:
         print(f"\nThe model writes:\n\n{sample}")

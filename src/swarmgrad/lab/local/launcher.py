@@ -4,7 +4,7 @@ import signal
 import time
 from contextlib import closing, suppress
 
-from swarmgrad.errors import Invalid, UserError
+from swarmgrad.errors import Diverged, Invalid, UserError
 from swarmgrad.lab.local.chronicle import Chronicle, read_chronicle
 from swarmgrad.lab.local.crew import Crew
 from swarmgrad.lab.local.faults import Faults
@@ -36,6 +36,7 @@ class Launcher:
         self.startup_seconds = 0.0
         """From the first process's start until all were ready."""
         self.crashes: list[str] = []
+        self.divergence: Diverged | None = None
         self._crew = Crew(
             PRELOAD.get(swarm.plan.task, []) + ["swarmgrad.lab.attacks"] * bool(swarm.attackers)
         )
@@ -58,7 +59,7 @@ class Launcher:
         try:
             with closing(self._progress), closing(self._crew):
                 self._start(start_at)
-                while not self._is_over():
+                while not (self.divergence or self._is_over()):
                     if time.time() - self._launched > timeout_seconds:
                         raise Invalid(f"the time was up at step {self.trace.last_step}")
                     self._poll()
@@ -123,6 +124,8 @@ class Launcher:
             if (pause := (name, self.trace.last_step)) not in self._announced:
                 self._announced.add(pause)
                 self._progress.say(f"peer {number} has paused: {event['reason']}")
+        elif name == "failed" and event.get("type") == Diverged.__name__:
+            self.divergence = self.divergence or Diverged(event["reason"])
         elif name in ("unpaused", "started"):
             self._pauses.pop(number, None)
 
@@ -133,6 +136,9 @@ class Launcher:
                 self._faults.killed.remove(number)
                 self._last_exit = f"the scenario killed peer {number}"
                 continue
+            self._read()
+            if self.divergence:
+                return
             if ended.code > 0:
                 reason = output.read_text(errors="replace").strip().rpartition("\n")[2]
                 self._last_exit = f"peer {number} failed: {reason} (see {output})"

@@ -2,8 +2,9 @@
 
 import time
 from collections.abc import Callable
-from math import inf
+from math import inf, nan
 
+from swarmgrad.node.compute.divergence import Watch, is_finite
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.workers import Workers
 from swarmgrad.protocol.effects import Perform
@@ -25,6 +26,7 @@ class Evaluator:
         """`report` gets `step` and `loss` by name, on the event loop."""
         self._engine, self._workers, self._report = engine, workers, report
         self._due_at = 0.0
+        self._watch = Watch(engine.run)
 
     def request(self, *, always: bool) -> None:
         if always or time.monotonic() >= self._due_at:
@@ -32,9 +34,11 @@ class Evaluator:
             self._workers.submit(Perform(Evaluate(), self._measured, lambda: True))
 
     def measure(self) -> StepLoss | None:
-        """Runs on the model's thread."""
+        """Runs on the model's thread. Raises `Diverged` once the run has."""
         start, result = time.monotonic(), self._engine.loss()
         self._due_at = start + max(MIN_INTERVAL_SECONDS, (time.monotonic() - start) / TIME_SHARE)
+        if result and (model := self._engine.model):
+            self._watch.check(result[0], result[1] if is_finite(model.parameters) else nan)
         return result
 
     def _measured(self, result: StepLoss | None) -> None:

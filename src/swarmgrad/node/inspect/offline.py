@@ -45,13 +45,16 @@ class Reader:
         model = history.model_at(max(state.hashed_step, self.run.start), exactly=False)
         if model is None:
             raise UserError(f"{self.home.path} holds no model yet: let the peer run until it has caught up")
-        published = self.run.calibration.initial_digest
-        if model.step > self.run.start:
-            published = history.block(history.height_of(model.step) + 1).state_hash
-        require(model.state_hash() == published, f"step {model.step} does not have its published state hash")
+        self.check_published(model)
         if model.step == state.step - 1 and (work := history.block(history.height_of(state.step)).work):
             history.advance(model, work)
         return model
+
+    def check_published(self, model: Model) -> None:
+        published = self.run.calibration.initial_digest
+        if model.step > self.run.start:
+            published = self.history.block(self.history.height_of(model.step) + 1).state_hash
+        require(model.state_hash() == published, f"step {model.step} does not have its published state hash")
 
     def close(self) -> None:
         self.store.close()

@@ -72,6 +72,8 @@ def found(
     spec = with_table(spec, task, shards)
     twin = None if spec.name == "synthetic" else Twin(spec, shards)
     calibration = calibrate(task, charter.seed, initial=initial, twin=twin)
+    if not inherited:  # Members found a successor each by themselves, and their losses may round differently.
+        calibration = replace(calibration, initial_loss=float(f"{task.loss(initial):.3g}"))
     # Members found a successor each by themselves, and need not hold all the data.
     if files := {shards / name.hex() for name in (() if inherited else spec.shard_names)}:
         # Until others have fetched them these are the only copies, and the run can never take other ones.

@@ -1,5 +1,6 @@
 """The run file: everything that is fixed when a run is founded. Its digest is the run's id."""
 
+import math
 from collections.abc import Collection
 from typing import Annotated, Any, Literal, NewType, TypeVar
 
@@ -78,7 +79,7 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     local_rate: float = 0.0
     """Their learning rate. Founding copies it from the run's optimizer."""
     tensors: tuple[TensorSpec, ...] = ()
-    """Every tensor of the model. Founding fills in this field and the next two."""
+    """Every tensor of the model, as the founder found it."""
     fixed_shards: Annotated[int, Meta(ge=0)] = 0
     """How many of the last `shards` hold the model's fixed tensors."""
     portable_initial: bool = False
@@ -116,6 +117,8 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     """How far each block of an input may be from a juror's own, relative to its length. 0 if exact."""
     references: tuple[bytes, ...] = ()
     """Samples of one batch's gradient at two points, against which a newcomer tests its machine."""
+    initial_loss: float = math.inf
+    """On held-out data. A run whose loss ends far above it has diverged."""
 
     @property
     def exact(self) -> bool:

@@ -1,0 +1,57 @@
+"""Tells a model that has diverged from one that is merely learning badly."""
+
+import math
+
+import numpy as np
+
+from swarmgrad.errors import Diverged
+from swarmgrad.protocol.types.run import Run
+from swarmgrad.tasks.base import Vector
+
+BLOW_UP = 10
+"""A held-out loss this many times the first one is no longer noise."""
+SMALL_LOSS = 0.1
+"""A first loss nearer to zero counts as this large, so that jitter around a perfect start is no blow-up."""
+PATIENCE_STEPS = 32
+"""How long a loss may stay blown up before the run stops. Training often recovers from a spike."""
+
+
+def is_finite(vector: Vector) -> bool:
+    """Without a second array of the model's size."""
+    return bool(np.isfinite([vector.min(), vector.max()]).all())
+
+
+def has_blown_up(run: Run, loss: float) -> bool:
+    first = run.calibration.initial_loss
+    return not (math.isfinite(loss) and loss <= first + (BLOW_UP - 1) * max(abs(first), SMALL_LOSS))
+
+
+def diverged(sign: str) -> Diverged:
+    return Diverged(
+        f"the run has diverged: {sign}. `swarmgrad export` writes its last good step, "
+        "and a new run needs a lower learning_rate"
+    )
+
+
+def blown_up(run: Run, step: int, loss: float) -> Diverged:
+    return diverged(
+        f"its held-out loss went from {run.calibration.initial_loss:.3g} to {loss:.3g} by step {step}"
+    )
+
+
+class Watch:
+    """Follows one peer's measurements of the held-out loss."""
+
+    def __init__(self, run: Run) -> None:
+        self._run = run
+        self._since: int | None = None
+
+    def check(self, step: int, loss: float) -> None:
+        """Raise `Diverged` if the loss has stayed blown up, or the run ends that way."""
+        if not has_blown_up(self._run, loss):
+            self._since = None
+            return
+        if self._since is None:
+            self._since = step
+        if step >= min(self._since + PATIENCE_STEPS, self._run.steps):
+            raise blown_up(self._run, step, loss)
