@@ -1,6 +1,6 @@
-"""Trains a task while a differently configured process recomputes every gradient, and records the gaps.
+"""Trains a task while a differently configured process recomputes every gradient, and audits each slice.
 
-python journal/honest_gaps.py TASK OPTIONS_JSON LEARNING_RATE STEPS OUT.npy [DATA...]
+python journal/honest_gaps.py TASK OPTIONS_JSON LEARNING_RATE STEPS [DATA...]
 """
 
 import json
@@ -8,6 +8,7 @@ import multiprocessing
 import os
 import sys
 import tempfile
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,14 +17,17 @@ import numpy as np
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.rules.claims import slack
 from swarmgrad.tasks import Machine
+from swarmgrad.tasks.calibrate import LEAST_TOLERANCE
 from swarmgrad.tasks.registry import load_task, prepare_task
+from swarmgrad.tasks.wobble import DIRECTIONS, nudged
 
 OTHER_MACHINES = [
     (2, {"ATEN_CPU_CAPABILITY": "avx2", "MKL_CBWR": "AVX2", "ONEDNN_MAX_CPU_ISA": "AVX2"}),
     (1, {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE", "ONEDNN_MAX_CPU_ISA": "SSE41"}),
 ]
-FIELDS = "step share difference gap_4 gap_32 bias_0.1% bias_1%"
+COLUMNS, CONVICTED = 4, 2 * DIRECTIONS + 1
 
 
 def serve(pipe, spec, folder, threads):
@@ -43,32 +47,25 @@ def start(spec, folder, threads, environment):
     return near
 
 
-def gaps(columns, sent, recomputed, seed):
-    codec = Codec(len(sent), columns, Precision())
-    return [
-        codec.gap(j, codec.take(j, recomputed), packed, seed)
-        for j, packed in enumerate(codec.encode(sent, seed))
-    ]
+def audit(task, parameters, batch, own, theirs):
+    """How many nudges a juror needs to pass each column of `theirs`. Past the last, it would convict."""
+    codec, seed, wobble = Codec(len(own), COLUMNS, Precision()), batch[0], None
+    inputs, values, needed = codec.encode(theirs, seed), codec.take_all(own), [CONVICTED] * COLUMNS
+    points = nudged(parameters, len(own) - task.buffer_floats)
+    for nudges in range(CONVICTED):
+        if nudges:
+            moved = np.abs(codec.take_all(task.gradient(next(points), *batch)) - values)
+            wobble = moved if wobble is None else np.maximum(wobble, moved)
+        for j in [j for j in range(COLUMNS) if needed[j] == CONVICTED]:
+            allowed = slack(values[j], LEAST_TOLERANCE, None if wobble is None else wobble[j])
+            if codec.fits(j, values[j], allowed, inputs[j], seed):
+                needed[j] = nudges
+        if CONVICTED not in needed:
+            break
+    return needed
 
 
-def report_wobbles(task, parameters, batch, own, found):
-    """For each nudge and number of directions, how far the worst column's gap exceeds 1.5 wobbles."""
-    codec, trainable = Codec(len(own), len(found), Precision()), len(own) - task.buffer_floats
-    scale = np.abs(parameters[:trainable]) + np.sqrt(np.mean(parameters[:trainable] ** 2)) / 10
-    lengths = np.linalg.norm(codec.take_all(own), axis=1)
-    for nudge in 3e-7, 1e-6, 3e-6, 1e-5:
-        wobbles = np.zeros(len(found))
-        for direction in range(3):
-            signs = np.random.default_rng(direction).choice(np.float32([-1, 1]), trainable)
-            for side in nudge, -nudge:
-                point = parameters.copy()
-                point[:trainable] += np.float32(side) * signs * scale
-                moved = np.linalg.norm(codec.take_all(task.gradient(point, *batch) - own), axis=1)
-                wobbles = np.maximum(wobbles, moved / lengths)
-            print(f"nudge {nudge}, {direction + 1} directions: excess {max(found - 1.5 * wobbles):.1e}")
-
-
-def main(folder, name, options, rate, steps, out, *data):
+def main(folder, name, options, rate, steps, *data):
     spec = prepare_task(name, json.loads(options), [Path(path) for path in data], folder, 1)
     others = [start(spec, folder, *machine) for machine in OTHER_MACHINES]
     import torch
@@ -78,33 +75,21 @@ def main(folder, name, options, rate, steps, out, *data):
     trainable = len(parameters) - task.buffer_floats
     weights = torch.from_numpy(parameters[:trainable])
     optimizer = torch.optim.AdamW([weights], float(rate), betas=(0.9, 0.95))
-    direction = np.random.default_rng(0).standard_normal(len(parameters), np.float32)
-    direction /= np.linalg.norm(direction)
-    rows = []
+    counts = Counter()
     for step in range(int(steps)):
         for other, share in zip(others, (1, 0.125) if step % 2 else (0.125, 1), strict=True):
             other.send((parameters, derive("batch", step, int(share)), share))
         for other, share in zip(others, (1, 0.125) if step % 2 else (0.125, 1), strict=True):
             seed = derive("batch", step, int(share))
             own, theirs = task.gradient(parameters, seed, share).copy(), other.recv()
-            length = np.linalg.norm(own)
-            row = [step, share, np.linalg.norm(own - theirs) / length]
-            row += [max(gaps(columns, theirs, own, seed)) for columns in (4, 32)]
-            if row[-1] > 1e-4:
-                report_wobbles(task, parameters, (seed, share), own, gaps(32, theirs, own, seed))
-            for bias in 1e-3, 1e-2:
-                lie = own + np.float32(bias * length) * direction
-                row.append(np.median(gaps(4, lie, own, seed)) if step % 10 == 0 else np.nan)
-            rows.append(row)
+            counts.update(audit(task, parameters, (seed, share), own, theirs))
             if share == 1:
                 full = own
         weights.grad = torch.from_numpy(full[:trainable])
         optimizer.param_groups[0]["lr"] = float(rate) * min((step + 1) / 50, 1 - 0.9 * step / int(steps))
         optimizer.step()
         parameters[trainable:] -= full[trainable:]
-        if step % 10 == 9:
-            np.save(out, rows)
-    print(f"held-out loss {task.loss(parameters):.4f}; columns of {out}: {FIELDS}")
+    print(f"held-out loss {task.loss(parameters):.4f}; slices by nudges needed: {sorted(counts.items())}")
 
 
 if __name__ == "__main__":

@@ -56,7 +56,7 @@ def main(text, activation, count, folder):
             parameters = parameters - learning_rate(run.optimizer, step) * velocity
     loss, allowed = task_of(run.encode(), folder).loss(parameters), run.calibration.suspend_gap
     print(f"{activation} x {count}: worst slice's gap, median {np.median(gaps):.1e}, largest {max(gaps):.1e}")
-    print(f"suspension at {allowed:.1e}, ban at {run.calibration.ban_gap}, loss {loss:.3f}")
+    print(f"suspension at {allowed:.1e}, loss {loss:.3f}")
 
 
 if __name__ == "__main__":

@@ -10,8 +10,9 @@ from swarmgrad.lab.records import open_records, simulated_records
 from swarmgrad.lab.shift import honest_aggregate, shifts
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.rules import evidence, gradients
+from swarmgrad.protocol.rules import claims, gradients
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Finding
 
 STEPS = 4
 
@@ -28,7 +29,7 @@ def simulate(attack=None, *, archive=True, **settings):
 
 @pytest.fixture
 def blind_audits(monkeypatch):
-    monkeypatch.setattr(evidence, "measure", lambda *_: 0.0)
+    monkeypatch.setattr(claims, "check", lambda _: Finding.INNOCENT)
 
 
 def test_records_hold_the_true_gradients_and_replay_to_the_same_model():

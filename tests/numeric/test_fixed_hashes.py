@@ -9,11 +9,11 @@ from swarmgrad.numeric import _kernels, model, selftest
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
-    (1, 3, (4, 4, 8), "adamw"): "54b7e7032e8b4d2c",
-    (100, 2, (3, 3, 3), "sgd"): "1dd4d062e386c38a",
-    (40_001, 3, (3, 5, 4), "adamw"): "7cc81ae3cbeecad0",
-    (40_001, 1, (4, 4, 4), "sgd"): "0083e0a32bc50405",
-    (40_001, 2, (6, 7, 8), "adamw"): "161508fe86b4684a",
+    (1, 3, (4, 4, 8), "adamw"): "cd85105529860d50",
+    (100, 2, (3, 3, 3), "sgd"): "e005be4b2e6250f0",
+    (40_001, 3, (3, 5, 4), "adamw"): "3c4db2cbbd060c97",
+    (40_001, 1, (4, 4, 4), "sgd"): "1c77727bfdcdece5",
+    (40_001, 2, (6, 7, 8), "adamw"): "d0b625ee7df040ce",
 }
 
 

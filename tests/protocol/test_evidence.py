@@ -217,7 +217,7 @@ def test_a_gradient_is_judged_against_its_signer_s_batch(court, inexact_court, e
         return check(claims.Claim(court.view, Accusation(1, Charge.GRADIENT, signed), [blob], expected))
 
     assert finding(*court.input(1)) is Finding.INNOCENT
-    for lie in -court.gradient(1), court.gradient(2), court.gradient(1) + np.float32(0.01 if exact else 0.05):
+    for lie in -court.gradient(1), court.gradient(2), court.gradient(1) + np.float32(0.01):
         assert finding(*court.input(1, lie)) is Finding.GUILTY
     rerolled = Blob.of(bytes(court.view.codec().encode(court.gradient(1), b"chosen rounding")[0]))
     assert finding(court.input(1, digest=rerolled.digest)[0], rerolled) is Finding.GUILTY

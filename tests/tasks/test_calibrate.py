@@ -10,10 +10,11 @@ import pytest
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN
+from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN, slack
 from swarmgrad.tasks.calibrate import calibrate, self_test
 from swarmgrad.tasks.synthetic import SyntheticOptions, SyntheticTask
 from swarmgrad.tasks.twin import OLD_PROCESSOR, Twin
+from swarmgrad.tasks.wobble import nudged
 
 
 class Altered(SyntheticTask):
@@ -30,10 +31,16 @@ class Altered(SyntheticTask):
         return self.alter(self, super().gradient(parameters, seed, share), parameters)
 
 
-def gaps(sent, recomputed, precision):
+def passes(sent, recomputed, precision, tolerance, wobble):
+    """For each column, whether an audit would pass it."""
     codec = Codec(len(sent), 4, precision)
-    inputs = enumerate(codec.encode(sent, b"seed"))
-    return [codec.gap(j, codec.take(j, recomputed), packed, b"seed") for j, packed in inputs]
+    columns = zip(
+        codec.take_all(recomputed), codec.take_all(wobble), codec.encode(sent, b"seed"), strict=True
+    )
+    return [
+        codec.fits(j, values, slack(values, tolerance, moved), packed, b"seed")
+        for j, (values, moved, packed) in enumerate(columns)
+    ]
 
 
 @pytest.mark.parametrize("noise", [0, 1, 10])
@@ -180,10 +187,11 @@ def test_another_machine_passes_audits_and_lies_do_not(founder, activation):
     initial, theirs = np.frombuffer(output, np.float32).reshape(2, -1)
     assert initial.tobytes() == task.initial().tobytes()
     ours = task.gradient(task.initial(), b"batch", 1)
+    ours, points = ours.copy(), nudged(initial, found.trainable)
+    wobble = np.max([np.abs(task.gradient(point, b"batch", 1) - ours) for point in points], axis=0)
     bias = np.random.default_rng(0).standard_normal(len(ours), np.float32) * ours.std()
     for precision in Precision(), Precision(input_bits=8):
-        assert max(gaps(theirs, ours, precision)) < found.suspend_gap / 10
-        assert min(gaps(-ours, ours, precision)) > 1
-        assert min(gaps(0 * ours, ours, precision)) > 0.5
-        assert min(gaps(ours + bias / 50, ours, precision)) > ACCUSER_MARGIN * found.suspend_gap
+        assert all(passes(theirs, ours, precision, found.suspend_gap, wobble))
+        for lie in -ours, 0 * ours, ours + bias / 1000:
+            assert not any(passes(lie, ours, precision, ACCUSER_MARGIN * found.suspend_gap, wobble))
     assert found.suspend_gap <= 1e-3

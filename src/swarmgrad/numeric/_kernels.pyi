@@ -30,7 +30,7 @@ def mix(
     """
 
 def gaps(shape: _Shape, column: int, bits: int, packed: Buffer, values: Floats, out: Floats, /) -> None:
-    """Fill `out` with the four fields of `Gaps` for one block after another."""
+    """Fill `out` with each value's distance from any that rounds to its level."""
 
 def decode(shape: _Shape, column: int, bits: int, packed: Buffer, out: Floats, /) -> None: ...
 def project(shape: _Shape, bits: int, slices: tuple[Buffer, ...], longest: tuple[float, ...], /) -> bytes:

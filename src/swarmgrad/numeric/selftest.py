@@ -10,7 +10,7 @@ from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
-EXPECTED = "11541b650b3616e0"
+EXPECTED = "13446ec48c170e67"
 _RADII = (1e9, 30.0, 0.25, 1e9)
 
 
@@ -38,8 +38,8 @@ def transcript(floats: int, columns: int, precision: Precision, spec: OptimizerS
             for result in (*tiles, final, kept):
                 record.update(bytes(result.data) + bytes(result.residue or b""))
                 record.update(struct.pack("<dd", result.spread, result.norm))
-            gaps = codec.gaps(j, codec.take(j, gradients[1]), held[0], b"0")
-            record.update(b"".join(held) + np.stack(gaps).tobytes())
+            gaps = codec.gaps(j, codec.take(j, gradients[1]), held[0])
+            record.update(b"".join(held) + gaps.tobytes())
             slices.append(final.data)
         record.update(model.apply(codec, slices, radius))
     for array in model.arrays:

@@ -11,7 +11,8 @@ from functools import partial
 import numpy as np
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.errors import DiskError, Diverged, UserError, describe
+from swarmgrad.errors import DiskError, UserError, describe
+from swarmgrad.node.compute.divergence import diverged, is_finite
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol.jobs import Unsteady
 from swarmgrad.protocol.rules import claims, gradients
@@ -22,7 +23,7 @@ from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.statements import Input, read_as
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.calibrate import proven_batches
-from swarmgrad.tasks.sketch import relative_distance
+from swarmgrad.tasks.sketch import length, relative_distance
 from swarmgrad.tasks.wobble import nudged
 
 MEMORY_WAITS = (0.0, 0.5, 2.0)
@@ -30,6 +31,8 @@ MEMORY_WAITS = (0.0, 0.5, 2.0)
 NOT_FINITE = "the gradient is not finite"
 WIDEST_JUMP = 0.5
 """As a share of a slice. No kink has moved a gradient by a fifth of this, so wider gaps get no nudges."""
+LEAST_LENGTH = 0.003
+"""As a share of the first radius."""
 
 
 class NoGradient(Exception):
@@ -63,10 +66,7 @@ class Calculator:
             if not isinstance(control, Failure) or control.for_memory:
                 return
         if failure.reason == NOT_FINITE:
-            raise Diverged(
-                f"the model has diverged: no gradient is finite at step {spec.step}. "
-                "Found a run with a lower learning rate"
-            )
+            raise diverged(f"no gradient is finite at step {spec.step}")
         raise UserError(f"every batch fails on this machine at step {spec.step} ({failure.reason})")
 
     def expect(
@@ -92,7 +92,7 @@ class Calculator:
             return None
         if not self._agree(first, results[given.column]):
             return Unsteady(f"two computations of one gradient of step {spec.step} differed")
-        if isinstance(first, np.ndarray) and claims.slice_gap(claim, first) < claim.margin * WIDEST_JUMP:
+        if isinstance(first, np.ndarray) and not self._is_far(claim, given, first):
             return self._allow_for_wobble(parameters, claim, spec, first)
         return claims.check(claim)
 
@@ -100,6 +100,12 @@ class Calculator:
         if isinstance(first, np.ndarray) and isinstance(second, np.ndarray):
             return relative_distance(second, first) <= self._run.calibration.suspend_gap
         return type(first) is type(second) and (isinstance(first, Failure) or first == second)
+
+    def _is_far(self, claim: Claim, given: Input, values: Vector) -> bool:
+        """Near an optimum a gradient is little but rounding error, so a slice has a least length."""
+        gaps = claim.view.codec(given.columns).gaps(given.column, values, claim.exhibits[0].data)
+        least = LEAST_LENGTH * self._run.calibration.radius / math.sqrt(given.columns)
+        return length(gaps.astype(np.float64)) > WIDEST_JUMP * max(length(values), least)
 
     def _allow_for_wobble(
         self, parameters: Vector, claim: Claim, spec: GradientSpec, values: Vector
@@ -136,8 +142,7 @@ def _once(compute: Callable[[], Vector]) -> Vector | Failure:
         if _is_out_of_memory(error):
             return Failure(describe(MemoryError()), for_memory=True)
         return Failure(f"the task raised {type(error).__name__}: {error}")
-    finite = math.isfinite(gradient.min()) and math.isfinite(gradient.max())
-    return gradient if finite else Failure(NOT_FINITE)
+    return gradient if is_finite(gradient) else Failure(NOT_FINITE)
 
 
 def _is_out_of_memory(error: Exception) -> bool:

@@ -36,51 +36,33 @@ INLINE Floats outside_levels(const float *values, Ints logs, Floats sizes, Words
     return choose(sided & (growth < 0.25f), sizes * growth, apart);
 }
 
-/* How far a group's largest logarithm lies from those that lead to the signed top. */
-INLINE float outside_top(const int32_t *logs, const uint8_t *header) {
-    int32_t largest = SMALLEST, top = top_of(header);
-    for (int i = 0; i < GROUP; i++) largest = logs[i] > largest ? logs[i] : largest;
-    return (float)(largest > top ? largest - top : largest < top - TOP_STRIDE ? top - TOP_STRIDE - largest : 0);
-}
-
-static Gap block_gap(const Layout *layout, const float *values, Slice input, int64_t block) {
-    float claimed[BLOCK] ALIGNED, sizes[BLOCK] ALIGNED, outside[BLOCK] ALIGNED;
+static void block_gaps(const Layout *layout, const float *values, Slice input, int64_t block, float *outside) {
+    float claimed[BLOCK] ALIGNED;
     int32_t logs[BLOCK] ALIGNED;
-    uint8_t headers[HEADER_BYTES];
     const uint8_t *packed = packed_block(input, block);
     const float *noise = block_noise(layout, input, block);
-    measure_block(values, logs, headers);
     unpack_block(layout, input, block, claimed);
     for (int group = 0; group < 2; group++) {
-        const uint8_t *header = packed + 2 * group;
-        /* Wide steps would hide anything, so a wrong top counts as stretching the group to fit it. */
-        float stretch = GROWTH(outside_top(logs + group * GROUP, header));
+        take_logarithms(values + group * GROUP, logs + group * GROUP);
         EACH_LANE(lane) {
             Words half = read_half(packed + HEADER_BYTES + lane, input.bits, group);
             for (int row = 0; row < GROUP_ROWS; row++) {
                 int at = group * GROUP + row * LANES + lane;
                 Ints log = load_ints(logs + at);
                 Floats size = (Floats)((Ints)powers(log, (Words){0}) & (log != 0));
-                Floats beyond = outside_levels(values + at, log, size, half >> row * input.bits,
-                                               load(claimed + at), noise + at, header, input.bits);
-                store(sizes + at, size);
-                store(outside + at, beyond + size * stretch);
+                store(outside + at, outside_levels(values + at, log, size, half >> row * input.bits,
+                                                   load(claimed + at), noise + at, packed + 2 * group, input.bits));
             }
         }
     }
-    float misses[LANES] ALIGNED = {0}, squares[LANES] ALIGNED = {0};
-    add_products(outside, outside, misses);
-    add_products(sizes, sizes, squares);
-    int strays = 0;
-    for (int i = 0; i < BLOCK; i++) strays += (logs[i] == 0) & (claimed[i] != 0);
-    return (Gap){(float)sqrt(sum_lanes(misses)), (float)sqrt(sum_lanes(squares)), (float)strays,
-                 memcmp(headers, packed, HEADER_BYTES) != 0};
 }
 
-/* `column` holds the recomputed blocks of this input alone, one after another. */
-static void gaps(const Layout *layout, const float *column, Slice input, Gap *found) {
+/* `column` holds the recomputed blocks of this input alone, one after another, and `found` is laid out alike. */
+static void gaps(const Layout *layout, const float *column, Slice input, float *found) {
     Layout alone = {layout->blocks * layout->width, 1, layout->width, layout->blocks};
-    float padded[BLOCK] ALIGNED;
-    for (int64_t block = 0; block < layout->blocks; block++)
-        found[block] = block_gap(layout, block_at(&alone, column, block * layout->width, padded), input, block);
+    float padded[BLOCK] ALIGNED, outside[BLOCK] ALIGNED;
+    for (int64_t block = 0; block < layout->blocks; block++) {
+        block_gaps(layout, block_at(&alone, column, block * layout->width, padded), input, block, outside);
+        memcpy(found + block * layout->width, outside, (size_t)layout->width * sizeof(float));
+    }
 }

@@ -102,11 +102,6 @@ typedef struct {
     double residue_gain;
 } Mix;
 
-/* One block's entry in a `codec.Gaps`. */
-typedef struct {
-    float outside, length, strays, regridded;
-} Gap;
-
 /* A step's slices, and the factors that `project` found for them. */
 typedef struct {
     Layout layout;
@@ -131,7 +126,7 @@ typedef struct {
     const char *name;
     void (*encode)(const Layout *, const float *vector, const Slice *columns);
     bool (*mix)(const Layout *, const Mix *, double *products);
-    void (*gaps)(const Layout *, const float *column, Slice input, Gap *found);
+    void (*gaps)(const Layout *, const float *column, Slice input, float *found);
     void (*decode)(const Layout *, Slice, float *values);
     void (*project)(const Layout *, const Slice *columns, const double *longest, double *factors);
     void (*aggregate)(const Aggregate *, float *vector);

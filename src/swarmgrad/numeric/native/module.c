@@ -118,8 +118,8 @@ static PyObject *gaps(PyObject *self, PyObject *args) {
     float *values, *found;
     if (borrow_slice(&loans, packed, &layout, column, bits, &input) &&
         borrow_floats(&loans, owner, layout.blocks * layout.width, 0, &values) &&
-        borrow_floats(&loans, out, layout.blocks * (sizeof(Gap) / sizeof(float)), PyBUF_WRITABLE, &found)) {
-        RUN(kernels->gaps(&layout, values, input, (Gap *)found));
+        borrow_floats(&loans, out, layout.blocks * layout.width, PyBUF_WRITABLE, &found)) {
+        RUN(kernels->gaps(&layout, values, input, found));
         result = Py_NewRef(Py_None);
     }
     give_back(loans);

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from math import sqrt
 
 import numpy as np
 
@@ -16,8 +15,9 @@ from swarmgrad.protocol.types.statements import Accusation, Charge, Input, read_
 ACCUSER_MARGIN = 3
 """Where machines round differently, an honest peer accuses only on this many times the gap that convicts."""
 WOBBLE_MARGIN = 1.5
-GAP_FLOOR = 0.003
-"""A gradient shorter than this share of the first radius is judged as if it were that long."""
+NOISE_SHARE = 1e-3
+"""Terms can cancel, so a value that is not 0 counts as at least this share of its slice's typical one."""
+NEIGHBOURS = 64
 
 
 @dataclass(frozen=True)
@@ -64,16 +64,24 @@ def check(claim: Claim) -> Finding:
     return Finding.INNOCENT if right else Finding.GUILTY
 
 
-def slice_gap(claim: Claim, values: Floats) -> float:
-    """How far an inexact input is from `values`, relative to their whole length."""
+def _is_close(claim: Claim, values: Floats) -> bool:
     view, signed = claim.view, claim.accusation.statement
     given, key = read_as(signed, Input), gradients.signed(view, signed).rounding_key
-    floor = GAP_FLOOR * view.run.calibration.radius / sqrt(given.columns)
-    return view.codec(given.columns).gap(given.column, values, claim.exhibits[0].data, key, floor)
+    allowed = np.float32(claim.margin) * slack(values, view.run.calibration.suspend_gap, claim.wobble)
+    return view.codec(given.columns).fits(given.column, values, allowed, claim.exhibits[0].data, key)
 
 
-def _is_close(claim: Claim, values: Floats) -> bool:
-    allowed = claim.view.run.calibration.suspend_gap
-    if claim.wobble is not None:
-        allowed += WOBBLE_MARGIN * float(np.linalg.norm(claim.wobble) / (np.linalg.norm(values) or 1))
-    return slice_gap(claim, values) <= claim.margin * allowed
+def slack(values: Floats, tolerance: float, wobble: Floats | None = None) -> Floats:
+    """How far another machine's values may be from these.
+
+    Each is held to its own size, and a zero to zero: AdamW makes a full step of any bias in a small one.
+    """
+    sizes = np.abs(values)
+    np.maximum(sizes, np.float32(NOISE_SHARE) * sizes.mean(), out=sizes, where=sizes > 0)
+    allowed: Floats = np.float32(tolerance) * sizes
+    if wobble is not None:
+        # Two kinks can cancel in one value, but not in all of its neighbours.
+        widest = np.maximum.reduceat(wobble, np.arange(0, len(wobble), NEIGHBOURS))
+        around = np.repeat(widest, NEIGHBOURS)[: len(wobble)]
+        allowed += np.float32(WOBBLE_MARGIN) * np.where(wobble > 0, around, 0)
+    return allowed
