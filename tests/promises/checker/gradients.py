@@ -1,6 +1,7 @@
 """The promises about gradients, held against what the witness task was really asked to compute."""
 
 from collections import defaultdict
+from contextlib import suppress
 from itertools import takewhile
 
 import numpy as np
@@ -10,6 +11,7 @@ from checker.history import HOLDING, Event, History, Life, read_events
 from checker.swarm import Swarm
 from checker.verdict import Verdict
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.errors import Invalid
 from swarmgrad.lab.records import Records, open_records
 from swarmgrad.node.home import Home
 from swarmgrad.protocol.rules import gradients
@@ -33,7 +35,11 @@ def _batches(swarm: Swarm, records: Records, places: range) -> dict[str, tuple[i
         seed = GradientSpec(place, step, b"", FULL_EFFORT, draw).batch_seed
         found.setdefault(seed.hex(), (place, set()))[1].add(step)
 
-    for view, _ in records.blocks():
+    views = []
+    # Other checks report a ledger that breaks the rules. Here its later batches then count as unknown.
+    with suppress(Invalid):
+        views.extend(view for view, _ in records.blocks())
+    for view in views:
         step, message = view.state.step + 1, view.domain.beacon(view.height, view.state.beacon)
         leaders = {view.state.members[view.leader(round)].key for round in range(ROUNDS)}
         draws = [digest(keys[key].bls_sign(message))[:DRAW_BYTES] for key in leaders & keys.keys()]
@@ -68,8 +74,8 @@ class Notes:
         place, steps = self._batches.get(note["seed"], (None, {0}))
         fitting = [step for step in steps if note["parameters"] == self.hashes.get(step - 1)]
         if not fitting:
-            life = next(life for life in history.each_life() if life.start["pid"] == note["pid"])
-            fitting = [step for step in steps if _step_at(life, note["time"]) == step - 2]
+            lives = [life for life in history.each_life() if life.start["pid"] == note["pid"]]
+            fitting = [step for life in lives for step in steps if _step_at(life, note["time"]) == step - 2]
         return {"step": min(fitting or steps), "place": place}
 
     def of(self, life: Life) -> list[Event]:
