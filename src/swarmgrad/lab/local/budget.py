@@ -7,7 +7,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.net.descriptors import open_file_limit
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import amount, data_wanted, free_memory
-from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.run import MAX_SHARD_BYTES, Run
 
 PROCESS_BYTES = 20 << 20
 """A peer's own pages before it holds a model."""
@@ -17,7 +17,6 @@ CHECKPOINT_BYTES_PER_FLOAT = 8
 DESCRIPTORS = 256
 DISK_SHARE = 0.25
 DATA_SHARE = 0.01
-LEAST_DATA_BYTES = 4_000_000
 
 
 def check_memory(peers: int, floats: int) -> None:
@@ -50,7 +49,8 @@ def check_disk(folder: Path, run: Run, peers: int, *, archive: bool) -> None:
 
 def data_bytes(run: Run) -> int:
     """As in a real run, a volunteer has room for little of the data, unless that is tiny."""
-    return max(int(DATA_SHARE * run.task.data_bytes), data_wanted(run), LEAST_DATA_BYTES)
+    least = data_wanted(run) if run.task.dataset else max(data_wanted(run), 2 * MAX_SHARD_BYTES)
+    return max(int(DATA_SHARE * run.task.data_bytes), least)
 
 
 def history_bytes(folder: Path, peers: int) -> int:
