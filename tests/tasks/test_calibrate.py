@@ -89,18 +89,19 @@ from swarmgrad.tasks.synthetic import SyntheticOptions, SyntheticTask
 class Flawed(SyntheticTask):
     def gradient(self, parameters, seed, share):
         print("chatter")
-        self.calls += 1
+        os.environ["CALLS"] += "."
         old = os.environ.get("MKL_CBWR") == "COMPATIBLE"
         return super().gradient(parameters, seed, share) * (FLAW)
 
 @task_factory
 def make(setup):
     task = Flawed(SyntheticOptions(floats=5000), 1)
-    task.calls, task.weights, task.bit_reproducible = 0, random(), setup.options["exact"]
+    os.environ["CALLS"] = ""
+    task.weights, task.bit_reproducible = random(), setup.options["exact"]
     return task
 
 def random():
-    return np.random.default_rng().random(5000, np.float32)
+    return np.random.default_rng(list(os.urandom(8))).random(5000, np.float32)
 """
 
 
@@ -119,7 +120,7 @@ def calibrate_flawed(founder, install):
     [
         ("random()", False, "gradient uses unseeded"),
         ("self.weights", False, "factory uses unseeded"),
-        ("1 + self.calls / 1000", False, "it keeps state"),
+        ("1 + len(os.environ['CALLS']) / 1000", False, "it keeps state"),
         ("1 + old * 1e-6", True, "do not declare"),
         ("1 / (1 - old)", False, "second process: ZeroDivisionError"),
     ],

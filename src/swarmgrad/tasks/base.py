@@ -47,6 +47,8 @@ class Task(ABC):
     """True promises the same gradient bytes on every machine. Audits then allow no difference."""
     portable_initial: bool = False
     """True promises the same bytes from `initial` on every machine, so that nobody need store them."""
+    lenient: bool = False
+    """Set for a migrated task, as in `TaskSpec`."""
 
     @abstractmethod
     def initial(self) -> Vector:

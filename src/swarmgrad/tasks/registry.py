@@ -1,18 +1,22 @@
 """From a task's name to the task: the founder prepares a spec, and every peer loads it."""
 
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from tqdm import tqdm
 
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import MAX_LOCAL_STEPS, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.custom import code_digest, import_factory
 from swarmgrad.tasks.factory import Setup
+from swarmgrad.tasks.generators import seeded_generators
+from swarmgrad.tasks.guard import guard
 from swarmgrad.tasks.hf import HF
 from swarmgrad.tasks.local_steps import LocalSteps, outer_optimizer
 from swarmgrad.tasks.shards import write_data
@@ -69,9 +73,14 @@ def prepare_task(
 def load_task(spec: TaskSpec, machine: Machine) -> Task:
     setup = Setup(_own_options(spec), _seed(spec), spec.data_shards, machine, spec.dataset, spec.local_steps)
     load = BUILT_IN[spec.name].load if spec.name in BUILT_IN else import_factory(spec.name, spec.code_digest)
-    task = load(setup)
+    custom = spec.name not in BUILT_IN
+    with seeded_generators(derive("factory", setup.seed)) if custom and not spec.lenient else nullcontext():
+        task = load(setup)
     if not isinstance(task, Task):
         raise UserError(f"{spec.name} returned a {type(task).__name__}: return a swarmgrad.tasks.Task")
+    task.lenient = spec.lenient
+    if custom:
+        guard(task, package=spec.name.partition(":")[0].partition(".")[0])
     if spec.tensors:
         adopt_table(spec, task, machine.read)
     return LocalSteps(task, spec.local_steps, spec.local_rate) if spec.local_steps > 1 else task

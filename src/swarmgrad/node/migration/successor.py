@@ -41,7 +41,7 @@ def _carried(kind: type[S], fields: dict[str, Any]) -> S:
 def _charter(old: Folder, shards: Path) -> Charter:
     run = old.run
     precision = Precision() if run.precision == DEFAULT_BITS else _carried(Precision, run.precision)
-    task, optimizer = _carried(TaskSpec, run.task), _carried(OptimizerSpec, run.optimizer)
+    task, optimizer = _carried(TaskSpec, run.task | {"lenient": True}), _carried(OptimizerSpec, run.optimizer)
     if task.name == "hf":
         task = replace(task, shards=hf_shards.converted(task.shards, shards))
     return Charter(run.name, run.seed, run.steps, task, optimizer, precision, _carried(Rules, run.rules))

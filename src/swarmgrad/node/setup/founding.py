@@ -21,7 +21,8 @@ from swarmgrad.protocol.types.run import FORMAT, Member, Origin, Rules, Run, Tas
 from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.extras import loaded_versions
-from swarmgrad.tasks.registry import least_floats, load_task
+from swarmgrad.tasks.guard import rehearse
+from swarmgrad.tasks.registry import BUILT_IN, least_floats, load_task
 from swarmgrad.tasks.table import with_table
 from swarmgrad.tasks.twin import Twin
 
@@ -72,6 +73,8 @@ def found(
     spec = with_table(spec, task, shards)
     twin = None if spec.name == "synthetic" else Twin(spec, shards)
     calibration = calibrate(task, charter.seed, initial=initial, twin=twin)
+    if spec.name not in BUILT_IN and not spec.lenient:
+        rehearse(task, initial)
     if not inherited:  # Members found a successor each by themselves, and their losses may round differently.
         calibration = replace(calibration, initial_loss=float(f"{task.loss(initial):.3g}"))
     # Members found a successor each by themselves, and need not hold all the data.

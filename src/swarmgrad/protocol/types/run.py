@@ -84,6 +84,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """How many of the last `shards` hold the model's fixed tensors."""
     portable_initial: bool = False
     """Whether every machine can compute the initial parameters, so that nobody stores them."""
+    lenient: bool = False
+    """Lets a migrated task, which cannot be edited, keep state that a new run would be refused for."""
     dataset: Dataset | None = None
     data_bytes: Annotated[int, Meta(ge=0)] = 0
     """The disk that all the shards take, those of the dataset included. Zero if that is not known."""

@@ -1,0 +1,111 @@
+"""Holds a custom task to the rule that its gradient follows from the arguments alone.
+
+An auditor repeats a gradient in another process with another past. So whatever the task remembers, or draws
+from an unseeded source, would make its honest peer look like a liar.
+"""
+
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.types.run import FULL_EFFORT
+from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
+from swarmgrad.tasks.generators import seeded_generators
+from swarmgrad.tasks.sketch import sketch
+from swarmgrad.tasks.snapshot import changes, snapshot
+
+SAME = 1e-5
+"""A GPU adds in no fixed order, so even one machine need not repeat itself exactly."""
+REHEARSAL_BATCHES = 48
+REHEARSAL_SECONDS = 20.0
+"""A slow task rehearses fewer batches."""
+
+Gradient = Callable[[Vector, bytes, float], Vector]
+
+
+def guard(task: Task, package: str) -> None:
+    """Seed the generators in each of the task's calls, and stop it if it keeps state.
+
+    The methods are replaced on the instance, so that the task keeps its own type and attributes.
+    """
+    gradient, loss = task.gradient, task.loss
+
+    def seeded_gradient(parameters: Vector, seed: bytes, share: float) -> Vector:
+        with seeded_generators(seed):
+            return gradient(parameters, seed, share)
+
+    def seeded_loss(parameters: Vector) -> float:
+        with seeded_generators(HELD_OUT):
+            return loss(parameters)
+
+    checked = seeded_gradient if task.lenient else _Watch(task, package, seeded_gradient)
+    vars(task).update(gradient=checked, loss=seeded_loss)
+
+
+class _Watch:
+    """A call that changes something new is made again. A cache then stays as it is, and the result too."""
+
+    def __init__(self, task: Task, package: str, gradient: Gradient) -> None:
+        self._task, self._package, self._gradient = task, package, gradient
+        self._caches: set[str] = set()
+
+    def __call__(self, parameters: Vector, seed: bytes, share: float) -> Vector:
+        before, given = snapshot(self._task, self._package), _checksum(parameters)
+        result = self._gradient(parameters, seed, share)
+        if _checksum(parameters) != given:
+            raise HiddenState("the task writes to the parameters that it is given: make it work on a copy")
+        after = snapshot(self._task, self._package, result)
+        if not (changed := [name for name in changes(before, after) if name not in self._caches]):
+            return result
+        first = np.array(result)
+        result = self._gradient(parameters, seed, share)
+        moving = changes(after, snapshot(self._task, self._package, result))
+        if moving or not _same(first, result):
+            raise HiddenState(
+                f"auditors could not repeat this task, because it keeps state between calls in "
+                f"`{(moving or changed)[0]}`: compute each gradient from its arguments and seed alone"
+            )
+        self._caches.update(changed)
+        return result
+
+
+def rehearse(task: Task, parameters: Vector) -> None:
+    """Refuse a task whose small batches give other gradients in the opposite order.
+
+    This finds what only a few batches do, and what no snapshot shows, such as a clock.
+    """
+
+    def attempt(seed: bytes) -> object:
+        try:
+            return sketch(task.gradient(parameters, seed, 1 / FULL_EFFORT))
+        except HiddenState:
+            raise
+        except Exception:  # A bad record is no reason to refuse the task.
+            return None
+
+    end, seen = time.monotonic() + REHEARSAL_SECONDS / 2, {}
+    for seed in (derive("rehearsal", number) for number in range(REHEARSAL_BATCHES)):
+        if time.monotonic() < end:
+            seen[seed] = attempt(seed)
+
+    task.loss(parameters)
+    for seed, first in reversed(seen.items()):
+        if not _same(first, attempt(seed)):
+            raise HiddenState(
+                "auditors could not repeat this task, because some of its batches depend on earlier calls, "
+                "a clock or the system's randomness: derive everything from the batch's seed"
+            )
+
+
+def _checksum(parameters: Vector) -> int:
+    return int(parameters.view(np.uint32).sum(dtype=np.uint32))
+
+
+def _same(one: object, other: object) -> bool:
+    """Two results that are not both finite arrays are for others to refuse."""
+    if not (isinstance(one, np.ndarray) and isinstance(other, np.ndarray) and one.shape == other.shape):
+        return True
+    with np.errstate(all="ignore"):
+        return not np.linalg.norm(one - other) > SAME * np.linalg.norm(one)
