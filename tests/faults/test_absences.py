@@ -104,10 +104,12 @@ def test_steps_go_on_when_a_peer_dies_that_only_the_sole_owner_has_a_link_to(pee
     swarm.advance(10, seconds=20)
 
 
-def test_a_swarm_that_loses_most_of_its_dialable_peers_trains_again_once_they_are_evicted():
+def test_a_swarm_that_loses_most_of_its_dialable_peers_trains_again_without_them():
     swarm = WatchedSwarm(9, hidden=range(3, 9))
     swarm.advance(3)
     for host in swarm.hosts[1:3]:
         swarm.crash(host)
+    start = swarm.now
     swarm.advance(3, seconds=60)
+    swarm.run_until(lambda: {1, 2} <= swarm.checker.view.state.away, start + 60 - swarm.now)
     assert {news["peer"] for news in swarm.noted("evicted")} == {1, 2}

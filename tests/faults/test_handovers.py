@@ -9,6 +9,7 @@ from swarmgrad.protocol.consensus.pacemaker import Pacemaker
 from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.leader import Leader
+from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.types.blocks import Application, Certificate, Phase, decode_block
 from swarmgrad.protocol.types.messages import Status
@@ -127,7 +128,8 @@ def test_a_member_without_a_seat_links_to_the_relays_through_which_voters_poll_i
     swarm.wait(0.05)
     grid = ctx.view.grid
     assert not ctx.seated
-    assert all(grid.relays(voter, ctx.me) <= ctx.links for voter in grid.voters)
+    routes = routes_of(ctx.view, grid)
+    assert all(ctx.links.issuperset(routes.relays(voter, ctx.me)) for voter in grid.voters)
 
 
 @pytest.mark.parametrize("redraw", [False, True])

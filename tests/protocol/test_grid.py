@@ -21,12 +21,6 @@ def grid(peers, *, hidden=(), banned=(), probationers=(), squeeze=0):
     return Grid(layout, frozenset(banned), frozenset(hidden))
 
 
-def test_a_suspended_owner_serves_on_if_all_others_are_behind_nat():
-    layout = draw_layout(range(5), {2}, (), b"seed", 0)
-    star = Grid(layout, frozenset(), frozenset(range(5)))
-    assert {star.owner(row, 0) for row in range(star.rows)} == {2}
-
-
 def test_two_quorums_share_more_than_a_third():
     for voters in range(1, 2000):
         assert voters >= quorum(voters) and 3 * (2 * quorum(voters) - voters) > voters
@@ -54,21 +48,12 @@ def test_capture_odds_bound_an_exact_count():
 
 
 @pytest.mark.parametrize("peers", range(1, 60))
-def test_everybody_has_one_seat_and_a_route_to_everybody(peers):
+def test_everybody_has_one_seat_and_is_its_neighbours_neighbour(peers):
     seated = grid(peers, hidden=range(0, peers - 1, 3), probationers=[peers])
     assert sorted(peer for row in seated.row_members for peer in row) == list(range(peers + 1))
     assert sorted(peer for column in seated.column_voters for peer in column) == list(range(peers))
     for one, other in combinations(seated.place, 2):
-        for relay in seated.relays(one, other):
-            assert {one, other} - {relay} <= seated.neighbours(relay)
         assert (one in seated.neighbours(other)) == (other in seated.neighbours(one))
-
-
-def test_a_broadcast_reaches_everybody_in_two_hops():
-    seated = grid(70, hidden=range(0, 70, 4))
-    for origin in seated.place:
-        hubs = seated.hubs(origin)
-        assert {origin}.union(hubs, *(seated.audience(hub, origin) for hub in hubs)) == set(seated.place)
 
 
 def test_the_banned_and_the_hidden_own_no_tile():

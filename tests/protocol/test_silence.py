@@ -110,7 +110,7 @@ def test_no_round_is_given_up_while_tiles_are_on_their_way(seed):
 
     def observe(host, _):
         view = host.peer.ctx.view
-        if view.leader(0) in view.state.resting:
+        if view.leader(0) in view.state.resting | view.state.lapsed():
             resting.add(view.height)
 
     skirmish.simulation.observers.append(observe)

@@ -32,6 +32,7 @@ from swarmgrad.protocol.types.statements import (
     AuditNote,
     Certified,
     Claim,
+    Complaint,
     Docket,
     Holdings,
     Input,
@@ -115,6 +116,8 @@ class Height:
             case Holdings():
                 planner.on_holdings(signed, statement)
                 self.dirty = True
+            case Complaint():
+                self._leader.on_complaint(signed, statement)
             case AuditNote():
                 self._leader.on_note(signed, statement)
                 self.dirty = True
@@ -194,6 +197,7 @@ class Height:
             if stage.training:
                 self._column.on_plan(plan.columns[stage.column])
                 self.auditor.on_plan(plan)
+                self._cell.complainant.on_plan(plan)
             self.dirty = True
 
     def _flowing_plan(self) -> Plan | None:

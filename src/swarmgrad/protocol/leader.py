@@ -12,6 +12,7 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.rules import cases, evidence, juries, ledger
 from swarmgrad.protocol.rules.state import Case
+from swarmgrad.protocol.step.complaints import Complaints
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.blocks import (
@@ -31,6 +32,7 @@ from swarmgrad.protocol.types.statements import (
     AuditNote,
     Ballot,
     Certified,
+    Complaint,
     Docket,
     Plan,
     Proposal,
@@ -68,6 +70,7 @@ class Leader:
         """
         self._stage, self._agreement, self._parent, self._flowing = stage, agreement, parent, flowing
         self.planner = Planner(stage)
+        self._complaints = Complaints(stage)
         self._notes: dict[PeerId, tuple[Signed, AuditNote]] = {}
         self._entries: dict[Entry, None] = {}
         self._dockets: dict[PeerId, dict[bytes, int]] = {}
@@ -87,6 +90,13 @@ class Leader:
         if drawn and signed.signer not in self._notes:
             stage.verify(signed, note)
             self._notes[signed.signer] = signed, note
+
+    def on_complaint(self, signed: Signed, complaint: Complaint) -> None:
+        for lapse, upheld in self._complaints.hear(signed, complaint).items():
+            if upheld:
+                self._entries[lapse] = None
+            else:
+                self._entries.pop(lapse, None)
 
     def on_docket(self, signed: Signed, docket: Docket) -> None:
         stage, known = self._stage, self._dockets.setdefault(signed.signer, {})
@@ -226,7 +236,8 @@ class Leader:
             columns = kept.columns
         if columns:
             self._planned, self._keys = stage.round, [plan_digest(tiles) for tiles in columns]
-            stage.ctx.send([stage.ctx.me], stage.ctx.sign(Plan(stage.height, stage.round, columns)))
+            plan = Plan(stage.height, stage.round, columns, self.planner.slow_columns)
+            stage.ctx.send([stage.ctx.me], stage.ctx.sign(plan))
         elif self.planner.is_bare:
             self._abandon()
 

@@ -7,6 +7,7 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Connect, Disconnect
 from swarmgrad.protocol.net.addresses import Addresses
 from swarmgrad.protocol.net.loader import Loader
+from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.rules.grid import Grid, quorum
 from swarmgrad.protocol.types.run import PeerId, name_peers
 
@@ -40,11 +41,8 @@ class Neighbourhood:
         return bool(self._paused)
 
     def _neighbours(self, grid: Grid) -> set[PeerId]:
-        ctx, members = self._ctx, self._ctx.view.state.members
-        if ctx.me not in grid.place:
-            return set()
-        peers = grid.place if len(grid.place) <= ctx.view.run.rules.mesh_peers else grid.neighbours(ctx.me)
-        return {peer for peer in peers if members[peer].address or members[ctx.me].address} - {ctx.me}
+        ctx = self._ctx
+        return set(routes_of(ctx.view, grid).links(ctx.me) if ctx.me in grid.place else ())
 
     def update(self) -> None:
         ctx, view = self._ctx, self._ctx.view
@@ -55,7 +53,7 @@ class Neighbourhood:
         if view.state.next_layout:
             wanted |= self._neighbours(view.grid_for(view.state.next_layout))
         if view.awaits_seat(ctx.me):
-            wanted |= {peer for peer in view.grid.hubs(ctx.me) if view.state.members[peer].address}
+            wanted |= routes_of(view, view.grid).links(ctx.me)
         if not self._in_place():
             # My ledger may be old, so its neighbours may be gone. A few random members make up for that.
             self._hosts -= ctx.down

@@ -1,6 +1,7 @@
 """Abuse of the courts."""
 
 from collections import defaultdict, deque
+from collections.abc import Iterable
 from typing import Annotated, ClassVar
 
 from msgspec import Meta, structs
@@ -8,12 +9,34 @@ from msgspec import Meta, structs
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.protocol.effects import Received
+from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules import cases, gradients
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Entry, Equivocation, Finding, Signed, Verdict, encode
-from swarmgrad.protocol.types.messages import Want
-from swarmgrad.protocol.types.statements import Accusation, AnyStatement, Charge, Docket, Input, Tile, read_as
+from swarmgrad.protocol.types.blocks import (
+    Certificate,
+    Entry,
+    Equivocation,
+    Finding,
+    Phase,
+    Signed,
+    Verdict,
+    encode,
+)
+from swarmgrad.protocol.types.messages import Routed, Submit, Want
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import (
+    Accusation,
+    AnyStatement,
+    Certified,
+    Charge,
+    Docket,
+    Input,
+    Plan,
+    Proposal,
+    Tile,
+    Vote,
+    read_as,
+)
 
 KEPT_BLOCKS = 2 * cases.LIMITATION_BLOCKS
 
@@ -89,6 +112,38 @@ class CryWolf(_Petitioner):
         self._hoard.append((height, signed))
         if height - self._hoard[0][0] >= self.age:
             self.petition(self.accusation(Charge.GRADIENT, self._hoard[0][1], gross=self.gross))
+
+
+class Purge(CryWolf):
+    """Tries to make honest voters look absent until its allies can convict, and then accuses.
+
+    As leader it leaves out all honest entries and as many votes as a quorum can spare. As relay it passes on
+    nothing that an honest peer has signed.
+    """
+
+    punishable: ClassVar[bool] = False
+
+    def _spared_votes(self) -> list[PeerId]:
+        view = self.ctx.view
+        honest = sorted(view.grid.voters - self.allies, key=lambda peer: (peer not in view.dialable, peer))
+        return honest[: len(view.grid.voters) - view.quorum]
+
+    def hears(self, received: Received) -> bool:
+        message, statement = received.message, statement_in(received.message)
+        if isinstance(message, Submit | Routed):
+            return received.sender in self.allies
+        if isinstance(message, Signed) and message.signer not in self.allies:
+            committing = isinstance(statement, Vote) and statement.phase is Phase.COMMIT
+            if isinstance(statement, Docket) or (committing and message.signer in self._spared_votes()):
+                return False
+        can_convict = 3 * len(self.allies) > len(self.ctx.view.grid.voters)
+        return super().hears(received) if can_convict else True
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        message, me = send.message, self.ctx.me
+        author = message.origin if isinstance(message, Certified) else getattr(message, "signer", me)
+        broadcast = isinstance(message, Certified) or isinstance(statement_in(message), Plan | Proposal)
+        return [] if broadcast and author not in self.allies else [send]
 
 
 class Sham(_Petitioner):

@@ -40,6 +40,7 @@ SINGLE: dict[str, type[Attack]] = {
     "twin-blocks": leaders.TwinBlocks,
     "usurp": leaders.Usurp,
     "cry-wolf": accusers.CryWolf,
+    "purge": accusers.Purge,
     "sham": accusers.Sham,
     "challenger": accusers.Challenger,
     "forger": accusers.Forger,

@@ -101,11 +101,11 @@ class Pacemaker:
             self._bounces[peer].add(relay)
 
     def _lost(self, peer: PeerId) -> bool:
-        """It takes both relays' word, or one hostile neighbour could depose every leader."""
+        """It takes all the relays' word, or one hostile neighbour could depose every leader."""
         stage, ctx = self._stage, self._stage.ctx
         if peer in ctx.down or peer not in self._bounces or peer in ctx.links or peer == ctx.me:
             return peer in ctx.down
-        return stage.grid.relays(ctx.me, peer) - ctx.down <= self._bounces[peer]
+        return self._bounces[peer].issuperset(stage.router.relays(peer))
 
     def _leaderless(self) -> bool:
         """The leader is lost or resting, or it let a round time out and has given no sign of life since."""

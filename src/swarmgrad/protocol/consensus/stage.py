@@ -51,7 +51,8 @@ class Stage:
         self.training = not (few or view.handing_over or finished)
         self.owes_redraw = self.training and view.state.redraws > 0 and view.state.idle_blocks > 0
         """The last block stood in for a redraw. This layout has failed, and no lie here could be vetoed."""
-        rests = [view.leader(round) in view.state.resting for round in range(2)]
+        resting = view.state.resting.keys() | view.state.lapsed()
+        rests = [view.leader(round) in resting for round in range(2)]
         self.skips_leader = self.training and rests[0] and not rests[1]
         """The first leader has been failing with its tiles, so we skip its round as gradients are made."""
         self.settled = finished and view.settled
@@ -156,7 +157,7 @@ class Stage:
     def _report(self, signed: Signed, *, detour: bool) -> None:
         ctx, leader = self.ctx, self.leader
         if self.training and not self.view.meshed and leader != ctx.me and leader not in ctx.links:
-            detour = detour or not any(map(ctx.has_spoken, self.grid.relays(ctx.me, leader)))
+            detour = detour or not any(map(ctx.has_spoken, self.router.relays(leader)))
         self.router.to(leader, signed, detour=detour)
         if self.overdue_round == self.round and self.deputy != self.leader:
             self.router.to(self.deputy, signed)

@@ -1,8 +1,9 @@
-"""Getting signed statements to and from the leader: directly in a small swarm, by relays in a large one."""
+"""Getting signed statements to any member: on a link if there is one, and otherwise through relays."""
 
 from collections import Counter
 
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.net.routes import Routes, routes_of
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Bounce, Message, Poll, Routed, Standing, read_sent
 from swarmgrad.protocol.types.run import PeerId
@@ -17,25 +18,36 @@ class Router:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._used: Counter[tuple[PeerId, bool, bool]] = Counter()
+        self._known = ctx.view, routes_of(ctx.view, ctx.view.grid)
+
+    @property
+    def routes(self) -> Routes:
+        if (view := self._ctx.view) is not self._known[0]:
+            self._known = view, routes_of(view, view.grid)
+        return self._known[1]
+
+    def relays(self, peer: PeerId) -> list[PeerId]:
+        """The neighbours through which I first try to reach a peer."""
+        linked = [relay for relay in self.routes.relays(self._ctx.me, peer) if relay in self._ctx.links]
+        return linked[: self.routes.width] if self.routes.star else linked
 
     def refill(self) -> None:
         self._used.clear()
 
     def to(self, peer: PeerId, signed: Signed, *, detour: bool = False) -> None:
-        """A detour also goes through random neighbours, in case both usual relays are at fault."""
+        """A detour also goes through random neighbours, in case all the usual relays are at fault."""
         ctx = self._ctx
         self._forward(Routed(peer, signed))
         if detour and peer != ctx.me and not (ctx.view.meshed and peer in ctx.links):
-            ctx.send(
-                [other for other in ctx.some_links(2) if other != peer], Routed(peer, signed, detour=True)
-            )
+            others = [other for other in ctx.some_links(self.routes.width) if other != peer]
+            ctx.send(others, Routed(peer, signed, detour=True))
 
     def _forward(self, routed: Routed) -> None:
-        ctx, grid = self._ctx, self._ctx.view.grid
+        ctx = self._ctx
         if routed.to == ctx.me or routed.to in ctx.links:
             ctx.send([routed.to], routed.signed)
-        elif not ctx.view.meshed and ctx.seated and self._serves(routed.to):
-            ctx.send(sorted(grid.relays(ctx.me, routed.to) - {ctx.me}), routed)
+        elif ctx.seated and self._serves(routed.to):
+            ctx.send(self.relays(routed.to), routed)
 
     def _serves(self, peer: PeerId) -> bool:
         """A coming voter has no place yet, but must be able to answer polls."""
@@ -58,7 +70,9 @@ class Router:
         if kind is Poll and routed.to in ctx.links:
             # The poller pays for the answer.
             self._used[routed.to, True, True] -= 1
-        if routed.to == ctx.me or routed.to in ctx.links or (routed.detour and own):
+        # In a star, whoever takes calls has a link to everybody that can be reached at all.
+        onward = routed.detour and own and not (self.routes.star and ctx.me in ctx.view.dialable)
+        if routed.to == ctx.me or routed.to in ctx.links or onward:
             self._forward(Routed(routed.to, routed.signed))
         elif routed.to in ctx.down:
             ctx.send([sender], Bounce(routed.to))
@@ -66,10 +80,5 @@ class Router:
     def spread(self, origin: PeerId, message: Message) -> None:
         """Do my part in a broadcast that I have checked, wherever I got it from."""
         ctx, grid = self._ctx, self._ctx.view.grid
-        if not ctx.seated or origin not in grid.place:
-            return
-        if ctx.view.meshed:
-            peers = set(grid.place) if origin == ctx.me else set()
-        else:
-            peers = grid.audience(ctx.me, origin) | (grid.hubs(origin) if origin == ctx.me else set())
-        ctx.send(sorted(peers - {ctx.me, origin}), message)
+        if ctx.seated and origin in grid.place:
+            ctx.send(sorted(self.routes.audience(ctx.me, origin) - {ctx.me, origin}), message)

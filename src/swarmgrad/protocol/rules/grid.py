@@ -72,7 +72,7 @@ class Layout(Struct, frozen=True, cache_hash=True):
     """They contribute gradients, but neither vote nor own tiles."""
     columns: int
     dialable: int
-    """How many of the first seats could be dialled when they were dealt."""
+    """How many of the first seats were dealt as likely owners."""
     hostile: int
     """The most hostile members on the roll at that time. All of them may be seated here."""
 
@@ -124,11 +124,7 @@ class Grid:
     def _choose_owners(self, layout: Layout, column: int, unfit: frozenset[PeerId]) -> list[PeerId]:
         seated = layout.seats[column :: self.columns]
         fit = [peer for peer in self.column_voters[column] if peer not in unfit]
-        # Peers behind NAT cannot send each other a tile, so even a suspended owner is better.
-        dialable = [
-            peer for peer in layout.seats[column : layout.dialable : self.columns] if peer in self.voters
-        ]
-        fit = fit or dialable or self.column_voters[column] or list(seated)
+        fit = fit or self.column_voters[column] or list(seated)
         owners = list(seated[: self.rows])
         load = Counter(owners)
         for row, owner in enumerate(owners):
@@ -175,35 +171,15 @@ class Grid:
             self._rows_owned[peer] = tuple(row for row, owner in enumerate(owners) if owner == peer)
         return self._rows_owned[peer]
 
-    def _reached_at(self, peer: PeerId) -> tuple[int, int]:
-        """A member without a seat is reached as if it sat at a place that follows from its number."""
-        return self.place.get(peer) or divmod(peer % (self.rows * self.columns), self.columns)
-
-    def hubs(self, peer: PeerId) -> set[PeerId]:
-        """The owners along a peer's row and column. It reaches everybody else through them."""
-        row, column = self._reached_at(peer)
-        return {*self._owners[column], *(owners[row] for owners in self._owners)}
-
-    def relays(self, sender: PeerId, receiver: PeerId) -> set[PeerId]:
-        """The two owners that are linked to both peers."""
-        (row, column), (far_row, far_column) = self._reached_at(sender), self._reached_at(receiver)
-        return {self.owner(row, far_column), self.owner(far_row, column)}
-
-    def audience(self, relay: PeerId, origin: PeerId) -> set[PeerId]:
-        """The peers to which `relay` passes a broadcast from `origin`."""
-        row, column = self.place[origin]
-        own_column = self.place[relay][1]
-        peers = set(self.column_members[own_column] if self.owner(row, own_column) == relay else ())
-        if own_column == column:
-            peers.update(*(self.row_members[owned] for owned in self.rows_owned(relay)))
-        return peers
-
     def neighbours(self, peer: PeerId) -> frozenset[PeerId]:
+        """Those with whom a seated peer exchanges inputs, tiles and slices."""
         if peer not in self._neighbours:
-            served = [self.row_members[row] for row in self.rows_owned(peer)]
+            row, column = self.place[peer]
+            hubs = {*self._owners[column], *(owners[row] for owners in self._owners)}
+            served = [self.row_members[owned] for owned in self.rows_owned(peer)]
             if served:
-                served.append(self.column_members[self.place[peer][1]])
-            self._neighbours[peer] = frozenset(self.hubs(peer).union(*served) - {peer})
+                served.append(self.column_members[column])
+            self._neighbours[peer] = frozenset(hubs.union(*served) - {peer})
         return self._neighbours[peer]
 
     def tile_auditors(self, row: int, column: int, seed: bytes) -> list[PeerId]:

@@ -6,7 +6,7 @@ from math import sqrt
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import admission, batches, cases, clock, efforts, membership
+from swarmgrad.protocol.rules import admission, batches, cases, clock, efforts, membership, resting
 from swarmgrad.protocol.rules.debts import Lane
 from swarmgrad.protocol.rules.grid import Layout
 from swarmgrad.protocol.rules.state import News, State
@@ -20,6 +20,7 @@ from swarmgrad.protocol.types.blocks import (
     Commit,
     Entry,
     Equivocation,
+    Lapse,
     Phase,
     Verdict,
     Work,
@@ -93,6 +94,9 @@ def _enter(view: View, state: State, entry: Entry) -> list[News]:
         return cases.rule(view, state, entry)
     if isinstance(entry, Equivocation):
         return cases.equivocate(view, state, entry)
+    if isinstance(entry, Lapse):
+        resting.lapse(view, state, entry)
+        return []
     if isinstance(entry, Application):
         return admission.admit(view, state, entry)
     statement = read(entry)
@@ -113,7 +117,7 @@ def check_entry(view: View, entry: Entry) -> None:
 
 def priority(view: View, entry: Entry) -> tuple[int, int]:
     """Presences cost nothing and could fill every block. So they wait, and frequent ones wait longest."""
-    if isinstance(entry, Verdict | Equivocation):
+    if isinstance(entry, Verdict | Equivocation | Lapse):
         return 0, 0
     if isinstance(entry, Application):
         return 2, 0
@@ -188,7 +192,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     settled = view.dues.settle(work, block.state_hash, {peer: view.effort(peer) for peer in grid.place})
     state.lanes, state.draw = (state.lanes[1], settled), state.beacon[:DRAW_BYTES]
     batches.strike_off(state, view.dues)
-    membership.note_deliveries(view, state, work)
+    resting.note_deliveries(view, state, work)
     return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
 
 

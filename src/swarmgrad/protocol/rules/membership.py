@@ -11,6 +11,7 @@ from swarmgrad.protocol.rules.grid import (
     fewest_voters,
     quorum,
 )
+from swarmgrad.protocol.rules.resting import lacks_owners, preferred_owners
 from swarmgrad.protocol.rules.state import News, Roster, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
@@ -28,10 +29,6 @@ ROLL_CALL_BLOCKS = 12
 HANDOVER_BLOCKS = 48
 """The most blocks without a step that one handover takes. That is room for two tries."""
 PROBATION_AUDITS = 3
-MISSES_BEFORE_REST = 2
-SILENT_MISSES = 4
-"""An owner that has cast no vote in as many missed steps is taken for dead, not slow."""
-REST_BLOCKS = 24
 
 
 def _active(state: State) -> list[PeerId]:
@@ -97,26 +94,6 @@ def note_signers(state: State, signers: bytes) -> None:
     state.unanswered.difference_update(peers)
     for peer in peers:
         state.seen[peer] = state.height
-
-
-def note_deliveries(view: View, state: State, work: Work) -> None:
-    """Rest owners whose tiles keep missing. Resting changes neither a peer's column nor its vote."""
-    grid = view.grid
-    state.resting = {peer: until for peer, until in state.resting.items() if until > state.height}
-    missed, state.missed = state.missed, {}
-    for column, result in enumerate(work.slices):
-        if bitmap.count(result.rows) == len(grid.tiles[column]):
-            continue
-        voters = grid.column_voters[column]
-        delivered = {grid.owner(row, column) for row in bitmap.unpack(result.rows)}
-        # A stand-in uploads more, which in a short column would make it late in turn.
-        room = (len(voters) - 2) // 3 - sum(peer in state.resting for peer in voters)
-        for owner in sorted({grid.owner(row, column) for row in range(grid.rows)} - delivered):
-            state.missed[owner] = missed.get(owner, 0) + 1
-            dead = state.missed[owner] >= SILENT_MISSES and state.seen[owner] <= state.height - SILENT_MISSES
-            if state.missed[owner] >= MISSES_BEFORE_REST and room + dead > 0:
-                state.resting[owner] = state.height + REST_BLOCKS
-                room -= 1
 
 
 def first_layout(rules: Rules, state: State) -> Layout:
@@ -223,7 +200,7 @@ def _layout_is_due(view: View, state: State, block: Block) -> bool:
     # New links cost more in a large swarm, so it gathers changes for longer.
     gathered = age >= min(len(state.layout.seats) // 32, clock.absence_blocks(rules, state))
     urgent = block.redraw or block.handover or view.handing_over
-    return (gathered or urgent) and seating_is_outdated(rules, state)
+    return (gathered or urgent) and (seating_is_outdated(rules, state) or lacks_owners(state))
 
 
 def seating_is_outdated(rules: Rules, state: State) -> bool:
@@ -259,7 +236,7 @@ def _seating(rules: Rules, state: State) -> tuple[list[PeerId], list[PeerId]]:
 
 def _roster(rules: Rules, state: State) -> Roster:
     (voters, probationers), hostile = _seating(rules, state), roll.hostile(rules, state)
-    dialable = tuple(peer for peer in voters if state.members[peer].address)
+    dialable = preferred_owners(state, voters)
     capturable = capture_odds(len(voters), column_count(len(voters), len(voters), hostile), hostile) > 0
     wait = min(ROSTER_BLOCKS, len(voters) // 16) if capturable else 0
     return Roster(tuple(voters), dialable, tuple(probationers), hostile, state.height + wait)

@@ -164,6 +164,8 @@ class State(Struct, kw_only=True):
     missed: dict[PeerId, int] = {}
     """Steps in a row at which each owner delivered no tile."""
     resting: dict[PeerId, int] = {}
+    lapses: dict[PeerId, Suspension] = {}
+    """The last rest of each owner that its column has certified as failing."""
 
     banned: set[PeerId] = set()
     suspensions: dict[Role, dict[PeerId, Suspension]] = {}
@@ -190,6 +192,10 @@ class State(Struct, kw_only=True):
     def effort_of(self, peer: PeerId) -> tuple[int, int]:
         """The eighths of a batch that a peer computes, and the block that last changed that."""
         return self.efforts.get(peer, (FULL_EFFORT, 0))
+
+    def lapsed(self) -> dict[PeerId, int]:
+        """Those that rest for a lapse, with how many they have had in a row."""
+        return {peer: term.count for peer, term in self.lapses.items() if term.until > self.height}
 
     def suspended(self, role: Role) -> set[PeerId]:
         return {peer for peer, term in self.suspensions.get(role, {}).items() if term.until > self.height}

@@ -73,19 +73,22 @@ class View:
         return self.grid_for(self.state.layout)
 
     @cached_property
-    def _hidden(self) -> set[PeerId]:
-        """Members that nobody can dial."""
-        return {PeerId(peer) for peer, member in enumerate(self.state.members) if not member.address}
+    def dialable(self) -> frozenset[PeerId]:
+        return frozenset(PeerId(peer) for peer, member in enumerate(self.state.members) if member.address)
 
     def grid_for(self, layout: Layout) -> Grid:
-        state = self.state
-        unfit = (
-            self._hidden.intersection(layout.seats)
-            | state.suspended("owner")
-            | state.away
-            | state.resting.keys()
-        )
-        unfit |= self._upheld(Charge.TILE)
+        """A column's tiles go to its fittest voters, even if all have some fault."""
+        state, lapsed = self.state, self.state.lapsed()
+        doubted = state.suspended("owner") | state.resting.keys() | self._upheld(Charge.TILE)
+
+        def faults(peer: PeerId) -> tuple[bool, bool, int, bool]:
+            return peer not in self.dialable, peer in state.away, lapsed.get(peer, 0), peer in doubted
+
+        unfit: set[PeerId] = set()
+        for column in range(layout.columns):
+            voters = {p: faults(p) for p in layout.seats[column :: layout.columns] if p not in state.banned}
+            fewest = min(voters.values(), default=None)
+            unfit.update(peer for peer, found in voters.items() if found != fewest)
         return grid_of(layout, frozenset(state.banned), frozenset(unfit))
 
     @property
@@ -187,8 +190,7 @@ class View:
     @cached_property
     def _leaders(self) -> tuple[list[PeerId], list[PeerId]]:
         state, voters = self.state, self.grid.voters
-        dialable = voters - self._hidden or voters
-        able = sorted(dialable - state.away or dialable)
+        able = sorted(voters - state.away or voters)
         # The last leader knew the beacon as it chose its block. So each peer has a rank of its own, which
         # no change to the list can move, and being left out of a few certificates costs it no turn.
         seed = derive("leaders", state.beacon)

@@ -10,6 +10,7 @@ from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.step.auditor import Auditor
 from swarmgrad.protocol.step.column import Column
+from swarmgrad.protocol.step.complaints import Complainant
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.slices import Slices
 from swarmgrad.protocol.step.tiles import TileOwner
@@ -31,6 +32,7 @@ class Cell:
     ) -> None:
         self._stage, self._contributor, self._juror, self._server = stage, contributor, court.juror, server
         self.column = Column(stage, court, on_change)
+        self.complainant = Complainant(stage, self.column)
         self.slices = Slices(stage)
         tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []
         self._makers = {tile: TileOwner(stage, tile) for tile in tiles}
@@ -117,6 +119,7 @@ class Cell:
         stage = self._stage
         if stage.training:
             self.auditor.review()
+            self.complainant.review()
             if self.column.gather.closed and not self._timed:
                 self._timed = True
                 stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from statistics import median_low
 
 from swarmgrad.crypto.hashing import Blob
@@ -154,7 +155,15 @@ class Column:
             stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, self.report)
         elif self.gather.closed and not self.reported:
             self._report_if_useful()
+        elif self.moving_on and not self.reported:
+            delay = JITTER_SECONDS + TILE_SLACK * stage.elapsed
+            stage.scope.after(delay, partial(self._report_if_dry, len(self.ready)))
         self._on_change()
+
+    def _report_if_dry(self, tiles: int) -> None:
+        """A few owners may each lack one tile of many, so that none of them ever counts as arrived."""
+        if tiles == len(self.ready) and not self.reported:
+            self._report_if_useful()
 
     def _account_for(self, owner: PeerId) -> None:
         rows = self._stage.grid.tiles_owned(owner)

@@ -1,12 +1,21 @@
 """Waiting for most of a group without letting any member set the pace."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
+from typing import TypeVar
 
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.types.run import PeerId
 
+T = TypeVar("T")
 JITTER_SECONDS = 0.04
 MOST = 0.8
+SLOW_FACTOR = 2.5
+
+
+def stragglers(seconds: Mapping[T, float]) -> list[T]:
+    """Those that took far longer than the quickest."""
+    limit = JITTER_SECONDS + SLOW_FACTOR * min(seconds.values(), default=0)
+    return [name for name, took in seconds.items() if took > limit]
 
 
 class Gather:

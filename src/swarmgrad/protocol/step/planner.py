@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.grid import majority
-from swarmgrad.protocol.step.gather import MOST
+from swarmgrad.protocol.step.gather import MOST, stragglers
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Signed, SliceResult
 from swarmgrad.protocol.types.run import PeerId
@@ -20,6 +20,8 @@ class Planner:
         self._holdings: dict[PeerId, frozenset[tuple[int, bytes]]] = {}
         self._holders: list[Counter[tuple[int, bytes]]] = [Counter() for _ in columns]
         self._reports = [0 for _ in columns]
+        self._reported_at: dict[int, float] = {}
+        """When a majority of each column had reported, earliest first."""
         self._claims: dict[PeerId, tuple[Signed, Claim]] = {}
         self._backers: list[defaultdict[Claim, set[PeerId]]] = [defaultdict(set) for _ in columns]
         self._settled: list[dict[bytes, SliceResult]] = [{} for _ in columns]
@@ -39,8 +41,14 @@ class Planner:
         column = stage.grid.place[peer][1]
         self._holdings[peer] = tiles
         self._reports[column] += known is None
+        if self._reports[column] >= self._needed(column):
+            self._reported_at.setdefault(column, stage.elapsed)
         self._holders[column].subtract(known or ())
         self._holders[column].update(tiles)
+
+    @property
+    def slow_columns(self) -> bytes:
+        return bitmap.pack(stragglers(self._reported_at))
 
     def _tiles(self, column: int) -> TileList:
         """Those that most of the column's reports name, and more than a third of the whole column."""
@@ -91,15 +99,9 @@ class Planner:
     def _refer_dissent(self, column: int, agreed: Claim) -> None:
         """I lack the column's tiles, so a member that holds them gets the chance to accuse."""
         stage, backers = self._stage, self._backers[column]
-        witnesses = sorted(
-            peer for peer in backers[agreed] if peer in stage.ctx.links or peer == stage.ctx.me
-        )
         for claim in [claim for claim in backers if claim.plan == agreed.plan and claim != agreed]:
             for peer in backers.pop(claim):
-                witness = (
-                    stage.ctx.random.choice(witnesses) if witnesses else stage.grid.owner(stage.row, column)
-                )
-                stage.ctx.send([witness], self._claims[peer][0])
+                stage.router.to(stage.ctx.random.choice(sorted(backers[agreed])), self._claims[peer][0])
 
     def _has_heard_all(self, column: int) -> bool:
         """A member that holds too few tiles reports only once no more are likely."""

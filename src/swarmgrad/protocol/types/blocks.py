@@ -131,6 +131,13 @@ class Equivocation(Record, tag="equivocation", frozen=True):
     second: Signed
 
 
+class Lapse(Record, tag="lapse", frozen=True):
+    """A majority of an owner's column has signed that it fails to deliver at this height."""
+
+    owner: PeerId
+    certificate: Certificate
+
+
 class Invitation(Record, frozen=True):
     """A one-time key that the run's inviter has signed, and that key's signature on the newcomer's."""
 
@@ -147,7 +154,7 @@ class Application(Record, tag="application", frozen=True):
     invitation: Invitation | None
 
 
-Entry = Signed | Verdict | Equivocation | Application
+Entry = Signed | Verdict | Equivocation | Lapse | Application
 """A signed entry is an accusation, a presence, an effort or news of invitations."""
 
 

@@ -30,6 +30,9 @@ class Domain:
     def ballot(self, case: bytes, finding: Finding) -> bytes:
         return derive("ballot", self.run_id, case, finding)
 
+    def lapse(self, height: int, owner: PeerId) -> bytes:
+        return derive("lapse", self.run_id, height, owner)
+
     def application(self, member: Member) -> bytes:
         return derive("application", self.run_id, member.key, member.bls_key, member.address.encode())
 

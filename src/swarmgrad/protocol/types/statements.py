@@ -11,6 +11,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.types.blocks import (
     MAX_COLUMNS,
     MAX_ENTRIES,
+    Bitmap,
     BlockBytes,
     BlsSignature,
     Certificate,
@@ -138,6 +139,14 @@ class Holdings(Statement, frozen=True):
     tiles: TileList
 
 
+class Complaint(Statement, frozen=True):
+    """Owners of my column that fail to deliver, each with my share of a `Lapse`."""
+
+    version: Count
+    """A later one withdraws the earlier."""
+    owners: Annotated[tuple[tuple[PeerId, BlsSignature], ...], Meta(max_length=MAX_ENTRIES)]
+
+
 class AuditNote(Statement, frozen=True):
     """I was drawn, as my ticket shows, and I recomputed this peer's gradient and found it right."""
 
@@ -148,6 +157,8 @@ class AuditNote(Statement, frozen=True):
 class Plan(Statement, frozen=True):
     round: Count
     columns: Annotated[tuple[TileList, ...], Meta(max_length=MAX_COLUMNS)]
+    slow: Bitmap = b""
+    """The columns that reported far later than the first."""
 
     @property
     def slot(self) -> tuple[int, ...]:
@@ -245,6 +256,7 @@ AnyStatement = (
     | Tile
     | Attestation
     | Holdings
+    | Complaint
     | AuditNote
     | Plan
     | Claim

@@ -1,0 +1,113 @@
+"""Which members are linked, and who relays between two that are not. No rule of the ledger depends on it.
+
+Every attacker may be dialable while few honest peers are. So a message takes several relays at once: as
+many as make it unlikely that all are hostile.
+"""
+
+from collections import defaultdict
+from functools import cache, lru_cache
+from math import comb
+
+from swarmgrad.protocol.rules.grid import Grid
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.run import PeerId
+
+LOSS_ODDS = 0.05
+"""Of a message at its first attempt. A quorum can spare that many votes, and a repeat takes other relays."""
+MIN_RELAYS, MAX_RELAYS = 2, 16
+
+
+@cache
+def relays_needed(hostile: int, dialable: int) -> int:
+    counts = range(MIN_RELAYS, MAX_RELAYS)
+    return next((k for k in counts if comb(hostile, k) < LOSS_ODDS * comb(dialable, k)), MAX_RELAYS)
+
+
+class Routes:
+    """In a *star*, every dialable member is linked to all. Otherwise links follow the rows and columns.
+
+    There a cell has *gateways*: its owner, and the next dialable voters of its column. They are linked to
+    the cell's row and column.
+    """
+
+    def __init__(self, grid: Grid, dialable: frozenset[PeerId], hostile: int, mesh_peers: int) -> None:
+        self._grid, self._dialable = grid, dialable
+        # In the order of the seats, which is random: attackers that joined together have adjacent numbers.
+        self._ring = [peer for peer in grid.place if peer in dialable and peer in grid.voters]
+        self.width = relays_needed(hostile, len(self._ring))
+        """How many relays a message takes."""
+        self.star = len(grid.place) <= mesh_peers or len(self._ring) <= self.width * grid.columns
+        self._gateways = [] if self.star else [self._choose_gateways(c) for c in range(grid.columns)]
+        self._rows_served: defaultdict[PeerId, list[int]] = defaultdict(list)
+        for column in self._gateways:
+            for row, gateways in enumerate(column):
+                for gateway in gateways:
+                    self._rows_served[gateway].append(row)
+        self._links: dict[PeerId, frozenset[PeerId]] = {}
+
+    def _choose_gateways(self, column: int) -> list[set[PeerId]]:
+        """Two cells lie between any two peers, so each has half of the relays."""
+        grid, spares = self._grid, (self.width - 1) // 2
+        ring = [peer for peer in grid.column_voters[column] if peer in self._dialable]
+        cells = []
+        for row in range(grid.rows):
+            owner, start = grid.owner(row, column), row % max(1, len(ring))
+            cells.append({owner, *[peer for peer in ring[start:] + ring[:start] if peer != owner][:spares]})
+        return cells
+
+    def _place(self, peer: PeerId) -> tuple[int, int]:
+        """A member without a seat is reached as if it sat at a place that follows from its number."""
+        grid = self._grid
+        return grid.place.get(peer) or divmod(peer % (grid.rows * grid.columns), grid.columns)
+
+    def _hubs(self, peer: PeerId) -> set[PeerId]:
+        row, column = self._place(peer)
+        return set().union(*self._gateways[column], *(gateways[row] for gateways in self._gateways))
+
+    def links(self, peer: PeerId) -> frozenset[PeerId]:
+        """Whom a member keeps links to, whether it has a seat or waits for one."""
+        if peer not in self._links:
+            grid = self._grid
+            if self.star:
+                peers = set(grid.place)
+            else:
+                peers = self._hubs(peer)
+                for row in self._rows_served.get(peer, ()):
+                    peers.update(grid.row_members[row], grid.column_members[self._place(peer)[1]])
+            open_door = peer in self._dialable and peer in grid.place
+            self._links[peer] = frozenset(peers if open_door else peers & self._dialable) - {peer}
+        return self._links[peer]
+
+    def relays(self, sender: PeerId, receiver: PeerId) -> list[PeerId]:
+        """Voters that are linked to both, in the order in which a message takes them."""
+        if self.star:
+            start = (sender + receiver) % max(1, len(self._ring))
+            return self._ring[start:] + self._ring[:start]
+        (row, column), (far_row, far_column) = self._place(sender), self._place(receiver)
+        return sorted(self._gateways[far_column][row] | self._gateways[column][far_row])
+
+    def audience(self, relay: PeerId, origin: PeerId) -> set[PeerId]:
+        """The peers to which `relay`, which may be the origin itself, passes a broadcast."""
+        grid = self._grid
+        if self.star:
+            if relay == origin:
+                return set(grid.place)
+            if origin in self._dialable or relay not in self._ring:
+                return set()
+            place, size = self._ring.index(relay), len(self._ring)
+            hidden = grid.place.keys() - self._dialable
+            return {peer for peer in hidden if (place - origin - peer) % size < self.width}
+        (row, column), own_column = grid.place[origin], grid.place[relay][1]
+        peers = self._hubs(origin) if relay == origin else set()
+        if relay in self._gateways[own_column][row]:
+            peers.update(grid.column_members[own_column])
+        if own_column == column:
+            peers.update(*(grid.row_members[served] for served in self._rows_served.get(relay, ())))
+        return peers
+
+
+_shared = lru_cache(maxsize=4)(Routes)
+
+
+def routes_of(view: View, grid: Grid) -> Routes:
+    return _shared(grid, view.dialable, view.hostile, view.run.rules.mesh_peers)

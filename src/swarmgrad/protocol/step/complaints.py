@@ -1,0 +1,145 @@
+"""Telling the leader which of my column's owners fail, and as leader making lapses of what is told."""
+
+from collections import Counter
+from functools import partial
+
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.consensus.tally import Tally
+from swarmgrad.protocol.net.routes import MIN_RELAYS
+from swarmgrad.protocol.rules import resting
+from swarmgrad.protocol.step.column import Column
+from swarmgrad.protocol.step.gather import MOST, stragglers
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Lapse, Signed
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Complaint, Plan
+
+DELIVERY = "delivery"
+SLOW_STEPS = 5
+"""How many more slow steps than timely ones draw a complaint. Hostile leaders can feign only a few."""
+
+
+class Complainant:
+    """An owner fails if its tiles hold under half of its senders' inputs.
+
+    I complain at once if that leaves my column too little for a step. Otherwise it must concern over a
+    third of the rows, since nobody waits for fewer, and have happened before or outlasted a round.
+
+    Where few can be dialled, the hostile may be most of a column's owners, and so set its pace. There I also
+    complain of one that keeps being far slower than another owner, or than another column.
+    """
+
+    def __init__(self, stage: Stage, column: Column) -> None:
+        self._stage, self._column, grid = stage, column, stage.grid
+        self._owners = {grid.owner(row, stage.column) for row in range(grid.rows)} & grid.voters
+        self._inputs = Counter[PeerId]()
+        self._counted = 0
+        """How many of the column's tiles are in `_inputs`."""
+        self._took: dict[PeerId, float] = {}
+        """When each owner's latest tile came."""
+        self._struck: set[PeerId] | None = None
+        self._failing: set[PeerId] = set()
+        self._slow: set[PeerId] | None = None
+        self._named: set[PeerId] = set()
+        self._round, self._version = -1, 0
+
+    def review(self) -> None:
+        column = self._column
+        fresh = list(column.ready.values())[self._counted :] if len(column.ready) > self._counted else []
+        self._counted += len(fresh)
+        for held in map(column.tiles.__getitem__, fresh):
+            self._inputs[held.signed.signer] += len(held.tile.inputs)
+            self._took[held.signed.signer] = self._stage.elapsed
+        if column.reported and (fresh or self._round != self._stage.round):
+            self._round, self._failing = self._stage.round, self._judge_deliveries()
+            self._complain()
+
+    def _falling_short(self, excused: frozenset[PeerId]) -> set[PeerId]:
+        grid = self._stage.grid
+
+        def senders(owner: PeerId) -> int:
+            return sum(p not in excused for row in grid.rows_owned(owner) for p in grid.row_members[row])
+
+        return {owner for owner in self._owners if 2 * self._inputs[owner] < senders(owner)}
+
+    def _judge_deliveries(self) -> set[PeerId]:
+        stage, ctx, view, grid = self._stage, self._stage.ctx, self._stage.view, self._stage.grid
+        viable = self._inputs.total() >= view.min_contributors
+        short = self._falling_short(view.benched.union(view.quiet, ctx.down) if viable else view.benched)
+        if self._struck is None:
+            self._struck = set(short)
+            for owner in self._owners:
+                (ctx.strike if owner in short else ctx.forgive)(DELIVERY, owner)
+        for owner in self._struck - short:
+            ctx.forgive(DELIVERY, owner, struck=True)
+        self._struck &= short
+        if not viable:
+            # Thin tiles can make me report before the last of the others has had its time.
+            hasty = grid.rows_covered(self._column.ready, stage.column) >= MOST * grid.rows
+            return short & self._took.keys() if hasty else short
+        many = 3 * sum(len(grid.rows_owned(owner)) for owner in short) > grid.rows
+        return {owner for owner in short if many and (stage.setbacks or ctx.is_tardy(DELIVERY, owner))}
+
+    def on_plan(self, plan: Plan) -> None:
+        stage, ctx = self._stage, self._stage.ctx
+        if self._slow is not None or stage.router.routes.width == MIN_RELAYS:
+            return
+        # A thin tile is quickly made, and my own does not travel.
+        timed = self._took.keys() - self._falling_short(stage.view.benched) - {ctx.me}
+        late = set(stragglers({owner: self._took[owner] for owner in timed}))
+        if not late and bitmap.contains(plan.slow, stage.column):
+            late = timed
+        self._slow = set()
+        for owner in self._owners:
+            # One that has to serve on after a lapse starts a new count.
+            account = f"speed after {stage.view.state.lapses.get(owner)}", owner
+            ctx.strikes[account] = min(
+                max(ctx.strikes[account] + (1 if owner in late else -1), 0), SLOW_STEPS
+            )
+            if ctx.strikes[account] == SLOW_STEPS:
+                self._slow.add(owner)
+        self._complain()
+
+    def _complain(self) -> None:
+        stage, owners = self._stage, self._failing.union(self._slow or ())
+        if owners != self._named and stage.ctx.me in stage.grid.voters:
+            self._named, self._version = owners, self._version + 1
+            sign, message = (
+                stage.ctx.options.identity.bls_sign,
+                partial(stage.view.domain.lapse, stage.height),
+            )
+            votes = tuple((owner, sign(message(owner))) for owner in sorted(owners)[:MAX_ENTRIES])
+            stage.tell_leader(Complaint(stage.height, self._version, votes))
+
+
+class Complaints:
+    """A leader's count."""
+
+    def __init__(self, stage: Stage) -> None:
+        self._stage = stage
+        self._tallies: dict[PeerId, Tally] = {}
+        self._versions = Counter[PeerId]()
+        self._named: dict[PeerId, set[PeerId]] = {}
+
+    def hear(self, signed: Signed, complaint: Complaint) -> dict[Lapse, bool]:
+        """Each lapse that is certified in the sender's column, with whether a majority still stands by it."""
+        stage, grid, voter = self._stage, self._stage.grid, signed.signer
+        if complaint.version <= self._versions[voter]:
+            return {}
+        stage.verify(signed, complaint)
+        column = grid.column_voters[grid.place[voter][1]]
+        votes = {owner: signature for owner, signature in complaint.owners if owner in column}
+        self._versions[voter], self._named[voter] = complaint.version, set(votes)
+        for owner, signature in votes.items():
+            if owner not in self._tallies and grid.rows_owned(owner):
+                message = stage.view.domain.lapse(stage.height, owner)
+                self._tallies[owner] = Tally(stage.ctx, message, 0, partial(resting.certifies, grid, owner))
+            if owner in self._tallies:
+                self._tallies[owner].add(voter, signature)
+        return {
+            Lapse(owner, tally.certificate): resting.certifies(
+                grid, owner, {peer for peer in column if owner in self._named.get(peer, ())}
+            )
+            for owner, tally in self._tallies.items()
+            if tally.certificate and owner in column
+        }

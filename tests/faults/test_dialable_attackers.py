@@ -1,0 +1,85 @@
+"""Being dialable gives no power: every attacker takes calls, and hardly any honest peer does."""
+
+from functools import cache
+
+import pytest
+
+from swarmgrad.lab.attacks import BUILT_IN
+from swarmgrad.lab.attacks.accusers import Purge
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.types.blocks import Lapse
+
+PEERS, HOSTILE = 20, (17, 18, 19)
+
+
+def swarm(attack, honest_dialable, peers=PEERS, hostile=HOSTILE, **options):
+    hidden = range(honest_dialable, hostile[0])
+    return WatchedSwarm(peers, hostile=hostile if attack else (), attack=attack, hidden=hidden, **options)
+
+
+def goodput(running, steps):
+    seconds = running.advance(steps)
+    works = [block.work for block in running.checker.blocks if block.work]
+    return sum(work.share_of(peer) for work in works for peer in range(HOSTILE[0])) / seconds
+
+
+@cache
+def calm_goodput(honest_dialable):
+    return goodput(swarm("", honest_dialable), 15)
+
+
+class Lying(Purge):
+    def gradient(self, honest, scene):
+        return -honest if scene.step > 12 else honest
+
+
+@pytest.fixture
+def lying(monkeypatch):
+    monkeypatch.setitem(BUILT_IN, "lying", Lying)
+    return "lying"
+
+
+def test_a_purge_unseats_nobody_and_leads_no_more_than_its_share():
+    running = swarm("purge", 1, rules={"absence_blocks": 16})
+    leaders = []
+    for _ in range(60):
+        leaders.append(running.checker.view.leader(0))
+        running.advance(1)
+        assert len(running.checker.view.grid.voters) == PEERS
+    assert sum(leader in HOSTILE for leader in leaders) < len(leaders) / 3
+
+
+@pytest.mark.parametrize("mesh_peers", [100, 8])
+def test_liars_are_banned_although_they_relay_nothing(lying, mesh_peers):
+    running = swarm(lying, 1, rules={"mesh_peers": mesh_peers})
+    assert running.run_until(lambda: running.checker.view.state.banned == set(HOSTILE), 30)
+
+
+@pytest.mark.parametrize("honest_dialable", [1, 3])
+@pytest.mark.parametrize("attack", ["lurk", "drop-inputs", "last-moment", "purge"])
+def test_attackers_that_own_most_tiles_leave_a_third_of_the_goodput(attack, honest_dialable):
+    running = swarm(attack, honest_dialable)
+    assert goodput(running, 60) > calm_goodput(honest_dialable) / 3
+
+
+def test_owners_that_deliver_nothing_rest_without_a_step():
+    running = swarm("drop-inputs", 1)
+    running.advance(1)
+    first = running.checker.blocks[0]
+    assert first.work is None
+    assert {entry.owner for entry in first.entries if isinstance(entry, Lapse)} == set(HOSTILE)
+
+
+def test_hostile_leaders_cannot_rest_the_honest_owners():
+    running = swarm("censor", 3)
+    for _ in range(40):
+        running.advance(1)
+        state = running.checker.view.state
+        assert not {0, 1, 2} & (state.resting.keys() | state.lapsed())
+
+
+def test_a_suspended_owner_serves_on_if_all_others_are_behind_nat():
+    view = WatchedSwarm(5, hidden=[0, 1, 3, 4]).checker.view
+    view.state.suspend(2, "owner")
+    grid = view.grid_for(view.state.layout)
+    assert {grid.owner(row, 0) for row in range(grid.rows)} == {2}

@@ -1,0 +1,54 @@
+"""Any two members can exchange small messages, through relays of which one is likely to be honest."""
+
+from itertools import combinations
+
+import pytest
+
+from swarmgrad.protocol.net.routes import Routes, relays_needed
+from swarmgrad.protocol.rules.grid import Grid, draw_layout
+
+SHAPES = [(2, 1, 100), (7, 1, 100), (20, 4, 100), (40, 11, 8), (59, 59, 8), (70, 52, 8), (160, 45, 100)]
+
+
+def routes(peers, dialable, mesh_peers):
+    """The first `dialable` take calls, and there is one probationer behind NAT."""
+    layout = draw_layout(range(peers), range(dialable), [peers], b"seed", 0)
+    grid = Grid(layout, frozenset(), frozenset(range(dialable, peers)))
+    return Routes(grid, frozenset(range(dialable)), layout.hostile, mesh_peers), grid
+
+
+@pytest.mark.parametrize("peers, dialable, mesh_peers", SHAPES)
+def test_any_two_members_have_a_link_or_relays_that_are_linked_to_both(peers, dialable, mesh_peers):
+    found, grid = routes(peers, dialable, mesh_peers)
+    for one, other in combinations(grid.place, 2):
+        linked = one in found.links(other)
+        assert linked == (other in found.links(one)) and (min(one, other) < dialable or not linked)
+        assert linked or found.relays(one, other)
+        for relay in found.relays(one, other):
+            assert {one, other} - {relay} <= found.links(relay)
+    assert all(grid.neighbours(peer) <= found.links(peer) for peer in grid.place)
+
+
+@pytest.mark.parametrize("peers, dialable, mesh_peers", SHAPES)
+def test_a_broadcast_reaches_everybody_in_two_hops(peers, dialable, mesh_peers):
+    found, grid = routes(peers, dialable, mesh_peers)
+    for origin in grid.place:
+        first = found.audience(origin, origin) & found.links(origin)
+        second = (found.audience(relay, origin) & found.links(relay) for relay in first)
+        assert first.union({origin}, *second) == set(grid.place)
+
+
+def test_a_member_without_a_seat_is_linked_to_the_relays_of_every_voter():
+    found, grid = routes(160, 45, 100)
+    assert not found.star
+    assert all(found.links(999).issuperset(found.relays(voter, 999)) for voter in grid.voters)
+
+
+def test_messages_take_more_relays_where_fewer_peers_can_be_dialled():
+    assert [relays_needed(15, dialable) for dialable in (100, 50, 28, 16)] == [2, 3, 5, 16]
+    assert relays_needed(270, 1800) == 2 and relays_needed(3, 4) == 4
+
+
+def test_links_grow_with_the_square_root_of_a_swarm_behind_nat():
+    found, grid = routes(1800, 500, 100)
+    assert max(len(found.links(peer)) for peer in grid.place if peer >= 500) < 4 * 1800**0.5
