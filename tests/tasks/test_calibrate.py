@@ -91,7 +91,9 @@ class Flawed(SyntheticTask):
         print("chatter")
         os.environ["CALLS"] += "."
         old = os.environ.get("MKL_CBWR") == "COMPATIBLE"
-        return super().gradient(parameters, seed, share) * (FLAW)
+        gradient = super().gradient(parameters, seed, share)
+        gradient *= FLAW
+        return gradient
 
 @task_factory
 def make(setup):

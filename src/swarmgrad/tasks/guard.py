@@ -62,13 +62,15 @@ class _Watch:
         first = np.array(result)
         result = self._gradient(parameters, seed, share)
         moving = changes(after, snapshot(self._task, self._package, result))
-        if moving or not _same(first, result):
-            raise HiddenState(
-                f"auditors could not repeat this task, because it keeps state between calls in "
-                f"`{(moving or changed)[0]}`: compute each gradient from its arguments and seed alone"
-            )
-        self._caches.update(changed)
-        return result
+        if not moving and _same(first, result):
+            self._caches.update(changed)
+            return result
+        cause = f"it keeps state between calls in `{(moving or changed)[0]}`"
+        if not moving and not _same(np.array(result), self._gradient(parameters, seed, share)):
+            cause = "its gradient uses unseeded randomness or earlier calls"
+        raise HiddenState(
+            f"auditors could not repeat this task, because {cause}: use the arguments and their seed alone"
+        )
 
 
 def rehearse(task: Task, parameters: Vector) -> None:
