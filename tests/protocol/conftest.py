@@ -13,7 +13,7 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.protocol.rules import cases, evidence, gradients, juries, ledger
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Certificate, Phase, SliceResult, Verdict, encode
-from swarmgrad.protocol.types.statements import Accusation, Charge, Claim, Recipe, Tile, tile_seed
+from swarmgrad.protocol.types.statements import Accusation, Charge, Claim, Recipe, Tile
 from swarmgrad.tasks.synthetic import SyntheticTask
 
 HASH = bytes(32)
@@ -74,7 +74,7 @@ class Courtroom:
         view, inputs = self.view, inputs or [self.input(peer) for peer in (3, 4)]
         parts = [blob.data for _, blob in inputs]
         bundle = Blob.of(b"".join(parts))
-        clipped = view.codec().tile(0, parts, view.radius, tile_seed(view.height, 0, 0))
+        clipped = evidence.clip(view.codec(), (view.height, 0, 0), parts, view.radius, None)
         tile = Tile(
             view.height, self.state.step + 1, 0, 0, view.grid.columns, view.radius, HASH,
             tuple(signed for signed, _ in inputs), bundle.digest, evidence.outcome_of(clipped),

@@ -24,7 +24,7 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Signed, SliceResult, Work, parse
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Input, Recipe, Tile, read_as, tile_seed
+from swarmgrad.protocol.types.statements import Input, Tile, read_as
 from swarmgrad.tasks.base import Vector
 
 if TYPE_CHECKING:
@@ -60,6 +60,8 @@ class TileRecord:
     signed: Signed
     statement: Tile
     inputs: list[InputRecord]
+    carry: Buffer | None
+    """The residue of its owner's last tile."""
 
     @property
     def owner(self) -> PeerId:
@@ -68,8 +70,8 @@ class TileRecord:
     def clip(self, inputs: Sequence[InputRecord]) -> Clipped:
         """The tile that these inputs would have made."""
         tile = self.statement
-        seed = tile_seed(tile.height, tile.row, tile.column)
-        return self.codec.tile(tile.column, [given.packed for given in inputs], tile.radius, seed)
+        place, parts = (tile.height, tile.row, tile.column), [given.packed for given in inputs]
+        return evidence.clip(self.codec, place, parts, tile.radius, self.carry)
 
     @property
     def values(self) -> Vector:
@@ -87,6 +89,8 @@ class SliceRecord:
     result: SliceResult
     tiles: list[TileRecord]
     packed: Buffer
+    carry: Buffer | None
+    """The residue of the column's last slice."""
 
     @property
     def inputs(self) -> list[InputRecord]:
@@ -141,15 +145,19 @@ class Records:
         for column, result in enumerate(work.slices):
             versions = [tiles[row, column] for row in bitmap.unpack(result.rows)]
             # An owner that restarts may make a tile twice. The recipe's digest says which one counted.
-            used = next((made for made in product(*versions) if _recipe(made).digest == result.recipe), None)
-            blob = next(filter(None, (store.read(result.outcome.digest) for store in self._stores)), None)
-            if used is None or blob is None:
+            used = next((made for made in product(*versions) if _is_recipe(view, made, result)), None)
+            blob = self._read(result.outcome.digest)
+            carry = self._read(view.state.carries.slices[column]) if result.carried else None
+            if used is None or blob is None or (result.carried and carry is None):
                 raise UserError(
                     f"the archives lack part of step {step}: run with --archive and lose no disk, "
                     "or begin at a later step"
                 )
-            slices.append(SliceRecord(column, result, list(used), blob.data))
+            slices.append(SliceRecord(column, result, list(used), blob, carry))
         return StepRecord(view, work.radius, slices)
+
+    def _read(self, digest: bytes) -> Buffer | None:
+        return next((blob.data for store in self._stores if (blob := store.read(digest))), None)
 
     def _tiles(self, view: View) -> defaultdict[tuple[int, int], list[TileRecord]]:
         """By row and column, all that were made at this height."""
@@ -158,9 +166,10 @@ class Records:
             for signed in _headers(store, view.state.step + 1):
                 tile = read_as(signed, Tile)
                 if tile.height == view.height and (bundle := store.read(tile.bundle)):
-                    parts = evidence.split(bundle.data, len(tile.inputs))
+                    parts = evidence.split(bundle.data, tile.parts)
+                    carry = parts.pop() if tile.carry else None
                     inputs = [InputRecord(codec, *pair) for pair in zip(tile.inputs, parts, strict=True)]
-                    found[tile.row, tile.column].append(TileRecord(codec, signed, tile, inputs))
+                    found[tile.row, tile.column].append(TileRecord(codec, signed, tile, inputs, carry))
         return found
 
 
@@ -174,10 +183,9 @@ def _headers(store: Store, step: int) -> Iterator[Signed]:
             yield signed
 
 
-def _recipe(made: Sequence[TileRecord]) -> Recipe:
+def _is_recipe(view: View, made: Sequence[TileRecord], result: SliceResult) -> bool:
     tiles = [tile.statement for tile in made]
-    digests, weights = tuple(t.outcome.digest for t in tiles), tuple(len(t.inputs) for t in tiles)
-    return Recipe(tiles[0].height, tiles[0].column, tiles[0].columns, tiles[0].radius, digests, weights)
+    return evidence.recipe_for(view, tiles, afresh=not result.carried).digest == result.recipe
 
 
 @contextmanager

@@ -34,7 +34,11 @@ def _honest_slice(record: StepRecord, part: SliceRecord, hostile: Collection[int
         if inputs := [given for given in tile.inputs if given.peer not in hostile]:
             tiles.append(tile.clip(inputs).data)
             weights.append(len(inputs))
-    return record.codec.slice(part.column, tiles, weights, record.radius, part.result.recipe).data
+    # The divisor shrinks with the inputs, or leaving some out would count as a shift.
+    divisor = record.view.divisor(len(part.inputs)) * (sum(weights) / len(part.inputs))
+    return record.codec.slice(
+        part.column, tiles, weights, record.radius, part.result.recipe, part.carry, divisor=divisor
+    ).data
 
 
 def shifts(record: StepRecord, hostile: Collection[int]) -> list[Shift]:

@@ -195,7 +195,7 @@ class Height:
             stage.mark("plan")
             stage.router.spread(signed.signer, signed)
             if stage.training:
-                self._column.on_plan(plan.columns[stage.column])
+                self._column.on_plan(plan)
                 self.auditor.on_plan(plan)
                 self._cell.complainant.on_plan(plan)
             self.dirty = True
@@ -206,7 +206,7 @@ class Height:
         if self._plan is None or stage.round >= ledger.REDRAW_ROUND:
             return None
         plan = self._plan[1]
-        computed = self._column.results.get(plan_digest(plan.columns[stage.column]))
+        computed = self._column.results.get(plan_digest(plan, stage.column))
         return plan if computed and 2 * (len(self._slices.offers) + 1) > stage.grid.columns else None
 
     def _acceptable(self, candidate: Candidate) -> bool:

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import ClassVar, Generic, TypeVar
 
-from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.protocol.rules.claims import Claim, Expected, Failure
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.state import Case
@@ -105,6 +105,7 @@ class Clipping:
     outcome: Outcome
     parts: list[Blob]
     """For a tile, its bundle, and then each input as a view into the bundle."""
+    residue: Buffer | None = None
 
 
 @dataclass(frozen=True)
@@ -114,6 +115,7 @@ class ClipTile(Job[Clipping]):
     row: int
     column: int
     inputs: list[Blob]
+    carry: Buffer | None = None
 
 
 @dataclass(frozen=True)

@@ -227,16 +227,17 @@ class Leader:
     def _plan(self) -> None:
         stage, kept = self._stage, self._flowing()
         columns: tuple[TileList, ...] | None = self.planner.plan()
+        afresh = self.planner.doubts_residues
         # A hostile predecessor may have named, in a column that I cannot see, a tile that nobody holds.
         if (
             columns
             and kept
             and all(set(old) <= set(new) for old, new in zip(kept.columns, columns, strict=True))
         ):
-            columns = kept.columns
+            columns, afresh = kept.columns, kept.afresh
         if columns:
-            self._planned, self._keys = stage.round, [plan_digest(tiles) for tiles in columns]
-            plan = Plan(stage.height, stage.round, columns, self.planner.slow_columns)
+            plan = Plan(stage.height, stage.round, columns, self.planner.slow_columns, afresh)
+            self._planned, self._keys = stage.round, [plan_digest(plan, c) for c in range(len(columns))]
             stage.ctx.send([stage.ctx.me], stage.ctx.sign(plan))
         elif self.planner.is_bare:
             self._abandon()

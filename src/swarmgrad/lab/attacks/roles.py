@@ -29,7 +29,6 @@ from swarmgrad.protocol.types.statements import (
     Tile,
     Vote,
     read_as,
-    tile_seed,
 )
 
 
@@ -40,8 +39,8 @@ def _invented_tile(view: View, column: int, scale: float) -> Clipped:
 
 
 def _swap(result: Clipping, invented: Clipped) -> Clipping:
-    outcome = evidence.outcome_of(invented)
-    return Clipping(Blob(outcome.digest, invented.data), outcome, result.parts)
+    outcome = structs.replace(evidence.outcome_of(invented), residue=result.outcome.residue)
+    return replace(result, blob=Blob(outcome.digest, invented.data), outcome=outcome)
 
 
 class BadTile(Attack):
@@ -120,15 +119,15 @@ class Decoy(_OwnTileLiar):
         bundle = ctx.held(tile.bundle)
         if ctx.me not in signers or not bundle or not self.true_input or tile.height != ctx.view.height:
             return None
-        parts: list[Buffer] = list(evidence.split(bundle.data, len(signers)))
+        parts: list[Buffer] = list(evidence.split(bundle.data, tile.parts))
         inputs, mine, clean = list(tile.inputs), signers.index(ctx.me), Blob.of(self.true_input)
         parts[mine] = clean.data
         inputs[mine] = self.sign_as_twin(structs.replace(read_as(inputs[mine], Input), digest=clean.digest))
         bundle = Blob.of(b"".join(parts))
         for blob in bundle, clean:
             ctx.hold(blob, tile.height + 4)
-        seed = tile_seed(tile.height, tile.row, tile.column)
-        clipped = ctx.view.codec().tile(tile.column, parts, tile.radius, seed)
+        place, carry = (tile.height, tile.row, tile.column), parts.pop() if tile.carry else None
+        clipped = evidence.clip(ctx.view.codec(), place, parts, tile.radius, carry)
         outcome = evidence.outcome_of(clipped)
         decoy = structs.replace(tile, inputs=tuple(inputs), bundle=bundle.digest, outcome=outcome)
         return self.sign_as_twin(decoy), Blob(outcome.digest, clipped.data)

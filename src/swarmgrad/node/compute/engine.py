@@ -27,7 +27,7 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Finding, Work, encode
 from swarmgrad.protocol.types.messages import MAX_COMMITS
 from swarmgrad.protocol.types.run import Run
-from swarmgrad.protocol.types.statements import Charge, tile_seed
+from swarmgrad.protocol.types.statements import Charge
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.calibrate import self_test
 
@@ -161,20 +161,20 @@ class Engine:
 
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
-        view, bundle = job.view, Blob.of(b"".join(blob.data for blob in job.inputs))
-        parts = evidence.split(bundle.data, len(job.inputs))
-        clipped = view.codec().tile(
-            job.column, parts, view.radius, tile_seed(view.height, job.row, job.column)
-        )
+        view, carried = job.view, [] if job.carry is None else [job.carry]
+        bundle = Blob.of(b"".join([*(blob.data for blob in job.inputs), *carried]))
+        parts = evidence.split(bundle.data, len(job.inputs) + len(carried))[: len(job.inputs)]
+        place = view.height, job.row, job.column
+        clipped = evidence.clip(view.codec(), place, parts, view.radius, job.carry)
         outcome = evidence.outcome_of(clipped)
         inputs = [Blob(blob.digest, part) for blob, part in zip(job.inputs, parts, strict=True)]
-        return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [bundle, *inputs])
+        return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [bundle, *inputs], clipped.residue)
 
     @perform.register
     def _clip_slice(self, job: jobs.ClipSlice) -> jobs.Clipping:
         clipped = evidence.cook(job.view, job.recipe, job.tiles)
         outcome = evidence.outcome_of(clipped)
-        return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [])
+        return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [], clipped.residue)
 
     @perform.register
     def _preview(self, job: jobs.Preview) -> None:

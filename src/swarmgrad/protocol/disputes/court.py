@@ -96,7 +96,7 @@ class Court:
 
         def check_gradient() -> None:
             if suspect is not None:
-                part = evidence.split(bundle.data, len(tile.inputs))[suspect]
+                part = evidence.split(bundle.data, tile.parts)[suspect]
                 accusation = Accusation(tile.height, Charge.GRADIENT, tile.inputs[suspect])
 
                 blobs = [Blob.of(part)] if evidence.exhibits(ctx.view, accusation) else []

@@ -105,7 +105,7 @@ class Dues:
             tile = grid.tile_of(row, column)
             senders = grid.senders(tile, column)
             size = sizes.get((tile, column), len(senders))
-            if peer not in senders and size < BUNDLE_GRADIENTS * grid.columns:
+            if peer not in senders and size + 1 < BUNDLE_GRADIENTS * grid.columns:
                 found[peer, column], sizes[tile, column] = tile, size + 1
         return found
 

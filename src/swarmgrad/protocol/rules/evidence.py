@@ -4,12 +4,14 @@ from collections.abc import Sequence
 
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import Invalid
-from swarmgrad.numeric.codec import Clipped
+from swarmgrad.numeric.codec import Clipped, Codec
+from swarmgrad.protocol.rules import carries
 from swarmgrad.protocol.rules.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Equivocation, Outcome, Signed, require
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
+    FINGERPRINT_BYTES,
     Accusation,
     Attestation,
     Charge,
@@ -27,7 +29,8 @@ MAX_INPUT_BYTES = 160
 
 
 def outcome_of(clipped: Clipped) -> Outcome:
-    return Outcome(digest(clipped.data), clipped.spread, clipped.norm)
+    residue = None if clipped.residue is None else digest(clipped.residue)
+    return Outcome(digest(clipped.data), clipped.spread, clipped.norm, residue)
 
 
 def check_equivocation(view: View, proof: Equivocation) -> PeerId:
@@ -96,8 +99,9 @@ def exhibits(view: View, accusation: Accusation) -> list[tuple[bytes, int]]:
     if isinstance(subject, Input):
         return [(subject.digest, codec.size("input"))]
     if isinstance(subject, Tile):
-        return [(subject.bundle, len(subject.inputs) * codec.size("input"))]
-    return [(tile, codec.size("tile")) for tile in subject.tiles]
+        return [(subject.bundle, subject.parts * codec.size("input"))]
+    carried = [(subject.carry, codec.size("remainder"))] if subject.carry else []
+    return [(tile, codec.size("tile")) for tile in subject.tiles] + carried
 
 
 def split(bundle: Buffer, count: int) -> list[memoryview]:
@@ -116,22 +120,59 @@ def check_input(view: View, signed: Signed, tile: Tile) -> Input:
     return given
 
 
+def clip(
+    codec: Codec, place: tuple[int, int, int], inputs: Sequence[Buffer], radius: float, carry: Buffer | None
+) -> Clipped:
+    """The tile at a `place`: a height, a row and a column."""
+    keep = carries.are_kept(codec.columns)
+    return codec.tile(place[2], inputs, radius, tile_seed(*place), carry, keep=keep)
+
+
 def _tile_is_right(view: View, tile: Tile, bundle: Blob) -> bool:
-    parts = split(bundle.data, len(tile.inputs))
+    parts = split(bundle.data, tile.parts)
+    carry = parts.pop() if tile.carry else None
+    if carry is not None and digest(carry)[:FINGERPRINT_BYTES] != tile.carry:
+        return False
     try:
         inputs = [check_input(view, signed, tile) for signed in tile.inputs]
     except Invalid:
         return False
     if any(given.digest != digest(part) for given, part in zip(inputs, parts, strict=True)):
         return False
-    seed = tile_seed(tile.height, tile.row, tile.column)
-    return outcome_of(view.codec(tile.columns).tile(tile.column, parts, tile.radius, seed)) == tile.outcome
+    place = tile.height, tile.row, tile.column
+    return outcome_of(clip(view.codec(tile.columns), place, parts, tile.radius, carry)) == tile.outcome
 
 
-def cook(view: View, recipe: Recipe, tiles: Sequence[Blob]) -> Clipped:
-    parts = [tile.data for tile in tiles]
+def recipe_for(view: View, tiles: Sequence[Tile], *, afresh: bool) -> Recipe:
+    """How one column's tiles make a slice of the step being decided."""
+    first, weights = tiles[0], tuple(len(tile.inputs) for tile in tiles)
+    digests = tuple(tile.outcome.digest for tile in tiles)
+    carry = None if afresh else view.state.carries.of_slice(first.column)
+    return Recipe(
+        first.height,
+        first.column,
+        first.columns,
+        first.radius,
+        digests,
+        weights,
+        view.divisor(sum(weights)),
+        carry,
+    )
+
+
+def cook(view: View, recipe: Recipe, blobs: Sequence[Blob]) -> Clipped:
+    """`blobs` are the recipe's parts."""
+    parts = [blob.data for blob in blobs]
+    carry, keep = parts.pop() if recipe.carry else None, carries.are_kept(recipe.columns)
     return view.codec(recipe.columns).slice(
-        recipe.column, parts, recipe.weights, recipe.radius, recipe.digest
+        recipe.column,
+        parts,
+        recipe.weights,
+        recipe.radius,
+        recipe.digest,
+        carry,
+        keep=keep,
+        divisor=recipe.divisor,
     )
 
 

@@ -18,7 +18,7 @@ TALL_ROWS = 8
 TALL_RATIO = 1.5
 """On a shorter or squarer grid a second tile costs little, and one tile for two rows is late more often."""
 BUNDLE_GRADIENTS = 3
-"""Links and trials have room for a tile's inputs up to the size of this many whole gradients."""
+"""Links and trials have room for a tile's inputs and carry up to the size of this many whole gradients."""
 
 
 def majority(count: int) -> int:
@@ -143,7 +143,7 @@ class Grid:
         unpaired: dict[PeerId, int] = {}
         for row, owner in enumerate(owners):
             first = unpaired.pop(owner, None)
-            if tall and first is not None and len(self.row_members[first] + self.row_members[row]) <= room:
+            if tall and first is not None and len(self.row_members[first] + self.row_members[row]) < room:
                 tiles[first] = first, row
             else:
                 tiles[row], unpaired[owner] = (row,), row

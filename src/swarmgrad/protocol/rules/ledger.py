@@ -7,6 +7,7 @@ from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import admission, batches, cases, clock, efforts, membership, resting
+from swarmgrad.protocol.rules.carries import Carries
 from swarmgrad.protocol.rules.debts import Lane
 from swarmgrad.protocol.rules.grid import Layout
 from swarmgrad.protocol.rules.state import News, State
@@ -43,6 +44,8 @@ from swarmgrad.protocol.types.statements import (
 
 REDRAW_ROUND = 2
 """Two leaders must have failed before one may give up on a layout."""
+TURNOUT_STEPS = 32
+"""The usual number of inputs is a mean over about so many steps."""
 RADIUS_DRIFT = 1.25
 SPREADS_PER_RADIUS = 2.0
 NORMS_PER_RADIUS = 2.5
@@ -189,6 +192,10 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     radius = min(max(wanted * sqrt(grid.columns), state.radius / RADIUS_DRIFT), state.radius * RADIUS_DRIFT)
     state.radius = min(max(radius, calibration.radius_floor), calibration.radius_cap)
     state.step, state.redraws, state.vetoes = state.step + 1, 0, 0
+    state.carries = state.carries.after(grid, state.step, work)
+    turnout = sum(bitmap.count(result.contributors) for result in work.slices) / grid.columns
+    usual = view.divisor(round(turnout))
+    state.turnout = usual + (turnout - usual) / min(state.step - view.run.start, TURNOUT_STEPS)
     settled = view.dues.settle(work, block.state_hash, {peer: view.effort(peer) for peer in grid.place})
     state.lanes, state.draw = (state.lanes[1], settled), state.beacon[:DRAW_BYTES]
     batches.strike_off(state, view.dues)
@@ -243,6 +250,8 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     news += cases.summon(view, state, redraw=hasty, idle=not (block.work or hasty or veto))
     news += membership.reseat(view, state, block)
     batches.deal(view.run, state)
+    if block.redraw or state.layout is not view.state.layout:
+        state.carries = Carries(losses={} if block.redraw else state.carries.losses)
     after = View(view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.proven)
     view.successors[tip] = after
     return after

@@ -5,6 +5,7 @@ from typing import Literal, Self
 
 from msgspec import Struct
 
+from swarmgrad.protocol.rules.carries import Carries
 from swarmgrad.protocol.rules.debts import Lane
 from swarmgrad.protocol.rules.grid import Layout
 from swarmgrad.protocol.types.blocks import Finding, Signed
@@ -140,6 +141,9 @@ class State(Struct, kw_only=True):
     """Decides the next step's new batches. It stays through a veto, so that no gradient is wasted."""
     lanes: tuple[Lane, Lane] = Lane(), Lane()
     """What is still owed to the next step, and to the one after it."""
+    carries: Carries = Carries()
+    turnout: float = 0.0
+    """How many inputs a slice has lately had."""
 
     hands: dict[PeerId, bytes] = {}
     """The numbers of the dataset's batches that each member has been dealt and has not used."""

@@ -29,6 +29,8 @@ COVERT_SHARE = 0.02
 """A hostile leader can keep its plan from those on duty. So this share of a mesh joins them in secret."""
 WATCH_FACTOR = 1.75
 """A cheat rarely comes alone, so this many times as many are drawn once one has been convicted."""
+MAX_STEP_GAIN = 1.25
+"""When a swarm grows at once, its steps are at most this many times the mean of their inputs."""
 FAVOURED_ROUNDS = 4
 LIVELY_BLOCKS = 12
 """Peers seen this lately lead first. To bar honest ones, the hostile must lead as many blocks in a row."""
@@ -178,6 +180,11 @@ class View:
     def later_dues(self) -> Dues:
         """Those of the step after, as far as they are known: its new batches are not drawn yet."""
         return Dues(self.state.lanes[1], self.state.step + 2, b"", self.grid)
+
+    def divisor(self, inputs: int) -> float:
+        """Of a slice's sum. A plain mean would favour the slices that attackers put in thin steps."""
+        usual = self.state.turnout or len(self.grid.place)
+        return float(min(max(usual, inputs / MAX_STEP_GAIN), len(self.grid.place)))
 
     def effort(self, peer: PeerId) -> int:
         return self.state.effort_of(peer)[0]

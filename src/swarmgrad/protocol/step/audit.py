@@ -90,7 +90,7 @@ class Audit:
             self._fetcher.get(name, size, self._scope, obtained, holders, exclusive=True)
 
         def second_audit() -> None:
-            demand(tile.bundle, len(tile.inputs), partial(self._court.reaudit, held.signed, attestation))
+            demand(tile.bundle, tile.parts, partial(self._court.reaudit, held.signed, attestation))
 
         def compare(*blobs: Blob) -> None:
             self._awaited.remove(tile.column)

@@ -31,7 +31,7 @@ class Cell:
         on_change: Callable[[], None],
     ) -> None:
         self._stage, self._contributor, self._juror, self._server = stage, contributor, court.juror, server
-        self.column = Column(stage, court, on_change)
+        self.column = Column(stage, court, fetcher, on_change)
         self.complainant = Complainant(stage, self.column)
         self.slices = Slices(stage)
         tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []

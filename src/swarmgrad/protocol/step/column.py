@@ -10,8 +10,10 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Urgency
-from swarmgrad.protocol.jobs import Clipping, ClipSlice
-from swarmgrad.protocol.rules.evidence import split
+from swarmgrad.protocol.jobs import Clipping, ClipSlice, SaveBlobs
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.rules import carries
+from swarmgrad.protocol.rules.evidence import recipe_for, split
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Signed, SliceResult, require
@@ -25,6 +27,7 @@ from swarmgrad.protocol.types.statements import (
     Claim,
     Holdings,
     Input,
+    Plan,
     Recipe,
     Tile,
     TileList,
@@ -46,7 +49,7 @@ class HeldTile:
 
 
 class Column:
-    def __init__(self, stage: Stage, court: Court, on_change: Callable[[], None]) -> None:
+    def __init__(self, stage: Stage, court: Court, fetcher: Fetcher, on_change: Callable[[], None]) -> None:
         self._stage, self._court, self._on_change = stage, court, on_change
         grid = stage.grid
         self.tiles: dict[bytes, HeldTile] = {}
@@ -60,6 +63,8 @@ class Column:
         self._attested: dict[bytes, HeldTile] = {}
         self._versions: Counter[tuple[str, int]] = Counter()
         self._plan: TileList | None = None
+        self._order: Plan | None = None
+        """The whole plan, of which the above is my column's part."""
         self._report_due = False
         self._lost: set[int] = set()
         """Rows whose tiles nobody waits for."""
@@ -67,6 +72,17 @@ class Column:
         self.gather = Gather(
             stage.ctx, stage.scope, "tile", sorted(owners), TILE_SLACK, self._report_if_useful
         )
+        if carry := stage.view.state.carries.of_slice(stage.column):
+            members, size = grid.column_members[stage.column], stage.codec.size("remainder")
+            fetcher.get(carry, size, stage.scope, self._on_carry, members, exclusive=True)
+
+    def _on_carry(self, blob: Blob) -> None:
+        """I have the last slice's residue at once, unless I did not compute that slice."""
+        stage = self._stage
+        stage.ctx.hold(blob, stage.height + 1)
+        if stage.ctx.options.archive:
+            stage.ctx.forever.run(SaveBlobs("residue", stage.step, [blob]))
+        self._compute()
 
     def well_formed(self, signed: Signed, tile: Tile) -> bool:
         """Whether a tile, of whichever column, belongs to this step."""
@@ -76,6 +92,9 @@ class Column:
             return False
         on_grid = tile.column < grid.columns and tile.row in grid.tiles[tile.column]
         if not on_grid or signed.signer != grid.owner(tile.row, tile.column):
+            return False
+        keeps = (tile.outcome.residue is not None) == carries.are_kept(grid.columns)
+        if not (keeps and stage.view.state.carries.admits(signed.signer, tile.row, tile.carry)):
             return False
         senders = {given.signer for given in tile.inputs}
         allowed = stage.view.dues.senders(tile.row, tile.column) - stage.view.benched
@@ -94,13 +113,13 @@ class Column:
             return
         stage.verify(signed, tile)
         require(bundle.digest == tile.bundle, "not the bundle of this tile")
-        require(bundle.size == len(tile.inputs) * stage.codec.size("input"), "a bundle of the wrong size")
+        require(bundle.size == tile.parts * stage.codec.size("input"), "a bundle of the wrong size")
 
         def attest() -> None:
             # Auditors ask me as well, so an owner can neither hide these inputs nor lose them in a crash.
-            for given, part in zip(tile.inputs, split(bundle.data, len(tile.inputs)), strict=True):
+            for given, part in zip(tile.inputs, split(bundle.data, tile.parts), strict=False):
                 ctx.hold(Blob(read_as(given, Input).digest, part), stage.height)
-            if len(tile.inputs) > 1:
+            if tile.parts > 1:
                 ctx.hold(bundle, stage.height)
                 ctx.unhurried.add(bundle.digest)
             stage.post([signed.signer], ctx.sign(Attestation(stage.height, tile.row, signed.digest)))
@@ -149,7 +168,7 @@ class Column:
         self.ready.setdefault(held.tile.row, fingerprint)
         self._account_for(held.signed.signer)
         if self._plan is not None:
-            self._compute(self._plan)
+            self._compute()
         elif self.reported and not self._report_due:
             self._report_due = True
             stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, self.report)
@@ -226,15 +245,22 @@ class Column:
     def _refresh_report(self) -> None:
         self._stage.tell_leader(Holdings(self._stage.height, tuple(sorted(self.ready.items()))))
 
-    def on_plan(self, plan: TileList) -> None:
+    def on_plan(self, order: Plan) -> None:
         stage, ctx = self._stage, self._stage.ctx
+        plan = order.columns[stage.column]
         rows = [row for row, _ in plan]
-        if plan == self._plan or not rows or rows != sorted(set(rows)) or rows[-1] >= stage.grid.rows:
+        if not rows or rows != sorted(set(rows)) or rows[-1] >= stage.grid.rows:
+            return
+        if order.afresh and not stage.view.state.carries.may_lose(carries.COLUMNS):
+            return
+        self._order = order
+        if plan == self._plan:
+            self._compute()
             return
         self._plan, self.reported = plan, True
         if not set(rows).intersection(stage.grid.rows_owned(ctx.me)):
             stage.stop_uploading_tiles()
-        self._compute(plan)
+        self._compute()
         self._pull(plan, attempt=0)
 
     def _pull(self, plan: TileList, attempt: int) -> None:
@@ -256,28 +282,35 @@ class Column:
             ctx.send([peer], attestation)
             ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), lane, self._stage.expiry)
 
-    def _compute(self, plan: TileList) -> None:
-        stage, ctx, key = self._stage, self._stage.ctx, plan_digest(plan)
-        if key in self.results:
+    def _compute(self) -> None:
+        stage, ctx, order = self._stage, self._stage.ctx, self._order
+        if order is None or (key := plan_digest(order, stage.column)) in self.results:
             return
+        plan = order.columns[stage.column]
         held = [self._attested.get(fingerprint) for _, fingerprint in plan]
         tiles = [
             item.tile for item, (row, _) in zip(held, plan, strict=True) if item and item.tile.row == row
         ]
         if len(tiles) < len(plan):
             return
+        recipe = recipe_for(stage.view, tiles, afresh=order.afresh)
+        if recipe.carry and not ctx.held(recipe.carry):
+            return
         self.results[key] = None
-        digests = tuple(tile.outcome.digest for tile in tiles)
-        weights = tuple(len(tile.inputs) for tile in tiles)
-        recipe = Recipe(stage.height, stage.column, stage.grid.columns, stage.view.radius, digests, weights)
 
         def claim(clipping: Clipping) -> None:
             blob, outcome = clipping.blob, clipping.outcome
+            if clipping.residue and outcome.residue:
+                ctx.hold(Blob(outcome.residue, clipping.residue), stage.height + 1)
+            residues = b"".join((tile.outcome.residue or b"")[:FINGERPRINT_BYTES] for tile in tiles)
+            afresh = bitmap.pack(tile.row for tile in tiles if not tile.carry)
             rows = bitmap.pack(tile.row for tile in tiles)
             contributors = bitmap.pack(given.signer for tile in tiles for given in tile.inputs)
             # A tile of one input has no spread of its own, but then the tiles' spread is the inputs'.
             spread = max(median_low(tile.outcome.spread for tile in tiles), outcome.spread)
-            result = SliceResult(rows, contributors, recipe.digest, outcome, spread)
+            result = SliceResult(
+                rows, contributors, recipe.digest, outcome, spread, residues, afresh, bool(recipe.carry)
+            )
             self.results[key] = recipe, result
             ctx.hold(blob, stage.height)
             stage.mark("slice")
@@ -292,7 +325,7 @@ class Column:
         stage.scope.run(ClipSlice(stage.view, recipe, self._blobs(recipe)), claim)
 
     def _blobs(self, recipe: Recipe) -> list[Blob]:
-        return [blob for digest in recipe.tiles if (blob := self._stage.ctx.held(digest))]
+        return [blob for digest in recipe.parts if (blob := self._stage.ctx.held(digest))]
 
     def confirms(self, result: SliceResult) -> bool:
         return any(mine and mine[1] == result for mine in self.results.values())

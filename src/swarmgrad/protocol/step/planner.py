@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.rules.carries import COLUMNS
 from swarmgrad.protocol.rules.grid import majority
 from swarmgrad.protocol.step.gather import MOST, stragglers
 from swarmgrad.protocol.types import bitmap
@@ -68,6 +69,13 @@ class Planner:
                 self._stuck = column
                 return None
         return tuple(self._tiles(column) for column in range(grid.columns))
+
+    @property
+    def doubts_residues(self) -> bool:
+        """A column may have lost its residue in a general crash: I cannot get mine, or a plan has failed."""
+        stage, carries = self._stage, self._stage.view.state.carries
+        carry = carries.of_slice(stage.column)
+        return bool(carry and carries.may_lose(COLUMNS) and (stage.setbacks or not stage.ctx.held(carry)))
 
     def _viable(self, column: int) -> bool:
         grid = self._stage.grid

@@ -7,9 +7,9 @@ from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS
 from swarmgrad.protocol.rules.debts import is_overdue
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
 from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Inspect
+from swarmgrad.protocol.types.messages import Abstain, Inspect
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Attestation, Input, Tile
+from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, Attestation, Input, Tile
 
 INPUT_SLACK = 1.0
 SMALL_TILE_BYTES = 16 << 10
@@ -30,6 +30,15 @@ class TileOwner:
         self._tile: Signed | None = None
         self._unsent: Blob | None = None
         self._attested = False
+        carries = stage.view.state.carries
+        due = carries.of_tile(ctx.me, row)
+        self._carry = ctx.held(due) if due else None
+        self._barred = not (self._carry or carries.admits(ctx.me, row, None))
+        """I have lost a second residue too soon, so the column would refuse my tile."""
+        if self._carry:
+            ctx.hold(self._carry, stage.height + CHALLENGE_BLOCKS)
+        elif self._barred:
+            stage.post(stage.grid.column_members[stage.column], Abstain(stage.height, tiles=True))
 
     def on_input(self, signed: Signed, given: Input, blob: Blob) -> None:
         stage = self._stage
@@ -44,6 +53,9 @@ class TileOwner:
     def _clip(self) -> None:
         stage, ctx = self._stage, self._stage.ctx
         stage.mark("inputs")
+        if self._barred:
+            return
+        carry = self._carry
         inputs = [self._inputs.pop(peer) for peer in sorted(self._inputs)]
         statements = tuple(signed for signed, _ in inputs)
 
@@ -53,9 +65,14 @@ class TileOwner:
                 ctx.unhurried.add(bundle.digest)
             for part in result.parts:
                 ctx.hold(part, stage.height + CHALLENGE_BLOCKS)
+            if result.residue and result.outcome.residue:
+                # The ledger will know it by its fingerprint alone.
+                residue = Blob(result.outcome.residue[:FINGERPRINT_BYTES], result.residue)
+                ctx.hold(residue, stage.height + CHALLENGE_BLOCKS)
             tile = Tile(
                 stage.height, stage.step, self._row, stage.column, stage.grid.columns, stage.view.radius,
                 stage.model.state_hash, statements, bundle.digest, result.outcome,
+                carry.digest if carry else None,
             )  # fmt: skip
             signed = ctx.sign(tile)
             if ctx.options.archive:
@@ -64,7 +81,10 @@ class TileOwner:
             else:
                 self._send(signed, result)
 
-        stage.scope.run(ClipTile(stage.view, self._row, stage.column, [blob for _, blob in inputs]), publish)
+        blobs = [blob for _, blob in inputs]
+        stage.scope.run(
+            ClipTile(stage.view, self._row, stage.column, blobs, carry.data if carry else None), publish
+        )
 
     def _send(self, tile: Signed, result: Clipping) -> None:
         stage, self._tile = self._stage, tile

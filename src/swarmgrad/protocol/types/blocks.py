@@ -83,6 +83,8 @@ class Outcome(Record, frozen=True):
     digest: Digest
     spread: Length
     norm: Length
+    residue: Digest | None = None
+    """Of what rounding took from the result, which the next tile or slice adds back."""
 
 
 class SliceResult(Record, frozen=True):
@@ -92,6 +94,12 @@ class SliceResult(Record, frozen=True):
     outcome: Outcome
     spread: Length
     """How far a typical contributor's input lies from the others."""
+    residues: Annotated[bytes, Meta(max_length=1 << 18)] = b""
+    """The fingerprints of its tiles' residues, in order."""
+    afresh: Bitmap = b""
+    """The rows whose tiles carried no residue."""
+    carried: bool = False
+    """It holds the last slice's residue."""
 
 
 class Work(Record, frozen=True):

@@ -70,6 +70,14 @@ class Recipe(Record, frozen=True):
     radius: Length
     tiles: Annotated[tuple[Digest, ...], Meta(min_length=1)]
     weights: tuple[Annotated[int, Meta(ge=1, le=4 * MAX_COLUMNS)], ...]
+    divisor: Annotated[float, Meta(ge=0, le=1 << 32)] = 0.0
+    """Of the weighted sum. Zero stands for the sum of the weights."""
+    carry: Digest | None = None
+    """The residue of the column's last slice."""
+
+    @property
+    def parts(self) -> tuple[bytes, ...]:
+        return (*self.tiles, self.carry) if self.carry else self.tiles
 
     @property
     def digest(self) -> bytes:
@@ -116,6 +124,13 @@ class Tile(Statement, frozen=True):
     inputs: Annotated[tuple[Signed, ...], Meta(min_length=1)]
     bundle: Digest
     outcome: Outcome
+    carry: Fingerprint | None = None
+    """The residue of my last tile, whose bytes follow the inputs' in the bundle."""
+
+    @property
+    def parts(self) -> int:
+        """How many the bundle has. All are of one size."""
+        return len(self.inputs) + (self.carry is not None)
 
     @property
     def slot(self) -> tuple[int, ...]:
@@ -159,6 +174,8 @@ class Plan(Statement, frozen=True):
     columns: Annotated[tuple[TileList, ...], Meta(max_length=MAX_COLUMNS)]
     slow: Bitmap = b""
     """The columns that reported far later than the first."""
+    afresh: bool = False
+    """The columns are to do without their residues, which may have been lost."""
 
     @property
     def slot(self) -> tuple[int, ...]:
@@ -172,8 +189,8 @@ class Claim(Statement, frozen=True):
     result: SliceResult
 
 
-def plan_digest(tiles: TileList) -> bytes:
-    return digest(encode(tiles))
+def plan_digest(plan: Plan, column: int) -> bytes:
+    return digest(encode((plan.columns[column], plan.afresh)))
 
 
 class Proposal(Statement, frozen=True):

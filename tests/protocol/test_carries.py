@@ -1,0 +1,62 @@
+"""Rounding errors are carried into the next step, and a crash that loses them costs little."""
+
+import numpy as np
+
+from swarmgrad.lab.records import simulated_records
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.rules import carries
+from swarmgrad.protocol.types import bitmap
+
+OWNER = 3
+
+
+def test_rounding_errors_do_not_add_up():
+    swarm = WatchedSwarm(12, archive=True, options={"floats": 1000, "noise": 1000})
+    swarm.advance(36, swarm.hosts)
+    errors = [
+        record.codec.take(0, record.aggregate)
+        - np.mean([given.values for given in record.slices[0].inputs], 0)
+        for record in simulated_records(swarm).steps()
+    ]
+    # Independent errors would come to six times one step's.
+    assert np.linalg.norm(np.sum(errors, 0)) < 3.5 * np.mean(np.linalg.norm(errors, axis=1))
+
+
+def test_an_owner_may_lose_one_residue_and_not_a_second():
+    swarm = WatchedSwarm(12, rules={"layout_blocks": 1000})
+    swarm.advance(3)
+    row, column = swarm.checker.view.grid.place[OWNER]
+    before = swarm.checker.view.state.carries
+    assert before.admits(OWNER, row, None) and not before.admits(OWNER, row, bytes(16))
+
+    swarm.restart([swarm.hosts[OWNER]])
+    assert swarm.run_until(lambda: not swarm.checker.view.state.carries.may_lose(OWNER), 30)
+    assert bitmap.contains(swarm.checker.blocks[-1].work.slices[column].afresh, row)
+    assert not swarm.checker.view.state.carries.admits(OWNER, row, None)
+
+    swarm.restart([swarm.hosts[OWNER]])
+    lost = swarm.checker.view.state.carries.losses[OWNER]
+    swarm.advance(10, swarm.hosts)
+    assert swarm.checker.view.state.carries.losses[OWNER] == lost and not swarm.noted("accused")
+    swarm.advance(carries.LOSS_STEPS + 24)
+    assert swarm.checker.view.state.carries.of_tile(OWNER, row)
+
+
+def test_a_swarm_that_loses_every_residue_goes_on_and_needs_a_redraw_only_the_second_time():
+    swarm = WatchedSwarm(12)
+    for redraws in 0, 1:
+        swarm.advance(4, swarm.hosts)
+        swarm.restart(swarm.hosts)
+        swarm.advance(3, swarm.hosts)
+        assert sum(block.redraw for block in swarm.checker.blocks) == redraws
+
+
+def test_a_thin_step_gives_its_inputs_no_more_weight():
+    swarm = WatchedSwarm(12)
+    swarm.advance(8)
+    view = swarm.checker.view
+    assert view.divisor(6) == view.divisor(12) == 12
+    for host in swarm.hosts[:3]:
+        swarm.crash(host)
+    swarm.advance(60)
+    assert 8.5 < swarm.checker.view.divisor(9) < 9.6

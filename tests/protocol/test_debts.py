@@ -1,0 +1,140 @@
+"""A slice stays due until a step has used it, whoever kept it out."""
+
+from collections import defaultdict
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.lab.attacks import Attack, statement_in
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.rules import debts, gradients
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.statements import Input
+
+MEMBER = 3
+
+
+def used_inputs(swarm):
+    """For each member and column, the steps that used it and the statements that it had signed for them."""
+    signed = {}
+    for host, _, given in swarm.inputs:
+        signed[host.number, given.column, given.height] = given
+    used = defaultdict(list)
+    for block in swarm.checker.blocks:
+        for column, result in enumerate(block.work.slices if block.work else ()):
+            for peer in bitmap.unpack(result.contributors):
+                if given := signed.get((peer, column, block.height)):
+                    used[peer, column].append((block.step, given))
+    return used
+
+
+def watched(*arguments, **options):
+    swarm = WatchedSwarm(*arguments, **options)
+    swarm.inputs = swarm.sent(Input)
+    return swarm
+
+
+def indebted(swarm):
+    """Cut a member off from one owner until it owes a slice. Returns that column and the debt."""
+    swarm.advance(2)
+    row, own = swarm.checker.view.grid.place[MEMBER]
+    column = (own + 1) % swarm.checker.view.grid.columns
+    swarm.partition([MEMBER], [swarm.checker.view.grid.owner(row, column)], one_way=True)
+    assert swarm.run_until(lambda: column in swarm.checker.view.dues.debts(MEMBER), 30)
+    return column, swarm.checker.view.dues.debts(MEMBER)[column]
+
+
+class Shuns(Attack):
+    """As owner, never takes the input of one honest member of its row. Its tiles come on time."""
+
+    def hears(self, received):
+        grid = self.ctx.view.grid
+        victim = min(set(grid.row_members[grid.place[self.ctx.me][0]]) - self.allies, default=None)
+        return received.sender != victim or not isinstance(statement_in(received.message), Input)
+
+
+@pytest.mark.parametrize("mesh_peers", [100, 4], ids=["mesh", "grid"])
+def test_an_owner_that_refuses_a_slice_only_delays_it(mesh_peers):
+    hostile = [18, 19, 20]
+    swarm = watched(21, hostile=hostile, attack=f"{__name__}:Shuns", rules={"mesh_peers": mesh_peers})
+    swarm.advance(40)
+    used, first = used_inputs(swarm), {}
+    for host, _, given in swarm.inputs:
+        first.setdefault((host.number, given.column, given.step), given)
+    delays = []
+    for (peer, column), uses in used.items():
+        assert len({given.draw for _, given in uses}) == len(uses)
+        for step, given in uses:
+            assert replace(first[peer, column, given.step], height=given.height) == given
+            delays.append(step - given.step)
+    assert max(delays) >= debts.OWNER_STEPS
+    for (peer, column, step), given in first.items():
+        if step <= 40 - debts.RESEND_STEPS and peer not in hostile:
+            assert given.draw in {given.draw for _, given in used[peer, column]}
+
+
+def test_a_column_takes_a_debt_and_no_new_slice_in_its_place():
+    swarm = WatchedSwarm(12)
+    column, debt = indebted(swarm)
+    ctx = swarm.hosts[MEMBER].peer.ctx
+    assert swarm.run_until(
+        lambda: ctx.view.height == swarm.hosts[MEMBER].peer._begun == swarm.checker.view.height, 1
+    )
+    stage = swarm.hosts[MEMBER].peer._height.stage
+    owed = gradients.owed(stage.view, MEMBER, column, stage.model.state_hash)
+    assert owed.step == debt.step == stage.step - 2
+    for spec, admitted in (owed, True), (gradients.due(stage.view, MEMBER, stage.model.state_hash), False):
+        given = ctx.sign(spec.statement(stage.height, column, stage.grid.columns, bytes(32)))
+        assert stage.admits([given], column) == admitted
+
+
+def test_an_unused_batch_is_kept_but_not_for_ever():
+    swarm = WatchedSwarm(12)
+    swarm.advance(2)
+    swarm.pause(swarm.hosts[MEMBER])
+    draws = []
+    for _ in range(debts.KEEP_STEPS):
+        swarm.advance(2)
+        draws.append(swarm.checker.view.dues.batch(MEMBER).draw)
+    assert len(set(draws[1:8])) == 1 and 2 <= len(set(draws)) <= 4
+
+
+@pytest.mark.parametrize("wipe", [False, True])
+def test_a_member_that_lost_a_slice_is_not_blamed_and_gets_no_new_one_for_it(monkeypatch, wipe):
+    monkeypatch.setattr(debts, "FORGIVE_STEPS", 40)
+    swarm = watched(12)
+    column, debt = indebted(swarm)
+    swarm.restart([swarm.hosts[MEMBER]], wipe=wipe)
+    swarm.heal()
+    swarm.advance(50)
+    state, used = swarm.checker.view.state, used_inputs(swarm)
+    assert not (state.banned or state.suspensions or swarm.noted("accused"))
+    steps = {step for step, _ in used[MEMBER, column] if step > debt.step and (step - debt.step) % 2 == 0}
+    assert debt.step + 40 <= min(steps) <= debt.step + 46
+    other = (column + 1) % swarm.checker.view.grid.columns
+    assert len([step for step, _ in used[MEMBER, other] if step > debt.step]) > 25
+
+
+class LiesLate(Attack):
+    """Holds back one column's true slice, and sends a false one when that is due again."""
+
+    def sends(self, send):
+        given, view = statement_in(send.message), self.ctx.view
+        if (
+            not isinstance(given, Input)
+            or given.column != (view.grid.place[self.ctx.me][1] + 1) % given.columns
+        ):
+            return [send]
+        if given.step <= view.state.step:
+            lie = Blob.of(bytes(send.blob.size))
+            self.send(send.to, self.sign_as_twin(replace(given, digest=lie.digest)), lie)
+        return []
+
+
+def test_a_lie_in_a_slice_that_is_sent_again_is_banned():
+    swarm = WatchedSwarm(12, hostile=[11], attack=f"{__name__}:LiesLate")
+    cases = {}
+    swarm.observers.append(lambda *_: cases.update(swarm.checker.view.state.cases))
+    assert swarm.run_until(lambda: 11 in swarm.checker.view.state.banned, 120)
+    assert all(case.step < case.opened - 1 for case in cases.values())
