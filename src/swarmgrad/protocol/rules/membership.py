@@ -11,7 +11,7 @@ from swarmgrad.protocol.rules.grid import (
     fewest_voters,
     quorum,
 )
-from swarmgrad.protocol.rules.resting import lacks_owners, preferred_owners
+from swarmgrad.protocol.rules.resting import lacks_owners, narrowed, preferred_owners
 from swarmgrad.protocol.rules.state import News, Roster, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
@@ -126,7 +126,8 @@ def reseat(view: View, state: State, block: Block) -> list[News]:
         roll.mark_away(state, peer)
 
     if block.redraw:
-        state.layout, state.layout_since = _draw(state, _seated(state), state.redraws), state.height
+        state.layout = narrowed(state, _draw(state, _seated(state), state.redraws))
+        state.layout_since = state.height
         state.redraws += 1
     if state.next_layout is None:
         _prepare_layout(view, state, block)
@@ -200,7 +201,7 @@ def _layout_is_due(view: View, state: State, block: Block) -> bool:
     # New links cost more in a large swarm, so it gathers changes for longer.
     gathered = age >= min(len(state.layout.seats) // 32, clock.absence_blocks(rules, state))
     urgent = block.redraw or block.handover or view.handing_over
-    return (gathered or urgent) and (seating_is_outdated(rules, state) or lacks_owners(state))
+    return (gathered or urgent) and (seating_is_outdated(rules, state) or lacks_owners(state, state.layout))
 
 
 def seating_is_outdated(rules: Rules, state: State) -> bool:

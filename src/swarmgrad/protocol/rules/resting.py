@@ -6,7 +6,9 @@ A *lapse* has no such limit and needs no step, since a majority of the owner's c
 
 from collections.abc import Iterable
 
-from swarmgrad.protocol.rules.grid import Grid, majority
+from msgspec.structs import replace
+
+from swarmgrad.protocol.rules.grid import Grid, Layout, column_count, majority
 from swarmgrad.protocol.rules.state import State, Suspension
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
@@ -48,12 +50,21 @@ def preferred_owners(state: State, voters: Iterable[PeerId]) -> tuple[PeerId, ..
     return tuple(peer for peer in dialable if lapsed.get(peer, 0) == fewest)
 
 
-def lacks_owners(state: State) -> bool:
-    """A column has none of the preferred owners, as each would after a new deal."""
-    layout = state.layout
+def lacks_owners(state: State, layout: Layout) -> bool:
+    """A column has none of the preferred owners, as each would after a deal from a new roster."""
     preferred = set(preferred_owners(state, set(layout.seats) - state.banned))
     columns = (layout.seats[column :: layout.columns] for column in range(layout.columns))
     return bool(preferred) and any(map(preferred.isdisjoint, columns))
+
+
+def narrowed(state: State, layout: Layout) -> Layout:
+    """The same seats, in few enough columns for each to have an owner that may deliver.
+
+    A leader chooses its block's lapses, and so could try many deals if they decided the order of the seats.
+    """
+    while lacks_owners(state, layout):
+        layout = replace(layout, columns=column_count(len(layout.seats), layout.columns - 1, layout.hostile))
+    return layout
 
 
 def note_deliveries(view: View, state: State, work: Work) -> None:
