@@ -13,7 +13,7 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.bootstrap import fetch_run
 from swarmgrad.node.setup.founding import settle
-from swarmgrad.node.setup.invitations import Invite, check_admission, read_invite
+from swarmgrad.node.setup.invitations import Invite, check_admission, read_invite, terms
 from swarmgrad.protocol.types.run import Run, decode_run
 from swarmgrad.tasks.custom import check_code, import_factory
 from swarmgrad.tasks.extras import NUMERIC_LIBRARIES, installed_version, require
@@ -40,12 +40,18 @@ def _prepare(home: Home, arguments: Namespace) -> None:
     settings = _with_options(settings, arguments)
     if invite:
         settings = replace(
-            settings, network=invite.network, contacts=invite.callees, invitation=invite.entry_pass
+            settings,
+            network=invite.network,
+            contacts=invite.callees,
+            invitation=invite.entry_pass,
+            anchor=invite.anchor,
         )
     data = _run_file(home, invite)
     run = decode_run(data)
     if invite:
         check_admission(invite, run)
+    if new:
+        say(terms(run))
     _check_address(settings, run, typed=bool(arguments.address or arguments.listen))
     if not arguments.temporary and addresses.run_network(settings, run) != "machine":
         capacity.check_lasting(home.path)

@@ -12,6 +12,7 @@ from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.founding import found, settle
+from swarmgrad.node.setup.invitations import terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.terminal import say
@@ -66,8 +67,9 @@ def run(arguments: Namespace) -> None:
     if network != "internet":
         where = "on this machine" if network == "machine" else "in your network"
         say(f"At {address}, only peers {where} can join.")
-    say(f"Start your peer:    swarmgrad join{option}")
-    return say(f"Invite a volunteer: swarmgrad invite{option}")
+    say(terms(founded))
+    say(f"Invite the volunteers: swarmgrad invite --count N{option}")
+    return say(f"Then start your peer:  swarmgrad join{option}")
 
 
 def _write_example(file: Path) -> None:

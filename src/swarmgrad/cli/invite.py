@@ -1,15 +1,23 @@
-"""`swarmgrad invite`: print join strings, one a line. It needs no running peer."""
+"""`swarmgrad invite`: print join strings, one a line, or withdraw some. It needs no running peer."""
 
+import sys
 from argparse import ArgumentParser, Namespace
+from collections.abc import Sequence
 from contextlib import closing
 
 from swarmgrad.arguments import between
 from swarmgrad.cli.options import add_home
+from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.net.addresses import run_network
-from swarmgrad.node.setup.invitations import Invite, choose_contacts, new_secret, read_invite
+from swarmgrad.node.setup import register
+from swarmgrad.node.setup.invitations import Invite, Secret, choose_contacts, new_secret, read_invite
+from swarmgrad.protocol.rules import roll
+from swarmgrad.protocol.rules.grid import fewest_voters, most_hostile
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.terminal import say
 
 
 def configure(parser: ArgumentParser) -> None:
@@ -21,28 +29,74 @@ def configure(parser: ArgumentParser) -> None:
     what.add_argument(
         "--renew", nargs="+", metavar="INVITE", help="give an invitation today's contacts; any member can"
     )
+    what.add_argument("--withdraw", nargs="+", metavar="INVITE", help="take back an unused invitation")
+    what.add_argument("--withdraw-unused", action="store_true", help="take back all of them")
 
 
 def run(arguments: Namespace) -> None:
     home: Home = arguments.home
     with closing(Reader(home)) as reader:
-        state = reader.view().state
-    identity, settings, run_id = home.identity(), home.settings(), reader.run_id
-    secrets: list[tuple[bytes, bytes] | None]
-    if arguments.renew:
-        old = read_invite(" ".join(arguments.renew))
-        if old.run_id != run_id:
-            raise UserError(f"that invitation is for another run than the one in {home.path}: check --home")
-        secrets = [old.secret]
-    elif reader.run.rules.admission == "open":
-        # A pass would skip probation and work only once, and an open run's string is made to be posted.
-        secrets = [None]
-    elif identity.key == reader.run.inviter:
-        secrets = [new_secret(identity, run_id) for _ in range(arguments.count)]
-    else:
-        raise UserError("only the run's organizer can invite: ask them, or --renew an invitation of theirs")
+        view = reader.view()
+    state, identity, settings = view.state, home.identity(), home.settings()
+    if arguments.withdraw or arguments.withdraw_unused:
+        return _withdraw(home, view, _read(home, view, arguments.withdraw) if arguments.withdraw else None)
     if not (contacts := choose_contacts(state, identity.key, settings.address)):
         raise UserError("no member can be dialled: start a peer with --address, and invite again")
-    network = run_network(settings, reader.run)
+    anchor = (state.height, state.tip) if state.height else None
+    secrets: Sequence[Secret | None]
+    if arguments.renew:
+        old = _read(home, view, arguments.renew)
+        secrets, anchor = [old.secret], old.anchor or anchor
+    elif view.run.rules.admission == "open":
+        # A pass would skip probation and work only once, and an open run's string is made to be posted.
+        secrets = [None]
+    elif identity.key == view.run.inviter:
+        secrets = _issue(home, view, arguments.count)
+    else:
+        raise UserError("only the run's organizer can invite: ask them, or --renew an invitation of theirs")
     for secret in secrets:
-        print(Invite(run_id, network, contacts, secret))
+        print(Invite(view.domain.run_id, run_network(settings, view.run), contacts, secret, anchor))
+    return None
+
+
+def _read(home: Home, view: View, words: Sequence[str]) -> Invite:
+    invite = read_invite(" ".join(words))
+    if invite.run_id != view.domain.run_id:
+        raise UserError(f"that invitation is for another run than the one in {home.path}: check --home")
+    return invite
+
+
+def _issue(home: Home, view: View, count: int) -> list[Secret]:
+    state, rules = view.state, view.run.rules
+    with register.editing(home) as record:
+        unused = len(record.keys - record.withdrawn - state.invitations)
+        if count > (room := rules.max_invitations - len(state.invitations) - unused):
+            raise UserError(
+                f"this run admits at most {rules.max_invitations:,} members, which leaves {max(0, room):,} "
+                "invitations: withdraw unused ones, or found a run with a higher max_invitations"
+            )
+        record.issued = max(record.issued, len(state.invitations | state.withdrawn)) + count
+        secrets = [new_secret(home.identity(), view.domain.run_id, record.issued) for _ in range(count)]
+        record.keys.update(Identity(seed).key for seed, _, _ in secrets)
+    members = roll.size(state) + len(state.waiting)
+    planned = max(members + unused + count, roll.planned_size(state))
+    if (needed := fewest_voters(most_hostile(planned, rules.hostile_percent))) > members + 1:
+        say(
+            f"With {planned:,} members planned, newcomers get their seats once there are {needed:,}.",
+            sys.stderr,
+        )
+    return secrets
+
+
+def _withdraw(home: Home, view: View, invite: Invite | None) -> None:
+    if home.identity().key != view.run.inviter:
+        raise UserError("only the run's organizer can withdraw an invitation")
+    with register.editing(home) as record:
+        if invite is None:
+            keys = record.keys - record.withdrawn - view.state.invitations
+        elif invite.secret is None:
+            raise UserError("an open run's string holds no pass, so there is nothing to withdraw")
+        elif (keys := {Identity(invite.secret[0]).key}) <= view.state.invitations:
+            raise UserError("that invitation has been used, and the organizer cannot remove a member")
+        record.withdrawn |= keys
+    say(f"Withdrew {len(keys)}. That holds from the next block in which your peer takes part.")

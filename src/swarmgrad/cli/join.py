@@ -39,6 +39,7 @@ def configure(parser: ArgumentParser) -> None:
     add("--stay", action="store_true", help="after the last step, keep serving the model to latecomers")
     add("--dashboard", metavar="[HOST:]PORT", help="serve the read-only dashboard, on loopback by default")
     add("--tensorboard", type=Path, metavar="DIR", help="write TensorBoard logs there")
+    parser.set_defaults(for_good=False)
     parser.epilog = "The options from --address to --archive are remembered."
 
 

@@ -16,6 +16,7 @@ COMMANDS = {
     "init": "found a run",
     "invite": "admit a volunteer",
     "join": "run one peer",
+    "leave": "end a peer's membership",
     "status": "look at a peer",
     "dashboard": "serve a peer's read-only dashboard and metrics",
     "verify": "check a peer's ledger offline",

@@ -31,12 +31,17 @@ _SENTENCES = {
     "disk": "The disk is in trouble: {reason}.",
     "resumed": "Taking part from step {step}.",
     "banned": "{who} was banned at step {step}: {reason}.",
+    "twin": "Warning: {reason}. If you have copied its folder, stop one of the two.",
+    "closed": "Nobody can reach this peer at {address}: forward that port on your router. "
+    "Meanwhile it takes part from behind NAT.",
+    "reached": "Others can reach this peer at {address}.",
     "leaving": "Leaving. Press Ctrl-C to stop at once.",
 }
 _NEWS = {
     "joined": "{who} joined.",
     "left": "{who} left.",
     "evicted": "{who} lost its seat after a long absence.",
+    "expired": "{who} has been away for so long that the run no longer counts it.",
     "readmitted": "{who} is back.",
     "promoted": "{who} has passed probation.",
     "suspended": "{who} was suspended for a while as {reason}.",
@@ -85,19 +90,19 @@ class Narrator:
             self._started_at = event["time"]
             address = f"at {ctx.options.address}" if ctx.options.address else "behind NAT"
             return f"Running a peer of {run.name[:100]!r} {address}."
-        if name == "resumed" and not event["step"] and len(ctx.view.grid.voters) < run.rules.min_peers:
-            return f"Training starts once {run.rules.min_peers} peers have joined."
+        if name in ("resumed", "joined") and len(ctx.view.grid.voters) < ctx.view.voters_to_begin:
+            members, needed = len(ctx.view.state.members), ctx.view.voters_to_begin
+            return f"Training starts once {needed} peers have joined. So far {members} have."
         if name in ("paused", "unpaused", "unreachable") and ctx.view.state.hashed_step >= run.steps:
             return ""
         if name == "lingering":
             until = "you press Ctrl-C" if event["stay"] else "this peer's neighbours have it too"
             return f"The run has ended. Serving the model until {until}."
         if name == "stopped":
-            kept = (
-                ""
-                if event["seat_released"]
-                else " This peer keeps its seat, so a small swarm may wait for it."
-            )
+            if event["for_good"]:
+                return "This peer has left the run."
+            kept = " The swarm counts this peer's seat until it can do without it, and may pause meanwhile."
+            kept = "" if event["seat_released"] else kept
             return f"Stopped.{kept} The same command resumes."
         template = _SENTENCES.get(name) or (_NEWS.get(name) if mine or self._taking_part else None)
         who = f"This peer (number {ctx.me})" if mine else f"Peer {event.get('peer')}"

@@ -45,7 +45,9 @@ def take_part(arguments: Namespace) -> NoReturn:
 
     async def attend() -> None:
         attendance = _once_there_is_room(
-            lambda: Attendance(home, observers, leave_at=arguments.steps, stay=arguments.stay)
+            lambda: Attendance(
+                home, observers, leave_at=arguments.steps, stay=arguments.stay, for_good=arguments.for_good
+            )
         )
         narrator.ctx = attendance.shell.peer.ctx
         for number in (signal.SIGINT, signal.SIGTERM):

@@ -30,7 +30,7 @@ class Checker:
     """Raises `BrokenPromise` out of the simulation. It counts for itself, so wrong rules are caught too."""
 
     def __init__(self, simulation: Simulation, hostile: frozenset[int] = frozenset()) -> None:
-        self._simulation, self._hostile = simulation, hostile
+        self._simulation, self.hostile = simulation, hostile
         self.view = ledger.genesis(simulation.run, simulation.run_id, FakeVerifier())
         """After the highest block that any honest peer has accepted."""
         self.blocks: list[Block] = []
@@ -47,7 +47,7 @@ class Checker:
         simulation.observers.append(self._observe)
 
     def _observe(self, host: Host, effect: fx.Effect) -> None:
-        if host.number in self._hostile or host.peer is None:
+        if host.number in self.hostile or host.peer is None:
             return
         if self._lives.get(host.number, (None,))[0] != host.life:
             self.count_saved()
@@ -64,7 +64,7 @@ class Checker:
         """A step is saved once a majority of the honest voters have its block on disk. Call before a loss."""
         keys = {self.view.state.members[peer].key for peer in self.view.grid.voters}
         voters = [host for host in self._simulation.hosts if host.identity.key in keys]
-        heights = sorted(host.store.height() for host in voters if host.number not in self._hostile)
+        heights = sorted(host.store.height() for host in voters if host.number not in self.hostile)
         if heights and (height := heights[(len(heights) - 1) // 2]):
             self.saved_step = max(self.saved_step, self.blocks[height - 1].step)
 
@@ -103,9 +103,17 @@ class Checker:
         self.view = ledger.extend(self.view, commit.block)
         self._tips.append(tip)
         self.blocks.append(block)
-        hostile = {self._simulation.hosts[number].identity.key for number in self._hostile}
+        hostile = {self._simulation.hosts[number].identity.key for number in self.hostile}
         for peer in self.view.state.banned:
             _expect(self.view.state.members[peer].key in hostile, f"honest peer {peer} was banned")
+        voters = self.view.grid.voters
+        seated = sum(self.view.state.members[peer].key in hostile for peer in voters)
+        if self.view.state.step and len(self.hostile) <= self._most_hostile():
+            _expect(3 * seated < len(voters), f"the hostile hold {seated} of {len(voters)} seats")
+
+    def _most_hostile(self) -> int:
+        """Of all hosts. A test that lets members expire or leave for good must keep the hostile share."""
+        return len(self._simulation.hosts) * 15 // 100
 
     def _check_quorum(self, phase: Phase, subject: bytes, certificate: Certificate | None) -> set[int]:
         view = self.view

@@ -7,16 +7,20 @@ from collections.abc import Callable
 from swarmgrad.errors import UserError
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
+from swarmgrad.node.setup import register
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import NOBODY, Options
 from swarmgrad.protocol.peer import Memory, Peer
+from swarmgrad.protocol.rules.membership import changes_standing
+from swarmgrad.protocol.sync.chain import SECOND_LEDGER
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import Status, Want
 from swarmgrad.protocol.types.run import PeerId
 
 POLL_SECONDS = 0.05
-LEAVE_SECONDS, LEAVE_STEPS = 15.0, 8
+LEAVE_SECONDS, LEAVE_STEPS = 60.0, 1
+"""The longest that a leaver waits, which it does only while the others need its vote and fail to use it."""
 LINGER_SECONDS = 120.0
 REPORT_SECONDS = 5.0
 QUIET_SECONDS = 3.0
@@ -44,13 +48,20 @@ class Attendance:
     """Make it inside a running event loop."""
 
     def __init__(
-        self, home: Home, observers: list[Callable[[Event], None]], *, leave_at: int | None, stay: bool
+        self,
+        home: Home,
+        observers: list[Callable[[Event], None]],
+        *,
+        leave_at: int | None,
+        stay: bool,
+        for_good: bool = False,
     ) -> None:
         """It trains on past `leave_at` until its seat is gone: an idle seat would stall a small swarm."""
         self.shell = Shell(home, Parts(peer=self._make_peer, observers=[self._observe, *observers]))
         self._ctx, self._leave_at, self._stay = self._peer.ctx, leave_at, stay
         self._home, self._reported_at = home, time.monotonic()
-        self._interrupted = False
+        self._interrupted = self._for_good = for_good
+        self._register: tuple[int, int] | None = None
         self._refusal = ""
         self._finished = self._departed = self._loss_is_due = False
 
@@ -79,6 +90,10 @@ class Attendance:
         self._interrupted = True
 
     async def run(self) -> None:
+        self._pass_on_invitations()
+        if self._for_good:
+            # Before the peer starts, or it would first ask for its seat back.
+            self.shell.feed(fx.Leave(for_good=True))
         running, deciding = asyncio.create_task(self.shell.run()), asyncio.create_task(self._attend())
         await asyncio.wait([running, deciding], return_when=asyncio.FIRST_COMPLETED)
         deciding.cancel()
@@ -90,6 +105,7 @@ class Attendance:
     async def _attend(self) -> None:
         while not (self._interrupted or self._finished or self._has_done_its_part()):
             self._check_standing()
+            self._pass_on_invitations()
             self._report_data()
             await asyncio.sleep(POLL_SECONDS)
         if not self._finished:
@@ -99,12 +115,19 @@ class Attendance:
             await self._until(lambda: self._interrupted, float("inf"))
         return await self._linger()
 
+    def _pass_on_invitations(self) -> None:
+        if (version := register.version(self._home)) != self._register:
+            self._register = version
+            self.shell.feed(register.read_register(self._home).summary)
+
     def _check_standing(self) -> None:
         if self._ctx.me in self._ctx.view.state.banned:
             raise UserError(
                 "this peer has been banned: `swarmgrad verify` on any peer's folder shows the verdict, "
                 "and a new invitation with a new --home starts afresh"
             )
+        if self._refusal == SECOND_LEDGER:
+            raise UserError(f"{SECOND_LEDGER}: tell the other members, and join with a new --home")
         if self._refusal:
             raise UserError(
                 f"{self._refusal}: ask the organizer for a new one, or resume your peer with its --home"
@@ -130,14 +153,26 @@ class Attendance:
         self.shell.note("leaving")
         # The last voter keeps its seat, since only a voter can readmit the others.
         if ctx.me != NOBODY and ctx.view.grid.voters != {ctx.me}:
-            self.shell.feed(fx.Leave())
+            self.shell.feed(fx.Leave(self._for_good))
             # Without links no block can come, but a peer that has only just started may get them yet.
             await self._until(lambda: self._departed or bool(ctx.links), QUIET_SECONDS)
             patience = max(LEAVE_SECONDS, LEAVE_STEPS * ctx.step_seconds)
             await self._until(lambda: self._departed or self._finished or not ctx.links, patience)
+            if self._for_good:
+                await self._until(lambda: self._recorded or not ctx.links, LEAVE_SECONDS)
             # The block that released me may have come from me, and others cannot go on without it.
             await self._neighbours_reach(ctx.view.height, QUIET_SECONDS)
-        self.shell.note("stopped", seat_released=ctx.me not in ctx.view.grid.voters)
+        if self._for_good and not self._recorded:
+            raise UserError("no block has recorded that this peer left: try again while the run is training")
+        released = ctx.me not in ctx.view.grid.voters
+        self.shell.note("stopped", seat_released=released, for_good=self._for_good)
+
+    @property
+    def _recorded(self) -> bool:
+        ctx = self._ctx
+        return ctx.me == NOBODY or (
+            ctx.leaving and not changes_standing(ctx.view.state, ctx.me, ctx.presence)
+        )
 
     async def _linger(self) -> None:
         start = time.monotonic()

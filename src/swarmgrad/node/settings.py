@@ -22,6 +22,8 @@ class Pass(Struct, frozen=True):
 
     seed: Annotated[bytes, Meta(min_length=32, max_length=32)]
     grant: bytes
+    issued: int = 0
+    """How many the inviter had issued with this one."""
 
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -34,6 +36,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """By default, the network of the first founder that can be dialled."""
     contacts: tuple[Contact, ...] = ()
     invitation: Pass | None = None
+    anchor: tuple[int, bytes] | None = None
+    """The height and digest of the block that the invitation names."""
     threads: Annotated[int, Meta(ge=1)] = 1
     device: str = "cpu"
     upload_mbit: Annotated[float, Meta(gt=0)] | None = None

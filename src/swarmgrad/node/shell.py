@@ -87,8 +87,11 @@ class Shell:
         disk_bytes = None if settings.archive else settings.disk_bytes
         self.engine = parts.engine(run, store, load_task, disk_bytes, self._read_file, shelf.loans_were_sound)
         invitation = (Identity(given.seed), given.grant) if (given := settings.invitation) else None
+        issued = given.issued if given else 0
         founder = any(member.key == identity.key for member in run.founders)
-        application = None if founder else Domain(run_id).apply(identity, settings.address, invitation)
+        application = (
+            None if founder else Domain(run_id).apply(identity, settings.address, invitation, issued)
+        )
         stop_at = settings.stop_at or run.steps
         options = Options(
             identity,
@@ -98,6 +101,7 @@ class Shell:
             application,
             settings.archive,
             data_bytes=room,
+            anchor=settings.anchor,
         )
         self.peer = parts.peer(options, memory)
         upload = settings.upload_mbit * 125_000 if settings.upload_mbit else None

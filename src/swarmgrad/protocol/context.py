@@ -17,7 +17,7 @@ from swarmgrad.protocol.rules.clock import Stopwatch
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed
 from swarmgrad.protocol.types.messages import Message
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import Presence, Statement
 
 R = TypeVar("R")
@@ -117,8 +117,9 @@ class Context:
 
     @property
     def step_seconds(self) -> float:
-        """A typical step, or before the first one a guess that suits a slow home link."""
-        return self.pace.typical("step", 3 + self.view.run.calibration.floats / 1e6)
+        """A typical step, or before the first one my gradient and a guess for a slow home link."""
+        computing = FULL_EFFORT * self.pace.typical("gradient", 0)
+        return self.pace.typical("step", 3 + self.view.run.calibration.floats / 1e6 + computing)
 
     def sign(self, statement: Statement) -> Signed:
         return self.view.domain.sign(self.options.identity, self.me, self.nonce, statement)

@@ -19,7 +19,7 @@ from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.settings import Contact, Network, Pass
 from swarmgrad.protocol.rules.state import State
-from swarmgrad.protocol.types.blocks import Digest, encode, parse
+from swarmgrad.protocol.types.blocks import Count, Digest, encode, parse
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import Domain
 
@@ -28,14 +28,19 @@ MAX_CONTACTS = 4
 _CHECKSUM_BYTES = 5
 _START = re.compile(r"swarmgrad(\d{1,4})-(.*)")
 
+Secret = tuple[Digest, bytes, Count]
+"""The fields of a `Pass`."""
+
 
 class Invite(Struct, frozen=True, array_like=True):
     run_id: Digest
     network: Network
     contacts: Annotated[tuple[tuple[Digest, str], ...], Meta(min_length=1, max_length=MAX_CONTACTS)]
     """Keys with their addresses."""
-    secret: tuple[Digest, bytes] | None
-    """The fields of a `Pass`, which an open run does without."""
+    secret: Secret | None
+    """An open run does without it."""
+    anchor: tuple[Count, Digest] | None = None
+    """The height and digest of the inviter's last block. The newcomer follows no ledger that lacks it."""
 
     @property
     def entry_pass(self) -> Pass | None:
@@ -73,19 +78,29 @@ def read_invite(text: str) -> Invite:
     raise UserError("this invitation is cut short or mistyped: copy all of it again")
 
 
-def new_secret(inviter: Identity, run_id: bytes) -> tuple[bytes, bytes]:
+def new_secret(inviter: Identity, run_id: bytes, issued: int = 0) -> Secret:
+    """`issued` tells the ledger how many others to expect, even if the inviter's peer is not running."""
     seed = secrets.token_bytes(32)
-    return seed, inviter.sign(Domain(run_id).grant(Identity(seed).key))
+    return seed, inviter.sign(Domain(run_id).grant(Identity(seed).key, issued)), issued
 
 
 def check_admission(invite: Invite, run: Run) -> None:
     """What can be known without the ledger, which alone says whether a pass has been used."""
     if given := invite.entry_pass:
-        message = Domain(invite.run_id).grant(Identity(given.seed).key)
+        message = Domain(invite.run_id).grant(Identity(given.seed).key, given.issued)
         if not Verifier().verify(run.inviter, message, given.grant):
             raise UserError("the run's organizer did not sign this invitation: ask them for one")
     elif run.rules.admission != "open":
         raise UserError("this run admits peers by invitation only: ask its organizer for one")
+
+
+def terms(run: Run) -> str:
+    """What the run file fixes about who can be a member."""
+    rules = run.rules
+    who = f"The organizer can admit at most {rules.max_invitations:,} members, and cannot ban any."
+    if rules.admission == "open":
+        who = "Anybody can join this run, on probation."
+    return f"{who} The run is safe while at most {rules.hostile_percent}% of its members are hostile."
 
 
 def choose_contacts(state: State, me: bytes, my_address: str) -> tuple[tuple[bytes, str], ...]:

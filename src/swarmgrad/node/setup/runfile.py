@@ -40,6 +40,7 @@ batch = 16  # windows for each peer and step
 [rules]
 admission = "invitation"  # or "open", with min_peers = 1: anyone may join, on probation
 min_peers = 2  # training waits until this many peers have joined, you included
+max_invitations = 100  # the most members that you can ever admit; volunteers see it
 """
 
 _TASK_OPTIONS: dict[str, type[Struct]] = {"text": TextOptions, "hf": HfOptions, "synthetic": SyntheticOptions}

@@ -18,6 +18,8 @@ from swarmgrad.protocol.types.statements import Presence
 
 NOTICE_SECONDS = 3.0
 """A leaver stays this long after its notice, to hear of the others who leave with it."""
+QUICK_SECONDS = 10.0
+"""While blocks come quickly it stays up to this long for its seat to go, in case others are dead."""
 GRACE_SECONDS = 1.0
 """Quick steps free the seats by themselves, so nobody calls for a handover sooner than this."""
 LEADER_SECONDS = 4.0
@@ -52,9 +54,11 @@ class Departures:
         return membership.changes_standing(self._ctx.view.state, signed.signer, presence)
 
     def _spare_votes_gone(self) -> float:
-        """Leavers and failed links, as a share of the votes that this layout or the next can spare."""
+        """The voters known to be gone, as a share of those that this layout or the next can spare."""
         ctx, view = self._ctx, self._ctx.view
         gone, coming = {*view.state.away, *self._notices, *ctx.down}, view.state.next_layout
+        if view.state.height >= view.state.next_layout_at:
+            gone |= view.state.unanswered
         groups = view.grid.voters, coming.seats if coming else ()
         return max(len(gone.intersection(g)) / max(1, len(g) - quorum(len(g))) for g in groups)
 
@@ -88,9 +92,9 @@ class Departures:
             self._due_since = ctx.now
         else:
             self._on_change()
-        if ctx.leaving and not self._departed:
+        if ctx.leaving:
             self._give_notice()
-            if self._is_free(paused=paused):
+            if not self._departed and self._is_free(paused=paused):
                 self._departed = True
                 ctx.note("departed")
 
@@ -114,4 +118,9 @@ class Departures:
             return True
         if self._told_at is None or ctx.now < self._told_at + NOTICE_SECONDS:
             return False
-        return paused or not counted or (self._due_since is None and not view.handing_over)
+        if paused or not counted:
+            return True
+        quick = ctx.now < min(ctx.committed_at + NOTICE_SECONDS, self._told_at + QUICK_SECONDS)
+        if quick and membership.sheds_seats(view.run.rules, view.state):
+            return False
+        return self._due_since is None and not view.handing_over

@@ -1,0 +1,56 @@
+"""The organizer's record of its invitations. `invite` writes it, and its peer tells the ledger."""
+
+import fcntl
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import msgspec
+from msgspec import Struct
+
+from swarmgrad.errors import UserError
+from swarmgrad.node.home import Home
+from swarmgrad.node.storage.files import write_durably
+from swarmgrad.protocol.effects import Issued
+from swarmgrad.protocol.types.blocks import Digest
+
+FILE = "invitations.json"
+
+
+class Register(Struct, forbid_unknown_fields=True):
+    """It holds only the invitations' public keys, so it admits nobody."""
+
+    issued: int = 0
+    keys: set[Digest] = set()
+    withdrawn: set[Digest] = set()
+
+    @property
+    def summary(self) -> Issued:
+        return Issued(self.issued, frozenset(self.withdrawn))
+
+
+def read_register(home: Home) -> Register:
+    try:
+        return msgspec.json.decode((home.path / FILE).read_bytes(), type=Register)
+    except FileNotFoundError:
+        return Register()
+    except msgspec.DecodeError as error:
+        raise UserError(f"{home.path / FILE} is damaged ({error}): restore it, or delete it") from error
+
+
+def version(home: Home) -> tuple[int, int] | None:
+    """Changes whenever the register does."""
+    try:
+        status = (home.path / FILE).stat()
+    except FileNotFoundError:
+        return None
+    return status.st_mtime_ns, status.st_size
+
+
+@contextmanager
+def editing(home: Home) -> Iterator[Register]:
+    """One command at a time. The changes are on disk when the block ends."""
+    with home.key_file.open("rb") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        register = read_register(home)
+        yield register
+        write_durably(home.path / FILE, msgspec.json.encode(register))

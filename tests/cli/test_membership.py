@@ -1,0 +1,74 @@
+"""What the organizer can and cannot do, and leaving for good, with the real commands."""
+
+import shutil
+from contextlib import closing
+
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.protocol.rules import roll
+
+
+def state_of(peer):
+    with closing(Reader(Home(peer.home))) as reader:
+        return reader.view().state
+
+
+def test_the_cap_is_shown_and_kept_and_a_withdrawn_invitation_makes_room(collective):
+    collective.found(max_invitations=2)
+    home = "--home", collective.folder / "organizer"
+    first, second = collective.invite(2)
+    assert "leaves 0 invitations" in collective.command("invite", *home).stderr
+    organizer = collective.join("organizer").takes_part()
+    collective.succeed("invite", *home, "--withdraw", second)
+    organizer.until(lambda: state_of(organizer).withdrawn)
+    refused = collective.join("b", second)
+    assert refused.wait() == 2 and "has been withdrawn" in refused.output
+    a = collective.join("a", first).takes_part()
+    assert a.output.index("at most 2 members") < a.output.index("Running a peer")
+    assert "has been used" in collective.command("invite", *home, "--withdraw", first).stderr
+    assert (
+        "only the run's organizer"
+        in collective.command("invite", "--home", a.home, "--withdraw-unused").stderr
+    )
+    collective.join("c", *collective.invite()).takes_part()
+
+
+def test_a_run_waits_for_most_of_those_invited_until_the_rest_is_withdrawn(collective):
+    collective.found()
+    home = "--home", collective.folder / "organizer"
+    invited = collective.command("invite", *home, "--count", 39)
+    assert "With 40 members planned, newcomers get their seats once there are 22" in invited.stderr
+    organizer, a = collective.join("organizer"), collective.join("a", invited.stdout.split()[0])
+    organizer.until(lambda: "Training starts once 22 peers have joined. So far 2 have" in organizer.output)
+    assert organizer.step == 0 and state_of(organizer).layout.seats == (0,)
+    assert "Withdrew 38" in collective.succeed("invite", *home, "--withdraw-unused")
+    a.takes_part().advances()
+
+
+def test_a_newcomer_refuses_a_second_ledger_of_the_same_run(collective):
+    collective.found()
+    shutil.copytree(collective.folder / "organizer", collective.folder / "copy")
+    organizer = collective.join("organizer")
+    member = collective.join("member", *collective.invite()).takes_part()
+    member.advances()
+    (invite,) = collective.invite()
+    for peer in organizer, member:
+        peer.process.kill()
+        peer.wait()
+    collective.join("copy")
+    newcomer = collective.join("newcomer", invite)
+    assert newcomer.wait() == 2 and "another ledger" in newcomer.output, newcomer.output
+    assert not newcomer.events("resumed")
+
+
+def test_stopping_keeps_a_member_on_the_roll_and_leave_takes_it_off(collective):
+    collective.found()
+    organizer = collective.join("organizer")
+    a = collective.join("a", *collective.invite()).takes_part()
+    assert "a peer is running" in collective.command("leave", "--home", a.home).stderr
+    a.leave()
+    organizer.advances()
+    assert roll.size(state_of(organizer)) == 2
+    assert "has left the run" in collective.succeed("leave", "--home", a.home)
+    assert roll.size(state_of(organizer)) == 1
+    organizer.advances()

@@ -1,0 +1,174 @@
+"""The hostile share is of the whole roll, whoever comes first, sleeps, leaves or is kept out of blocks."""
+
+import pytest
+
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules import clock, roll
+
+COUP = "swarmgrad.lab.attacks.coup:Coup"
+
+
+def join_hostile(swarm, count, attack=COUP):
+    allies = [*swarm.checker.hostile, *range(len(swarm.hosts), len(swarm.hosts) + count)]
+    swarm.checker.hostile = frozenset(allies)
+    for _ in range(count):
+        swarm.join(Profile(parts=parts_for(attack, first_step=1, settings={}, allies=allies)))
+
+
+def slow_down(swarm, seconds):
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = seconds
+
+
+def leave(swarm, hosts, seconds, **how):
+    """Each goes as soon as it is told that it may. Returns how long the last one took."""
+    start = swarm.now
+
+    def go(host, effect):
+        if isinstance(effect, fx.Note) and effect.event == "departed":
+            swarm.at(0.2, lambda: swarm.crash(host))
+
+    swarm.observers.append(go)
+    for host in hosts:
+        swarm.feed(host, fx.Leave(**how))
+    assert swarm.run_until(lambda: all(swarm.noted("departed", host) for host in hosts), seconds)
+    swarm.wait(0.3)
+    swarm.observers.remove(go)
+    return swarm.now - start
+
+
+def test_attackers_that_join_first_wait_for_the_others_who_were_invited():
+    swarm = WatchedSwarm(1, invited=19)
+    join_hostile(swarm, 3)
+    swarm.wait(5)
+    state = swarm.checker.view.state
+    assert state.waiting == {1, 2, 3} and swarm.checker.view.grid.voters == {0} and swarm.step == 0
+    for _ in range(8):
+        swarm.join(Profile())
+    swarm.wait(5)
+    assert swarm.checker.view.grid.voters == {0} and swarm.step == 0
+    swarm.join(Profile())
+    swarm.advance(10)
+    assert len(swarm.checker.view.grid.voters) == 13 and swarm.checker.view.hostile == 3
+
+
+def test_friends_train_on_while_a_later_crowd_gathers_and_withdrawals_let_it_in():
+    swarm = WatchedSwarm(3)
+    swarm.advance(2)
+    swarm.feed(swarm.hosts[0], fx.Issued(37))
+    swarm.advance(2)
+    newcomer = swarm.join(Profile())
+    leave(swarm, swarm.hosts[2:3], 10)
+    swarm.advance(20)
+    assert swarm.checker.view.grid.voters == {0, 1} and swarm.checker.view.state.waiting == {3}
+    swarm.feed(swarm.hosts[0], fx.Issued(37, frozenset(bytes([n]) * 32 for n in range(36))))
+    assert swarm.run_until(lambda: swarm.contributed(newcomer), 10)
+
+
+@pytest.mark.parametrize(("founders", "puppets"), [(1, 3), (10, 6)])
+def test_members_admitted_after_the_start_cannot_convict_by_themselves(founders, puppets):
+    swarm = WatchedSwarm(founders)
+    swarm.advance(2)
+    join_hostile(swarm, puppets)
+    assert swarm.run_until(lambda: len(swarm.noted("accused", swarm.hosts[0])) >= 2, 30)
+    swarm.wait(4)
+    assert not swarm.checker.view.state.banned
+
+
+def test_a_swarm_that_falls_asleep_keeps_its_floor_says_who_is_missing_and_wakes():
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack=COUP, rules={"absence_blocks": 16})
+    for group in range(3), range(3, 5):
+        for number in group:
+            swarm.crash(swarm.hosts[number])
+        swarm.advance(24)
+    assert len(swarm.checker.view.grid.voters) == 10
+    for host in swarm.hosts[5:9]:
+        swarm.crash(host)
+    swarm.wait(5)
+    step = swarm.step
+    swarm.wait(30)
+    assert swarm.step == step
+    assert swarm.noted("paused", swarm.hosts[9])[-1]["reason"].endswith("5, 6, 7, 8")
+    for host in swarm.hosts[:9]:
+        swarm.start(host)
+    assert swarm.run_until(lambda: len(swarm.checker.view.grid.voters) == 14, 60)
+    swarm.advance(3, swarm.hosts)
+
+
+def test_a_run_whose_members_drift_away_goes_on_once_they_have_expired():
+    swarm = WatchedSwarm(8, rules={"absence_blocks": 16, "expiry_days": 100 / roll.DAY_SECONDS})
+    slow_down(swarm, 5)
+    for left in range(7, 2, -1):
+        swarm.crash(swarm.hosts[left])
+        assert swarm.run_until(lambda left=left: roll.size(swarm.checker.view.state) == left, 600)
+        swarm.advance(4, seconds=200)
+    assert swarm.checker.view.grid.voters == {0, 1, 2}
+    assert 0.8 * swarm.now < swarm.checker.view.state.clock <= swarm.now
+    swarm.start(swarm.hosts[7])
+    assert swarm.run_until(lambda: swarm.contributed(swarm.hosts[7]), 200)
+
+
+def test_a_leader_cannot_hurry_the_clock(monkeypatch):
+    swarm = WatchedSwarm(4)
+    slow_down(swarm, 10)
+    assert swarm.run_until(lambda: swarm.checker.view.state.clock > 0, 100)
+    monkeypatch.setattr(swarm.hosts[0].peer.ctx.stopwatch, "tick", lambda _: clock.MAX_TICK_SECONDS)
+    swarm.advance(20, seconds=600)
+    assert swarm.noted("round") and swarm.checker.view.state.clock <= swarm.now
+
+
+@pytest.mark.parametrize(("peers", "crashed"), [(4, 1), (6, 1), (7, 1), (10, 3)])
+@pytest.mark.parametrize("power", [False, True])
+def test_a_leave_after_a_crash_stops_nothing(peers, crashed, power):
+    swarm = WatchedSwarm(peers)
+    swarm.advance(3)
+    for host in swarm.hosts[-crashed:]:
+        swarm.crash(host, power=power)
+    swarm.advance(2)
+    leave(swarm, swarm.hosts[1:2], 15)
+    swarm.advance(5)
+
+
+@pytest.mark.parametrize("step_seconds", [0.05, 1200])
+@pytest.mark.parametrize(("peers", "leavers", "mesh_peers"), [(2, 1, 100), (9, 1, 100), (20, 8, 4)])
+def test_leaving_takes_seconds_whatever_a_step_takes(step_seconds, peers, leavers, mesh_peers):
+    swarm = WatchedSwarm(peers, rules={"mesh_peers": mesh_peers})
+    swarm.advance(2)
+    slow_down(swarm, step_seconds)
+    swarm.wait(20 if step_seconds > 1 else 0)
+    assert leave(swarm, swarm.hosts[-leavers:], 60) < 8
+    slow_down(swarm, 0.05)
+    swarm.advance(5, seconds=3 * step_seconds + 60)
+    assert len(swarm.checker.view.state.away) == leavers
+
+
+def test_a_leader_that_ignores_the_leavers_loses_its_round():
+    swarm = WatchedSwarm(6)
+    swarm.advance(2)
+    slow_down(swarm, 1200)
+    swarm.wait(20)
+    leader = swarm.hosts[swarm.checker.view.leader(0)]
+    leader.peer._height._leader.hand_over = lambda: None
+    assert leave(swarm, [host for host in swarm.hosts if host is not leader][:3], 60) < 12
+    assert len(swarm.checker.view.grid.voters) == 3
+
+
+def test_members_that_leave_for_good_lower_the_floor():
+    swarm = WatchedSwarm(10)
+    swarm.advance(2)
+    leave(swarm, swarm.hosts[3:], 15, for_good=True)
+    swarm.advance(3)
+    assert swarm.checker.view.grid.voters == {0, 1, 2}
+
+
+def test_with_slow_steps_the_absent_lose_their_seats_in_a_few_blocks_and_the_present_keep_theirs():
+    swarm = WatchedSwarm(5)
+    slow_down(swarm, 600)
+    swarm.advance(2, seconds=2000)
+    swarm.crash(swarm.hosts[4])
+    swarm.advance(8, seconds=10_000)
+    assert swarm.checker.view.grid.voters == {0, 1, 2, 3}
+    assert {news["peer"] for news in swarm.noted("evicted")} == {4}
