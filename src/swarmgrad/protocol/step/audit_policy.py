@@ -80,7 +80,7 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     short_step = one_gradient_fits and view.redoing
     idle = me.machine_load < BUSY_SHARE and not (slow or me.gradient_outlasts_exchange)
     # A hostile holder could tell its allies which of them are audited. So some audits must begin unannounced.
-    starts_early = not me.fetches_batches or (counted_on and me.lot >= COVERT_SHARE)
+    starts_early = not me.fetches_batches or (is_drawn(me.failed_rounds) and me.lot >= COVERT_SHARE)
     replaces_gradient = keeps_to_one and counted_on and starts_early and len(voters) > 3
 
     # Whether it audits.
