@@ -41,6 +41,8 @@ scripts are too.
 | [Data path](data-path.md) | Where do the CPU and the memory go at 10M floats? |
 | [Learning gap](learning-gap.md) | Why is a real swarm's loss a little higher? |
 | [Tasks](tasks.md) | How can a stranger repeat a gradient? |
+| [Hidden state](hidden-state.md) | What else does a task remember or draw on, and how would we know? |
+| [Divergence](divergence.md) | When has a run failed, and which step is still good? |
 | **Costs and plumbing** | |
 | [Baseline](baseline.md) | What did the first version cost, and what made it faster? |
 | [Cost model](cost-model.md) | What does a step cost at sizes that we cannot run? |

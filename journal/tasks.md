@@ -43,7 +43,7 @@ torch's 8.1. No second kind of device was on hand to confirm it.
 
 Putting every float buffer in the vector would send causal masks (whose "old minus new" is NaN at infinity)
 and position tables through the quantizer. So one probe batch decides: buffers that it changes go in the vector,
-and all others are reset before each call.
+and all others are reset before each call. One batch proved too few: see [Hidden state](hidden-state.md).
 
 ## Hugging Face models travel as shards
 
@@ -59,3 +59,25 @@ A marker tested after the import comes too late, as the import has already run t
 `importlib.util.find_spec` on a dotted name imports the parents. So the source is found one level at a time, parsed
 for `@task_factory`, and hashed with its whole package. A digest alone would not do: a stranger can compute the
 digest of any module in the standard library.
+
+## Carrying a Hugging Face model over
+
+The first `hf` kept a model's logits, its `tokenizer.json`, four special tokens and a decoded configuration, and put
+the rest together again. Each part that it left out was a fault: a router's balancing loss, named chat templates, the
+padding side, sampling settings, a document's first token, an infinity in Mamba2's configuration.
+
+Now the files travel as `transformers` wrote them, and the model computes its own loss.
+
+| Choice | Rival | Why it lost |
+|---|---|---|
+| Plug our cross-entropy into `model.loss_function` | Pass `labels` and take `loss` | The last token of each window is lost, the BART family expects labels already shifted and would learn to copy, and torch's cross-entropy differs between processors by 5e-4 |
+| Build from the configuration and pour the tensors in | `from_pretrained` on a temporary folder | A third copy of the weights on each volunteer's disk, and a loader that follows a stranger's files |
+| The founder rebuilds the model and compares its scores | Compare tensor sizes only | A volunteer's error, "install the founder's version", was shown to the founder |
+
+The tests compare loss, gradient and generated tokens with `transformers` 5.27 on 35 tiny architectures. We also ran them once on
+the 107 other causal architectures that shrink to under 8M parameters with the same settings, and 102 passed. Six of those have a
+parameter that their code freezes and `from_pretrained` thaws, and we keep it frozen. Of the other five:
+
+- 2 read ahead and are refused, and 1 took over 100 s.
+- ProphetNet's own loss predicts several tokens at once, and we train only the next.
+- BigBird's first gradient differs from the reference. It replaces its attention layers in its first short batch, which probably shifts the dropout masks.

@@ -73,3 +73,33 @@ def test_a_spike_that_passes_does_not_stop_the_run():
         watch.check(step, loss)
     with pytest.raises(Diverged, match="from 2 to 21 by step 232"):
         watch.check(232, 21)
+
+
+TIED = """
+import torch
+from torch import nn
+from swarmgrad.tasks import task_factory
+from swarmgrad.tasks.torch_task import TorchTask
+
+def build():
+    shared = nn.Linear(4, 4)
+    model = nn.Sequential(nn.Linear(4, 4).requires_grad_(False), nn.BatchNorm1d(4), shared, shared)
+    return model
+
+@task_factory
+def make(setup):
+    loss = lambda model, batch=None: model(torch.randn(8, 4)).square().mean()
+    return TorchTask(setup, build, loss, loss)
+"""
+
+
+def test_editing_a_task_does_not_change_its_export(collective):
+    pytest.importorskip("torch")
+    (source := collective.folder / "tied.py").write_text(TIED)
+    collective.found(task={"name": "tied:make"}, steps=5)
+    peer, before, after = collective.join("organizer"), collective.folder / "a", collective.folder / "b"
+    assert peer.wait() == 0, peer.output
+    collective.succeed("export", peer.home, before)
+    source.write_text(TIED.replace("Linear(4, 4)", "Linear(9, 9)"))
+    assert "differs from the run's" in collective.succeed("export", peer.home, after)
+    assert before.read_bytes() == after.read_bytes()

@@ -67,7 +67,7 @@ def reference_loss(model, windows):
     tokens, entropy = windows[:, :-1].contiguous(), torch.nn.functional.cross_entropy
     output = model(tokens, attention_mask=torch.ones_like(tokens), labels=tokens, use_cache=False)
     scores = output.logits.transpose(1, 2)
-    shifts = type(model).__name__ != "BartForCausalLM"
+    shifts = not hasattr(model.config, "decoder_layers")  # The BART family leaves that to its caller.
     own = entropy(scores[..., :-1], tokens[:, 1:]) if shifts else entropy(scores, tokens)
     return output.loss - own + entropy(scores, windows[:, 1:])
 
@@ -83,6 +83,8 @@ def check(founder, folder, story, out):
     task = founder.task("hf", story, model=str(folder), context=CONTEXT, batch=2)
     model, initial = load(folder), task.initial()
     weights = dict(model.named_parameters())
+    for name, built in AutoModelForCausalLM.from_config(model.config).named_parameters():
+        weights[name].requires_grad_(built.requires_grad)  # `from_pretrained` thaws what a model freezes.
     trained = [weights[row.name] for row in task.table() if row.role == "trained"]
     assert len(trained) == sum(weight.requires_grad for weight in weights.values())
 

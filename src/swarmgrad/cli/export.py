@@ -10,12 +10,15 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
 from swarmgrad.cli.options import add_folder
-from swarmgrad.errors import UserError
+from swarmgrad.errors import UserError, describe
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import last_good_model
 from swarmgrad.node.storage.drafts import atomically
-from swarmgrad.tasks.base import Vector
+from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.tasks.registry import BUILT_IN
+from swarmgrad.tasks.table import tensors_by_table
 from swarmgrad.terminal import say
 
 
@@ -32,21 +35,27 @@ def configure(parser: ArgumentParser) -> None:
 def run(arguments: Namespace) -> None:
     target: Path = arguments.file.resolve()
     with closing(Reader(Home(arguments.home))) as reader:
-        task = reader.task
-        as_folder = target.suffix != ".safetensors" and task.exports_folder
+        task = _task(reader)
+        as_folder = target.suffix != ".safetensors" and task is not None and task.exports_folder
         _check_target(target, reader.home, as_folder=as_folder)
         view = reader.view()
         latest = reader.latest_model(view)
         model = last_good_model(reader, latest, task)
     state_hash = model.state_hash().hex()
     with atomically(target) as draft:
-        if as_folder:
+        if task and as_folder:
             draft.mkdir()
             task.export(model.parameters, draft)
         else:
             facts = {"run": reader.run_id.hex(), "step": str(model.step), "state_hash": state_hash}
+            if task:
+                tensors = task.tensors(model.parameters)
+            else:
+                tensors = tensors_by_table(
+                    reader.run.task, model.parameters, Shelf(reader.home.shards).content
+                )
             try:
-                _write(task.tensors(model.parameters), {"format": "pt", **facts}, draft)
+                _write(tensors, {"format": "pt", **facts}, draft)
             except SafetensorError as error:
                 raise UserError(f"cannot write {target} ({error}): check the disk's free space") from error
     say(f"Wrote step {model.step}, with state hash {state_hash}, to {arguments.file}")
@@ -54,6 +63,18 @@ def run(arguments: Namespace) -> None:
         say(f"The run had diverged by step {latest.step}, so this is its last good step.")
     if latest.step < view.state.step:
         say(f"The ledger has reached step {view.state.step}, but this peer does not hold the later steps.")
+
+
+def _task(reader: Reader) -> Task | None:
+    """A custom task may have been edited or removed since the run, or need files that are gone."""
+    if reader.run.task.name in BUILT_IN:
+        return reader.task
+    try:
+        return reader.task
+    except Exception as error:
+        say(f"The run's task does not load ({describe(error)}).")
+        say("So the tensors are named as in the run file, and their held-out loss is not checked.")
+        return None
 
 
 def _check_target(target: Path, home: Home, *, as_folder: bool) -> None:

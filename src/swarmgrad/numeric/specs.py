@@ -27,6 +27,8 @@ class TensorSpec(Struct, frozen=True, array_like=True):
     """Of its bytes, if it stays outside the vector."""
     shipped: Annotated[int, Meta(ge=0)] = 0
     """How many bytes it takes in the run's last shards, which hold the shipped rows in order."""
+    saved: bool = True
+    """Whether an export holds it."""
 
     @property
     def size(self) -> int:

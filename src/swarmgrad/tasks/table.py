@@ -7,13 +7,14 @@ from collections.abc import Callable
 from itertools import accumulate
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import TensorSpec
 from swarmgrad.protocol.types.run import TaskSpec
-from swarmgrad.tasks.base import Task
+from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces, write_shards
 
 
@@ -30,10 +31,33 @@ def with_table(spec: TaskSpec, task: Task, shard_dir: Path) -> TaskSpec:
 
 
 def adopt_table(spec: TaskSpec, task: Task, read: Callable[[bytes], bytes]) -> None:
+    task.adopt(spec.tensors, _shipped_reader(spec, read))
+
+
+def tensors_by_table(spec: TaskSpec, parameters: Vector, read: Callable[[bytes], bytes]) -> dict[str, Vector]:
+    """The model's saved tensors from the run alone, for when the task's code is not to be had."""
+    founders_bytes, start = _shipped_reader(spec, read), 0
+    tensors: dict[str, Vector] = {}
+    for entry in spec.tensors:
+        if entry.role in ("trained", "averaged"):
+            values, start = parameters[start : start + entry.size], start + entry.size
+            if entry.name.endswith("running_var"):
+                values = values.clip(min=0)
+        elif entry.saved:
+            values = np.frombuffer(founders_bytes(entry) if entry.size else b"", entry.dtype)
+        else:
+            continue
+        tensors |= dict.fromkeys((entry.name, *entry.aliases), values.reshape(entry.shape))
+    return tensors
+
+
+def _shipped_reader(spec: TaskSpec, read: Callable[[bytes], bytes]) -> Callable[[TensorSpec], bytes]:
     shipped = [entry for entry in spec.tensors if entry.shipped]
     ends = dict(zip(shipped, accumulate(entry.shipped for entry in shipped), strict=True))
 
     def founders_bytes(entry: TensorSpec) -> bytes:
+        if entry not in ends:
+            raise UserError(f"the run holds no copy of {entry.name!r}: install the founder's task")
         first, offset = divmod(ends[entry] - entry.shipped, MAX_SHARD_BYTES)
         names = spec.shards[len(spec.data_shards) :][first : -(-ends[entry] // MAX_SHARD_BYTES)]
         data = b"".join(map(read, names))[offset : offset + entry.shipped]
@@ -43,4 +67,4 @@ def adopt_table(spec: TaskSpec, task: Task, read: Callable[[bytes], bytes]) -> N
             )
         return data
 
-    task.adopt(spec.tensors, founders_bytes)
+    return founders_bytes

@@ -1,0 +1,52 @@
+# Hidden state
+
+An auditor repeats a gradient in another process, with another past. Whatever a task remembers or draws on
+outside the vector therefore gives a wrong model or an honest ban. Users' ordinary scripts showed six ways:
+
+| Task | What happened | Cause | Now |
+|---|---|---|---|
+| Mixup in one batch of ten, by `random.random()` | up to three of four honest peers banned | only torch was seeded, and calibration repeated one batch | 400 steps, no ban |
+| `initial()` returns an array that the task keeps | a restart banned two or three of seven | the engine trained in that array | no ban |
+| One BatchNorm for each source of data | loss 30, where PyTorch has 0.0024 | one probe batch decided which buffers count | trained |
+| A frozen moving average of the weights | `join` showed 0.27, and the export was at chance | writes to frozen parameters went unseen | 0.273 and 0.263 |
+| Frozen weights from a file that was later replaced | the export had 3.0 for 0.023 | no hash covered them | 0.02 |
+| A stock ResNet | `init` crashed | its buffers are views | founded |
+
+## The table of tensors
+
+Each tensor is trained, averaged, fixed or scratch. The hard part is to tell the last three apart.
+
+- **Average every saved float buffer.** This needs no trial. But constants such as a normalization's mean would
+  join the vector with no optimizer in between, where hostile peers may move them by a share of the radius at each
+  step. Position tables would be sent at every step too. Not built.
+- **Watch torch's version counters.** They miss `ema.data.lerp_(...)`, the usual way to write a moving average. So
+  the trial compares checksums of the values, at nudged weights, since an average of weights that equal it stands still.
+  The counters remain for trained parameters, where they show a clamp that has yet to bite.
+- **Try 65 batches, and take every norm layer's statistics regardless.** Chosen. A write that is rarer still changes a
+  checksum when it comes, and the peer stops before it signs.
+
+We first meant to have three roles. Rotary caches and `weight_norm` write to tensors that no later batch reads, and
+BatchNorm counts its batches without reading the count. Refusing those would refuse most models, so a
+written tensor is *scratch* if a second equal batch leaves it as it is and no loss depends on what it held.
+
+Fixed tensors are shipped as well as hashed. A seeded `nn.Embedding` has other bytes on portable kernels than on AVX2,
+so a hash alone would turn away honest volunteers. For the same reason `bit_reproducible` no longer
+says that the initial weights need not be stored.
+
+## State in Python
+
+Seeding `random` has a trap: the peer's event loop drew its jitter from the same generator, on another thread, and
+would have disturbed a gradient now and then. A test now keeps that generator out of the source.
+
+For everything else the peer takes a snapshot of what the task can reach, before and after each call.
+
+- **List at founding what may change, and stop at anything else.** A cache that fills when a rare shard is first
+  read would stop an honest run for good. Not built.
+- **Repeat a call that changes something new.** Chosen. A cache stays as it is and gives the same gradient, and is
+  not asked about again. A counter or a generator moves on, and is named.
+- **Allow counters that do not change the gradient.** An annealing schedule looks like that until step 1,000. To be safe
+  each call would have to be made twice and be followed by a reference batch. We refuse them, except in migrated runs,
+  whose code cannot be edited.
+
+A snapshot cannot see a clock, a file or the system's entropy, nor a value that every batch overwrites and a few read. So founding also runs 48 small batches
+forwards and backwards, which misses a habit of one batch in ten less than once in a hundred times.
