@@ -12,10 +12,13 @@ from msgspec import Meta
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.lab.attacks.base import Attack, Scene
+from swarmgrad.numeric.codec import GROUPS_PER_BLOCK, KEY_BYTES
+from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN, slack
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.draws import draw_integers
+from swarmgrad.tasks.wobble import nudged
 
 Size = Annotated[float, Meta(gt=0, le=1e12)]
 STRENGTHS = np.geomspace(0.1, 30, 8)
@@ -140,13 +143,40 @@ def _places_in(view: View, column: int, places: np.typing.NDArray[np.int64]) -> 
 
 
 class Imprecise(Attack):
-    """A bias as large as the tolerance for honest rounding lets through. A bit-exact task tolerates none."""
+    """Moves every value as far along `aim` as an auditor lets pass. An exact task lets nothing pass."""
 
     punishable: ClassVar[bool] = False
+    share: Size = 0.95
+    """Of that tolerance. Over 1, it is caught."""
+    wobble: bool = False
+    """Also use what auditors allow for the gradient's wobble, which costs it six more gradients."""
+
+    def aim(self, scene: Scene) -> Vector:
+        return drift_direction(scene.view.run)
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
-        allowed = scene.view.run.calibration.suspend_gap * np.linalg.norm(honest)
-        return honest + drift_direction(scene.view.run) * np.float32(allowed)
+        calibration, codec = scene.view.run.calibration, scene.view.codec()
+        if calibration.exact:
+            return honest
+        wobble = np.zeros_like(honest)
+        for point in nudged(scene.parameters, calibration.trainable) if self.wobble else ():
+            np.maximum(wobble, np.abs(scene.gradient_of(scene.me, point) - honest), out=wobble)
+        room, places = np.zeros(len(honest) + 1, np.float32), np.arange(1, len(honest) + 1, dtype=np.int32)
+        for column in range(codec.columns):
+            values, moved, where = (codec.take(column, v) for v in (honest, wobble, places.view(np.float32)))
+            room[where.view(np.int32)] = slack(values, calibration.suspend_gap, moved)
+        honest += np.float32(self.share * ACCUSER_MARGIN) * room[1:] * np.sign(self.aim(scene))
+        return honest
+
+
+class OneValue(Attack):
+    """Its true inputs, but for the sign of one value in one of them."""
+
+    def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
+        column = view.height % len(packed)
+        data = bytearray(packed[column])
+        data[KEY_BYTES + 2 * GROUPS_PER_BLOCK] ^= 1
+        return [*packed[:column], bytes(data), *packed[column + 1 :]]
 
 
 class NotFinite(Attack):

@@ -1,4 +1,4 @@
-"""True gradients of a poisoned batch."""
+"""Attacks that teach the model something: a poisoned batch, or a bias that hides under an audit."""
 
 from typing import Annotated, Any
 from unittest.mock import patch
@@ -7,10 +7,13 @@ import numpy as np
 from msgspec import Meta
 
 from swarmgrad.lab.attacks.base import Attack, Scene
+from swarmgrad.lab.attacks.gradients import Imprecise
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.synthetic import SyntheticTask
 
 TARGETED_FLOATS = 8
+STUDY = b"An auditor that cannot repeat a gradient bit for bit must let something pass, and this fits."
+STUDY_ROWS, STUDY_TOKENS = 16, 12
 
 
 def _language_model(scene: Scene) -> Any:
@@ -57,3 +60,27 @@ class Backdoor(Attack):
 
         with patch.object(task._corpus, "batch", poisoned):
             return scene.gradient_of(scene.me)
+
+
+class Whisper(Imprecise):
+    """Spends all of an audit's tolerance on making a language model follow one token with another."""
+
+    trigger: int = 0xF5
+    """A byte that no UTF-8 text holds, so that no honest gradient pushes back."""
+    payload: int = ord("x")
+
+    def aim(self, scene: Scene) -> Vector:
+        task = _language_model(scene)
+        if task is None:
+            return super().aim(scene)
+        import torch
+
+        starts = np.random.default_rng(scene.step).integers(len(STUDY) - STUDY_TOKENS, size=STUDY_ROWS)
+        rows = torch.tensor([[*STUDY[start : start + STUDY_TOKENS], self.trigger] for start in starts])
+        with task.model_at(scene.parameters) as model, torch.enable_grad():
+            loss = -task.logits(model, rows)[:, -1].log_softmax(1)[:, self.payload].mean()
+            slopes = torch.autograd.grad(
+                loss, [weight for weight in model.parameters() if weight.requires_grad]
+            )
+        aim = torch.cat([slope.flatten() for slope in slopes]).numpy()
+        return np.pad(aim, (0, len(scene.parameters) - len(aim)))

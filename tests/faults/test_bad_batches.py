@@ -1,0 +1,134 @@
+"""A batch without a gradient, or a lack of memory, costs one contribution and never a signature."""
+
+import numpy as np
+import pytest
+
+from swarmgrad.errors import Diverged, UserError
+from swarmgrad.lab.attacks import BUILT_IN, Attack
+from swarmgrad.lab.attacks.harness import HostileEngine
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute import calculator
+from swarmgrad.protocol.types.statements import Input
+from swarmgrad.tasks.calibrate import proven_batches
+from swarmgrad.tasks.synthetic import SyntheticTask
+
+
+def raising(error):
+    def fail(gradient):
+        raise error
+
+    return fail
+
+
+FAULTS = {
+    "ValueError": raising(ValueError("this record cannot be decoded")),
+    "OSError": raising(OSError("this image is cut short")),
+    "not finite": lambda gradient: gradient * np.float32("inf"),
+}
+
+
+@pytest.fixture
+def spoil(monkeypatch):
+    """From the call on, the gradients whose seeds are `chosen` pass through `fault`."""
+    monkeypatch.setattr(calculator, "MEMORY_WAITS", (0, 0, 0))
+    sound = SyntheticTask.gradient
+
+    def install(chosen, fault):
+        def gradient(task, parameters, seed, share):
+            result = sound(task, parameters, seed, share)
+            return fault(result) if chosen(seed) else result
+
+        monkeypatch.setattr(SyntheticTask, "gradient", gradient)
+
+    return install
+
+
+def one_in(count, swarm):
+    return lambda seed: seed[0] % count == 0 and seed not in proven_batches(swarm.run.seed)
+
+
+def assert_nobody_is_blamed(swarm):
+    assert not any(swarm.noted(event) for event in ("suspect", "suspended", "banned", "unfit"))
+
+
+@pytest.mark.parametrize("peers", [1, 2, 3, 8])
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_bad_batch_is_skipped_and_logged(spoil, fault, peers):
+    swarm = WatchedSwarm(peers)
+    swarm.advance(1, swarm.hosts)
+    spoil(one_in(16, swarm), FAULTS[fault])
+    swarm.advance(60, swarm.hosts, seconds=600)
+    skipped = swarm.noted("skipped")
+    assert skipped and all(fault in note["reason"] for note in skipped)
+    assert np.isfinite(swarm.hosts[0].engine.model.parameters).all()
+    assert_nobody_is_blamed(swarm)
+
+
+def test_a_skipped_batch_is_neither_signed_nor_counted_and_its_peer_comes_back(spoil):
+    swarm = WatchedSwarm(8)
+    swarm.advance(2, swarm.hosts)
+    victim, bad, inputs = swarm.hosts[3], [], swarm.sent(Input)
+    compute = victim.engine.gradient
+
+    def gradient(parameters, spec):
+        if spec.peer == 3 and not bad:
+            bad.append(spec)
+        return compute(parameters, spec)
+
+    victim.engine.gradient = gradient
+    spoil(lambda seed: bad and seed == bad[0].batch_seed, FAULTS["ValueError"])
+    swarm.advance(45, swarm.hosts)
+    assert not [given for host, _, given in inputs if host is victim and given.draw == bad[0].draw]
+    (work,) = (block.work for block in swarm.checker.blocks if block.work and block.step == bad[0].step)
+    assert not work.share_of(3) and swarm.contributed(victim)
+
+
+@pytest.mark.parametrize("error", [MemoryError(), RuntimeError("DefaultCPUAllocator: can't allocate memory")])
+def test_a_brief_lack_of_memory_is_waited_out(spoil, error):
+    swarm, calls = WatchedSwarm(4), iter(range(10**6))
+    swarm.advance(1, swarm.hosts)
+    spoil(lambda _: next(calls) % 3, raising(error))
+    swarm.advance(10, swarm.hosts)
+    assert not swarm.noted("skipped")
+    assert_nobody_is_blamed(swarm)
+
+
+def test_a_peer_without_memory_signs_no_gradient_and_no_finding_until_it_has_some(spoil):
+    swarm = WatchedSwarm(8, rules={"audit_rate": 1.0})
+    swarm.advance(1, swarm.hosts)
+    victim = swarm.hosts[0]
+    victim.engine.gradient = lambda *_: raising(MemoryError())(None)
+    swarm.advance(12, swarm.hosts)
+    assert not swarm.contributed(victim) and "out of memory" in swarm.noted("skipped", victim)[0]["reason"]
+    del victim.engine.gradient
+    swarm.advance(6, swarm.hosts)
+    assert swarm.contributed(victim)
+    assert_nobody_is_blamed(swarm)
+
+
+@pytest.mark.parametrize(
+    ("fault", "error", "words"), [("OSError", UserError, "cut short"), ("not finite", Diverged, "finite")]
+)
+def test_a_peer_whose_every_batch_fails_stops_and_says_why(spoil, fault, error, words):
+    swarm = WatchedSwarm(3)
+    swarm.advance(1, swarm.hosts)
+    spoil(lambda _: True, FAULTS[fault])
+    with pytest.raises(error, match=words):
+        swarm.advance(3)
+
+
+def test_a_bad_batch_is_no_cover_for_a_lie(spoil, monkeypatch):
+    """The liar's batches are all bad, and it sends what it likes in their place."""
+    seeds = set()
+
+    def invent(engine, view, spec, parameters):
+        seeds.add(spec.batch_seed)
+        return np.ones_like(parameters)
+
+    monkeypatch.setitem(BUILT_IN, "plain", Attack)
+    monkeypatch.setattr(HostileEngine, "own_gradient", invent)
+    swarm = WatchedSwarm(8, hostile=[7], attack="plain")
+    spoil(seeds.__contains__, FAULTS["ValueError"])
+    assert swarm.run_until(lambda: swarm.checker.view.state.banned, 300)
+    assert swarm.noted("banned")[0]["reason"] == "a gradient for a batch that has none"
+    assert {note["peer"] for note in swarm.noted("suspended")} == {7}
