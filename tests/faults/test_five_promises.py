@@ -34,8 +34,9 @@ def test_promise_3_no_step_leaves_the_published_radius():
     swarm.advance(5, swarm.hosts[:1])
     for block in [block for block in swarm.checker.blocks if block.work]:
         slices = [swarm.hosts[0].store.read(name).data for name in block.work.digests]
-        whole = swarm.checker.view.codec(len(slices)).aggregate(slices, block.work.radius)
-        assert 0 < np.linalg.norm(whole) <= 1.001 * block.work.radius / 2 * len(slices) ** 0.5
+        codec = swarm.checker.view.codec(len(slices))
+        lengths = np.linalg.norm(codec.take_all(codec.aggregate(slices, block.work.radii)), axis=1)
+        assert (lengths > 0).all() and (lengths <= 1.001 * np.array(block.work.radii) / 2).all()
 
 
 def test_promise_4_restarts_and_accusations_ban_only_the_accuser():

@@ -50,7 +50,7 @@ def test_records_hold_the_true_gradients_and_replay_to_the_same_model():
                 true = record.codec.encode(gradient, spec.batch_seed)[part.column]
                 assert np.array_equal(given.values, record.codec.decode("input", part.column, true))
         assert np.array_equal(honest_aggregate(record, []), record.aggregate)
-        model.apply(record.codec, [part.packed for part in record.slices], record.radius)
+        model.apply(record.codec, [part.packed for part in record.slices], record.radii)
     assert model.state_hash() == simulation.hosts[0].engine.model.state_hash()
 
 

@@ -31,7 +31,7 @@ def named(recording, name):
 
 def test_the_overview_agrees_with_the_peer(recording, home):
     seen, state, applied = look(home), recording.state, named(recording, "applied")[-1]
-    assert (seen.step, seen.height, seen.radius.now) == (state.step, state.height, state.radius)
+    assert (seen.step, seen.height, seen.radius.now) == (state.step, state.height, state.radii.whole)
     assert (seen.running, seen.condition) == (False, "stopped")
     assert seen.gradients == pytest.approx(applied["gradients"])
     assert seen.losses == [(step, 100 / step) for step in range(1, state.step + 1)]

@@ -16,7 +16,7 @@ CODEC = Codec(FLOATS, 2, Precision(4, 4, 4))
 def aggregate(seed):
     gradient = np.random.default_rng(seed).standard_normal(FLOATS, np.float32)
     slices = [Blob.of(data) for data in CODEC.encode(gradient, b"")]
-    return SimpleNamespace(digests=tuple(blob.digest for blob in slices), radius=100.0), slices
+    return SimpleNamespace(digests=tuple(blob.digest for blob in slices), radii=100.0), slices
 
 
 class Past:
@@ -26,7 +26,7 @@ class Past:
         self.spec, self.replays = spec, 0
 
     def advance(self, model, work, slices):
-        return model.apply(CODEC, [blob.data for blob in slices], work.radius)
+        return model.apply(CODEC, [blob.data for blob in slices], work.radii)
 
     def at(self, step):
         model = Model(self.spec, FLOATS, np.ones(FLOATS, np.float32))

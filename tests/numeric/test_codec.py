@@ -145,26 +145,26 @@ def test_values_that_are_not_finite_count_as_zero():
 def test_zero_stays_zero():
     codec = Codec(300, 1, Precision())
     tile = codec.tile(0, pack_all(codec, [np.zeros(300, np.float32)] * 3), 1.0, b"")
-    assert (tile.spread, tile.norm) == (0, 0)
+    assert (tile.lengths, tile.norm) == ((0, 0, 0), 0)
     assert not codec.decode("tile", 0, tile.data).any()
 
 
-def test_spread_and_norm_describe_the_result():
+def test_lengths_describe_the_inputs_and_the_norm_the_result():
     codec = Codec(4096, 1, FINE)
     inputs = pack_all(codec, [normal(4096) + normal(4096, seed) * seed for seed in range(1, 8)])
     tile = codec.tile(0, inputs, NO_LIMIT, b"")
     result = codec.decode("tile", 0, tile.data)
-    distances = [norm(codec.decode("input", 0, item) - result) for item in inputs]
+    lengths = [norm(codec.decode("input", 0, item)) for item in inputs]
     assert tile.norm == pytest.approx(norm(result), rel=0.005)
-    assert tile.spread == pytest.approx(np.median(distances), rel=0.005)
+    assert tile.lengths == pytest.approx(lengths, rel=1e-5)
 
 
 def test_a_weight_counts_like_that_many_copies():
     codec = Codec(1024, 1, FINE)
     a, b, c = pack_all(codec, [normal(1024, seed) * (seed + 1) for seed in range(3)])
-    weighted = codec.slice(0, [a, b, c], [3, 1, 2], 100.0, b"")
-    copied = codec.slice(0, [a, a, a, b, c, c], [1] * 6, 100.0, b"")
-    assert (weighted.spread, weighted.norm) == pytest.approx((copied.spread, copied.norm), rel=1e-5)
+    weighted = codec.slice(0, [a, b, c], [12, 4, 8], 100.0, b"")
+    copied = codec.slice(0, [a, a, a, b, c, c], [4] * 6, 100.0, b"")
+    assert weighted.norm == pytest.approx(copied.norm, rel=1e-5)
 
 
 def test_a_huge_input_pulls_no_further_than_a_large_one():
@@ -199,7 +199,7 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
     tile = codec.tile(1, inputs, radius, b"")
     final = codec.slice(1, [tile.data, *hostile("tile")], [1, 2, 3], radius, b"")
     many = codec.slice(1, hostile("tile") * 4, range(1, 9), radius, b"")
-    assert np.isfinite([tile.spread, tile.norm, final.spread, final.norm, many.spread, many.norm]).all()
+    assert np.isfinite([*tile.lengths, tile.norm, final.norm, many.norm]).all()
     assert np.isfinite(codec.gaps(1, codec.take(1, normal(floats)), inputs[0])).all()
     assert np.isfinite(codec.aggregate(hostile("slice"), radius) ** 2).all()
 

@@ -9,11 +9,11 @@ from swarmgrad.numeric import _kernels, model, selftest
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
-    (1, 3, (4, 4, 8), "adamw"): "cd85105529860d50",
-    (100, 2, (3, 3, 3), "sgd"): "e005be4b2e6250f0",
-    (40_001, 3, (3, 5, 4), "adamw"): "3c4db2cbbd060c97",
-    (40_001, 1, (4, 4, 4), "sgd"): "1c77727bfdcdece5",
-    (40_001, 2, (6, 7, 8), "adamw"): "d0b625ee7df040ce",
+    (1, 3, (4, 4, 8), "adamw"): "15dfa45e20d7f196",
+    (100, 2, (3, 3, 3), "sgd"): "58ad678c1a384e75",
+    (40_001, 3, (3, 5, 4), "adamw"): "e88e1f207179ca09",
+    (40_001, 1, (4, 4, 4), "sgd"): "d3ea523a27514d82",
+    (40_001, 2, (6, 7, 8), "adamw"): "a02a9936ad31deae",
 }
 
 

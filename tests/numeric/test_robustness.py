@@ -45,13 +45,13 @@ def pack(codec, vectors):
 
 @pytest.mark.parametrize("bits", [3, 4, 8])
 @pytest.mark.parametrize("count", [2, 7, 33, 99])
-@pytest.mark.parametrize("radius", [30.0, 1e9])
+@pytest.mark.parametrize("radius", [30.0, 200.0, 1e9])
 def test_a_tile_agrees_with_byzfl(centered_clipping, bits, count, radius):
     codec, vectors = Codec(FLOATS, 1, Precision(bits, bits, bits)), gradients(count, signal=1)
     vectors[: count // 6] *= -1000
     oracle, centre = centered_clipping(), np.zeros(FLOATS)
     for _ in range(3):
-        oracle.tau = min(radius, 1.5 * float(np.sort(norm(vectors - centre, axis=1))[(count - 1) // 2]))
+        oracle.tau = radius - norm(centre)
         centre = oracle(vectors.astype(np.float64))
     tile = codec.tile(0, pack(codec, vectors), radius, b"")
     two_roundings = np.sqrt((1 + {3: 0.3, 4: 0.06, 8: 0.00018}[bits]) ** 2 - 1)  # As in test_codec.py.
@@ -72,7 +72,8 @@ def two_levels(codec, rows, radius):
     rows = [row for row in rows if len(row)]
     tiles = [codec.tile(0, row, radius, b"%d" % index) for index, row in enumerate(rows)]
     final = codec.slice(0, [tile.data for tile in tiles], [len(row) for row in rows], radius, b"")
-    spread = float(np.median([tile.spread for tile in tiles]))
+    length = float(np.median([length for tile in tiles for length in tile.lengths]))
+    spread = np.sqrt(max(length**2 - final.norm**2, 0))
     return codec.aggregate([final.data], radius), max(2 * spread, 2.5 * final.norm)
 
 

@@ -179,7 +179,7 @@ def is_right(court, tile, bundle):
     return check(claims.Claim(court.view, Accusation(1, Charge.TILE, tile), [bundle])) is Finding.INNOCENT
 
 
-@pytest.mark.parametrize("lie", [{"digest": OTHER}, {"spread": 1.0}, {"norm": 1.0}])
+@pytest.mark.parametrize("lie", [{"digest": OTHER}, {"lengths": b"12"}, {"norm": 1.0}])
 def test_each_part_of_an_outcome_is_checked(court, lie):
     tile, bundle = court.tile(1)
     assert not is_right(court, resigned(court, tile, outcome=replace(read(tile).outcome, **lie)), bundle)

@@ -121,7 +121,7 @@ BROKEN_BLOCKS = [
     ("thin parent", lambda c, b: parent(b, signers=bitmap.pack(range(9)))),
     ("bad BLS", lambda c, b: parent(b, signature=bytes(48))),
     ("bad BLS", lambda c, b: replace(b, beacon=bytes(48))),
-    ("another grid", lambda c, b: work(b, radius=2 * b.work.radius)),
+    ("another grid", lambda c, b: work(b, radii=(*b.work.radii[:-1], 2 * b.work.radii[-1]))),
     ("another grid", lambda c, b: work(b, slices=b.work.slices[:1])),
     ("too few contributors", lambda c, b: first_slice(b, contributors=bitmap.pack([0, 1]))),
     ("no row", lambda c, b: first_slice(b, rows=bitmap.pack([4]))),
@@ -218,7 +218,7 @@ def test_probation_is_capped_and_gives_no_vote_until_audits_pass():
     assert 8 in chain.view.grid.place and 8 not in chain.view.grid.voters
     draft = chain.state.draft()
     absent, present = (
-        Work(1, (SliceResult(b"", bitmap.pack(peers), bytes(32), Outcome(bytes(32), 0, 0), 0),), ())
+        Work((1,), (SliceResult(b"", bitmap.pack(peers), bytes(32), Outcome(bytes(32), b"", 0), b""),), ())
         for peers in (range(8), range(9))
     )
     assert not any(membership.count_audit(draft, 8, absent) for _ in range(10))

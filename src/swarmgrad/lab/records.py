@@ -101,7 +101,7 @@ class SliceRecord:
 class StepRecord:
     view: View
     """The swarm as it stood while the step was made."""
-    radius: float
+    radii: tuple[float, ...]
     """The published radius of each slice."""
     slices: list[SliceRecord]
 
@@ -116,7 +116,7 @@ class StepRecord:
     @cached_property
     def aggregate(self) -> Vector:
         """The whole vector that the optimizer received."""
-        return self.codec.aggregate([part.packed for part in self.slices], self.radius)
+        return self.codec.aggregate([part.packed for part in self.slices], self.radii)
 
 
 class Records:
@@ -154,7 +154,7 @@ class Records:
                     "or begin at a later step"
                 )
             slices.append(SliceRecord(column, result, list(used), blob, carry))
-        return StepRecord(view, work.radius, slices)
+        return StepRecord(view, work.radii, slices)
 
     def _read(self, digest: bytes) -> Buffer | None:
         return next((blob.data for store in self._stores if (blob := store.read(digest))), None)

@@ -25,7 +25,7 @@ class Shift:
 def honest_aggregate(record: StepRecord, hostile: Collection[int]) -> Vector:
     """The same rule, radius and rounding seeds, without the hostile peers' inputs and false tiles."""
     slices = [_honest_slice(record, part, hostile) for part in record.slices]
-    return record.codec.aggregate(slices, record.radius)
+    return record.codec.aggregate(slices, record.radii)
 
 
 def _honest_slice(record: StepRecord, part: SliceRecord, hostile: Collection[int]) -> Buffer:
@@ -37,7 +37,13 @@ def _honest_slice(record: StepRecord, part: SliceRecord, hostile: Collection[int
     # The divisor shrinks with the inputs, or leaving some out would count as a shift.
     divisor = record.view.divisor(len(part.inputs)) * (sum(weights) / len(part.inputs))
     return record.codec.slice(
-        part.column, tiles, weights, record.radius, part.result.recipe, part.carry, divisor=divisor
+        part.column,
+        tiles,
+        weights,
+        record.radii[part.column],
+        part.result.recipe,
+        part.carry,
+        divisor=divisor,
     ).data
 
 
@@ -49,5 +55,5 @@ def shifts(record: StepRecord, hostile: Collection[int]) -> list[Shift]:
         spread = float(np.median(np.linalg.norm(honest - honest.mean(axis=0), axis=1)))
         distance = float(np.linalg.norm(record.codec.take(part.column, moved)))
         lies = len(part.inputs) - len(honest)
-        found.append(Shift(record.step, part.column, record.radius, distance, spread, lies))
+        found.append(Shift(record.step, part.column, record.radii[part.column], distance, spread, lies))
     return found

@@ -8,7 +8,6 @@ from typing import Generic, TypeVar
 T = TypeVar("T")
 
 PASSES = 3
-MEDIAN_MULTIPLE = 1.5
 
 
 @dataclass(frozen=True)
@@ -32,27 +31,28 @@ class Sweep(Generic[T]):
 
 def centered_clipping(
     sweep: Callable[[Sequence[float]], Sweep[T]], weights: Sequence[int], radius: float
-) -> tuple[Sweep[T], float]:
-    """Start from zero. The plain mean is swept first, since it is the result if no input is cut."""
+) -> Sweep[T]:
+    """From zero, each pass moves the centre by the mean of the inputs' offsets from it.
+
+    An offset is cut to what is left of the radius beyond the centre. The mean of several inputs has less
+    noise, so its offset is cut closer, down to half of that.
+
+    The plain mean is swept first, since it is the result if no input turns out to be cut.
+    """
     total = sum(weights)
     swept = [weight / total for weight in weights]
     last = sweep(swept)
     shares, distances = [0.0] * len(weights), [math.sqrt(square) for square in last.squares]
+    room = radius
     for _ in range(PASSES):
-        limit = min(radius, MEDIAN_MULTIPLE * _median(distances, weights))
-        pulls = [w * limit / d if d > limit else w for w, d in zip(weights, distances, strict=True)]
+        limits = [room / math.sqrt(min(weight, 4)) for weight in weights]
+        pulls = [
+            weight * limit / distance if distance > limit else weight
+            for weight, limit, distance in zip(weights, limits, distances, strict=True)
+        ]
         rest = total - math.fsum(pulls)
         shares = [min((share * rest + pull) / total, 1) for share, pull in zip(shares, pulls, strict=True)]
         if shares != swept:
             swept, last = shares, sweep(shares)
-        distances = last.distances
-    return last, _median(distances, weights)
-
-
-def _median(values: Sequence[float], weights: Sequence[int]) -> float:
-    """The smallest value that at least half of the weight does not exceed."""
-    balance = -sum(weights)
-    for value, weight in sorted(zip(values, weights, strict=True)):
-        if (balance := balance + 2 * weight) >= 0:
-            return value
-    raise ValueError("no values")
+        distances, room = last.distances, max(radius - math.sqrt(last.square), 0)
+    return last

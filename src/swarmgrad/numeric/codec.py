@@ -14,6 +14,8 @@ from swarmgrad.numeric.clipping import Sweep, centered_clipping
 from swarmgrad.numeric.specs import Precision
 
 Floats = NDArray[np.float32]
+Radii = Sequence[float] | float
+"""One for each slice, or one for all."""
 Stage = Literal["input", "tile", "slice", "remainder"]
 """A remainder is the residue of a slice. It is rarely sent, so it can afford the most bits."""
 
@@ -33,8 +35,8 @@ LARGEST_GAIN = 4
 @dataclass(frozen=True)
 class Clipped:
     data: Buffer
-    spread: float
-    """The weighted median distance of the inputs from the result."""
+    lengths: tuple[float, ...]
+    """Of a tile's inputs, before any was cut."""
     norm: float
     """The length of the result."""
     residue: Buffer | None = None
@@ -88,7 +90,7 @@ class Codec:
         *,
         keep: bool = False,
     ) -> Clipped:
-        """Centered clipping from zero, at `radius` or 1.5 times the median distance, whichever is less.
+        """Centered clipping from zero, at `radius`.
 
         `carry` is the residue of an earlier tile, which joins the inputs' sum. `keep` asks for this one's.
         """
@@ -107,12 +109,12 @@ class Codec:
         keep: bool = False,
         divisor: float = 0,
     ) -> Clipped:
-        """The same rule with weights. Tiles are means, so they are clipped at half the radius.
+        """The same rule with weights. A tile's weight is its number of inputs.
 
         The weighted sum is divided by `divisor`, or else by the sum of the weights.
         """
         stages: _Stages = "tile", "slice", "remainder"
-        return self._clip(stages, column, tiles, weights, radius / 2, seed, carry, keep, divisor)
+        return self._clip(stages, column, tiles, weights, radius, seed, carry, keep, divisor)
 
     def gaps(self, column: int, values: Floats, packed_input: Buffer) -> Floats:
         """How far each of `values`, from `take`, is from any that rounds to its level in `packed_input`."""
@@ -181,15 +183,16 @@ class Codec:
             blocks[rounds:, : len(last)] = last
         return values.reshape(len(columns), -1)
 
-    def project(self, slices: Sequence[Buffer], radius: float) -> Aggregate:
-        """Shorten each slice to fit the ball of half the radius around zero."""
+    def project(self, slices: Sequence[Buffer], radii: Radii) -> Aggregate:
+        """Shorten each slice to fit the ball of half its radius around zero."""
+        each = radii if isinstance(radii, Sequence) else (radii,) * self.columns
         packed = self.shape, self.bits["slice"], tuple(slices)
-        return Aggregate(*packed, _kernels.project(*packed, (radius / 2,) * self.columns))
+        return Aggregate(*packed, _kernels.project(*packed, tuple(radius / 2 for radius in each)))
 
-    def aggregate(self, slices: Sequence[Buffer], radius: float) -> Floats:
+    def aggregate(self, slices: Sequence[Buffer], radii: Radii) -> Floats:
         """The whole vector, after `project`."""
         vector = np.empty(self.floats, np.float32)
-        _kernels.aggregate(self.project(slices, radius), vector)
+        _kernels.aggregate(self.project(slices, radii), vector)
         return vector
 
     def _clip(
@@ -221,8 +224,9 @@ class Codec:
             products = [product / gain for product in pairs[1 : 2 * count : 2]]
             return Sweep((data, residue), pairs[: 2 * count : 2], products, square / gain / gain)
 
-        last, spread = centered_clipping(sweep, weights, radius)
-        return Clipped(last.result[0], spread, gain * math.sqrt(last.square), last.result[1])
+        last = centered_clipping(sweep, weights, radius)
+        lengths = tuple(map(math.sqrt, last.squares)) if stages[0] == "input" else ()
+        return Clipped(last.result[0], lengths, gain * math.sqrt(last.square), last.result[1])
 
 
 def _key(stage: str, seed: bytes) -> int:

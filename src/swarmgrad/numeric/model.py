@@ -8,7 +8,7 @@ from blake3 import blake3
 
 from swarmgrad.crypto.hashing import Buffer, digest
 from swarmgrad.numeric import _kernels
-from swarmgrad.numeric.codec import Aggregate, Codec, Floats
+from swarmgrad.numeric.codec import Aggregate, Codec, Floats, Radii
 from swarmgrad.numeric.specs import OptimizerSpec
 
 
@@ -55,15 +55,15 @@ class Model:
         self.settle()
         return [self.parameters, self._moments]
 
-    def apply(self, codec: Codec, slices: Sequence[Buffer], radius: float) -> bytes:
+    def apply(self, codec: Codec, slices: Sequence[Buffer], radii: Radii) -> bytes:
         """Take one step with the committed aggregate, in place, and return the new state hash."""
-        state_hash = self._update(codec.project(slices, radius), self.parameters, moves_moments=True)[1]
+        state_hash = self._update(codec.project(slices, radii), self.parameters, moves_moments=True)[1]
         self.step += 1
         return state_hash
 
-    def preview(self, codec: Codec, slices: Sequence[Buffer], radius: float, out: Floats) -> Preview:
+    def preview(self, codec: Codec, slices: Sequence[Buffer], radii: Radii, out: Floats) -> Preview:
         """Write into `out` the parameters that `apply` would give, and leave the model as it is."""
-        update, state_hash = self._update(codec.project(slices, radius), out, moves_moments=False)
+        update, state_hash = self._update(codec.project(slices, radii), out, moves_moments=False)
         return Preview(update, out, state_hash)
 
     def adopt(self, preview: Preview) -> None:

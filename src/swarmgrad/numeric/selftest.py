@@ -1,7 +1,5 @@
 """A few steps with a known outcome. A peer that computed other bytes would sign them, and be banned."""
 
-import struct
-
 import numpy as np
 from blake3 import blake3
 
@@ -10,7 +8,7 @@ from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
-EXPECTED = "13446ec48c170e67"
+EXPECTED = "ab110a57d6a8cd2f"
 _RADII = (1e9, 30.0, 0.25, 1e9)
 
 
@@ -37,7 +35,7 @@ def transcript(floats: int, columns: int, precision: Precision, spec: OptimizerS
             kept = codec.tile(j, held[:3], radius, b"kept", held[3], keep=True)
             for result in (*tiles, final, kept):
                 record.update(bytes(result.data) + bytes(result.residue or b""))
-                record.update(struct.pack("<dd", result.spread, result.norm))
+                record.update(np.array([*result.lengths, result.norm], "<f8").tobytes())
             gaps = codec.gaps(j, codec.take(j, gradients[1]), held[0])
             record.update(b"".join(held) + gaps.tobytes())
             slices.append(final.data)

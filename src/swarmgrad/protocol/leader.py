@@ -196,7 +196,7 @@ class Leader:
             if cases.justifies_veto(stage.view, news):
                 self._propose(None, entries)
             elif audits := self._audits():
-                self._propose(Work(stage.view.radius, slices, audits), entries)
+                self._propose(Work(stage.view.radii, slices, audits), entries)
         elif self.planner.is_thin(self._keys):
             self._abandon()
 

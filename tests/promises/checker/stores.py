@@ -88,11 +88,11 @@ def _no_free_lie(liars: list[int], history: History) -> Verdict:
 def archives(swarm: Swarm, history: History) -> list[Verdict]:
     """Only allies get a wrong tile committed, and not for long. No slice is shifted by over the radius."""
     tiles, shift, liars = Verdict("tile-audit"), Verdict("shift"), []
-    radii = {event["step"]: event["radius"] for _, event in history.of(*HOLDING)}
+    widest = {event["step"]: event["radius"] for _, event in history.of(*HOLDING)}
     with open_records(swarm.directory) as records:
         for step in records.steps():
-            radius = radii[step.step]
-            for part in step.slices:
+            shift.expect(max(step.radii) == widest[step.step], f"step {step.step} logged another radius")
+            for part, radius in zip(step.slices, step.radii, strict=True):
                 where = f"step {step.step}, slice {part.column}"
                 for tile in part.tiles:
                     if not (sound := tile.sound):
@@ -120,7 +120,7 @@ def limits(swarm: Swarm, history: History) -> list[Verdict]:
     radii = []
     with open_records(swarm.directory) as records:
         for step in records.steps():
-            radii.append(step.radius * sqrt(len(step.slices)))
+            radii.append(np.array(step.radii) * sqrt(len(step.slices)))
             banned = {peer for peer, height in bans.items() if height < step.view.height}
             for part in step.slices:
                 peers = [given.peer for given in part.inputs]
@@ -130,8 +130,14 @@ def limits(swarm: Swarm, history: History) -> list[Verdict]:
                     f"step {step.step}, slice {part.column} has the inputs of {peers}",
                 )
     for step, (before, radius) in enumerate(pairwise(radii), 2):
-        steady = max(radius / before, before / radius) <= RADIUS_FACTOR * ROUNDING
-        within = RADIUS_FLOOR / ROUNDING <= radius / radii[0] <= RADIUS_CAP * ROUNDING
+        if len(radius) == len(before):
+            steady = np.maximum(radius / before, before / radius).max() <= RADIUS_FACTOR * ROUNDING
+        else:  # Any new slice may hold what made an old one the widest.
+            widest = before.max() * max(1, sqrt(len(radius) / len(before)))
+            steady = before.min() / RADIUS_FACTOR <= radius.min() * ROUNDING
+            steady &= radius.max() <= widest * RADIUS_FACTOR * ROUNDING
+        shares = radius / radii[0][0]
+        within = shares.min() >= RADIUS_FLOOR / ROUNDING and shares.max() <= RADIUS_CAP * ROUNDING
         bounded.expect(steady and within, f"the radius went from {before} to {radius} at step {step}")
     return [bounded, mixed]
 

@@ -73,7 +73,7 @@ class Shade(Attack):
     """Lies only to the columns in which no honest auditor is on duty."""
 
     def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
-        lie = view.codec().encode(drift_direction(view.run) * np.float32(view.state.radius / 2), b"invented")
+        lie = view.codec().encode(drift_direction(view.run) * np.float32(view.gauges.whole / 2), b"invented")
         return [lie[c] if _is_off_duty(view, c, self.allies) else true for c, true in enumerate(packed)]
 
 

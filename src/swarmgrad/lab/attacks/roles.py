@@ -34,8 +34,8 @@ from swarmgrad.protocol.types.statements import (
 
 def _invented_tile(view: View, column: int, scale: float) -> Clipped:
     codec = view.codec()
-    push = codec.encode(drift_direction(view.run) * (scale * view.state.radius), b"invented")[column]
-    return codec.tile(column, [push], scale * view.radius, b"invented")
+    push = codec.encode(drift_direction(view.run) * (scale * view.gauges.whole), b"invented")[column]
+    return codec.tile(column, [push], scale * view.radii[column], b"invented")
 
 
 def _swap(result: Clipping, invented: Clipped) -> Clipping:
@@ -63,7 +63,7 @@ class BadSlice(Attack):
             return result
         view, column = job.view, job.recipe.column
         tile = _invented_tile(view, column, 1).data
-        return _swap(result, view.codec().slice(column, [tile], [1], view.radius, b"invented"))
+        return _swap(result, view.codec().slice(column, [tile], [1], view.radii[column], b"invented"))
 
 
 class _OwnTileLiar(Attack):
@@ -77,7 +77,7 @@ class _OwnTileLiar(Attack):
         if view.grid.owner(row, column) != self.ctx.me:
             return packed
         self.true_input = packed[column]
-        lie = view.codec().encode(drift_direction(view.run) * np.float32(view.state.radius / 2), b"invented")
+        lie = view.codec().encode(drift_direction(view.run) * np.float32(view.gauges.whole / 2), b"invented")
         return [*packed[:column], lie[column], *packed[column + 1 :]]
 
 

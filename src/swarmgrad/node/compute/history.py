@@ -93,9 +93,7 @@ class History:
         slices = [blob.data for blob in found if blob]
         if len(slices) < len(work.slices):
             return None
-        return model.apply(
-            Codec(len(model.parameters), len(slices), self._run.precision), slices, work.radius
-        )
+        return model.apply(Codec(len(model.parameters), len(slices), self._run.precision), slices, work.radii)
 
     def model_at(self, step: int, *, exactly: bool = True) -> Model | None:
         """Replay from the nearest checkpoint. Unless `exactly`, stop early where the stored steps end."""

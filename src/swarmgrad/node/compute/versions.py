@@ -34,7 +34,7 @@ class Versions:
         self._spare: Version | None = self.current._replace(parameters=model.parameters.copy())
         np.copyto(model.parameters, self._spare.parameters)
         self._pinned: Version | None = None
-        self._preview: tuple[tuple[bytes, ...], float, Preview] | None = None
+        self._preview: tuple[tuple[bytes, ...], tuple[float, ...], Preview] | None = None
 
     def held(self, step: int) -> Version | None:
         versions = self.current, self._spare, self._pinned
@@ -63,9 +63,9 @@ class Versions:
         self._spare = self._preview = None
         out = spare.parameters if spare and spare is not self._pinned else np.empty_like(model.parameters)
         codec = Codec(len(out), len(slices), self._precision)
-        preview = model.preview(codec, [blob.data for blob in slices], work.radius, out)
+        preview = model.preview(codec, [blob.data for blob in slices], work.radii, out)
         self._spare = Version(model.step + 1, preview.state_hash, out)
-        self._preview = work.digests, work.radius, preview
+        self._preview = work.digests, work.radii, preview
 
     def apply(self, work: Work, slices: Sequence[Blob | None]) -> bool:
         """False if a slice is neither given nor intact on disk."""
@@ -87,6 +87,4 @@ class Versions:
         return True
 
     def _previewed(self, work: Work) -> Preview | None:
-        return (
-            self._preview[2] if self._preview and self._preview[:2] == (work.digests, work.radius) else None
-        )
+        return self._preview[2] if self._preview and self._preview[:2] == (work.digests, work.radii) else None

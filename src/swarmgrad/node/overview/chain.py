@@ -1,7 +1,7 @@
 """Follows a stored ledger, and describes the swarm that it implies."""
 
 from collections import Counter, deque
-from math import sqrt
+from math import hypot
 
 from msgspec import Struct
 
@@ -36,7 +36,7 @@ def _summarize(block: Block, work: Work) -> _Summary:
     used = Counter(peer for result in work.slices for peer in bitmap.unpack(result.contributors))
     shares = {peer: count / len(work.slices) for peer, count in used.items()}
     audited = [read_as(audit, AuditNote).target for audit in work.audits]
-    return _Summary(block.step, work.radius * sqrt(len(work.slices)), shares, audited)
+    return _Summary(block.step, hypot(*work.radii), shares, audited)
 
 
 class Chain:
@@ -79,7 +79,7 @@ class Chain:
     def radius(self) -> Radius:
         calibration = self.view.run.calibration
         recent = [(summary.step, summary.radius) for summary in self._recent]
-        return Radius(self.view.state.radius, calibration.radius_floor, calibration.radius_cap, recent)
+        return Radius(self.view.state.radii.whole, calibration.radius_floor, calibration.radius_cap, recent)
 
     def audits(self) -> Audits:
         passed = sum(len(summary.audited) for summary in self._recent)

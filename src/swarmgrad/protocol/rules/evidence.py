@@ -7,6 +7,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Clipped, Codec
 from swarmgrad.protocol.rules import carries
 from swarmgrad.protocol.rules.debts import RESEND_STEPS
+from swarmgrad.protocol.rules.radius import pack_lengths
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Equivocation, Outcome, Signed, require
 from swarmgrad.protocol.types.run import PeerId
@@ -30,7 +31,7 @@ MAX_INPUT_BYTES = 160
 
 def outcome_of(clipped: Clipped) -> Outcome:
     residue = None if clipped.residue is None else digest(clipped.residue)
-    return Outcome(digest(clipped.data), clipped.spread, clipped.norm, residue)
+    return Outcome(digest(clipped.data), pack_lengths(clipped.lengths), clipped.norm, residue)
 
 
 def check_equivocation(view: View, proof: Equivocation) -> PeerId:

@@ -1,12 +1,11 @@
 """Which blocks are valid, and the view that follows from each."""
 
 from collections.abc import Iterable
-from math import sqrt
 
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import admission, batches, cases, clock, efforts, membership, resting
+from swarmgrad.protocol.rules import admission, batches, cases, clock, efforts, membership, radius, resting
 from swarmgrad.protocol.rules.carries import Carries
 from swarmgrad.protocol.rules.debts import Lane
 from swarmgrad.protocol.rules.grid import Layout
@@ -46,10 +45,6 @@ REDRAW_ROUND = 2
 """Two leaders must have failed before one may give up on a layout."""
 TURNOUT_STEPS = 32
 """The usual number of inputs is a mean over about so many steps."""
-RADIUS_DRIFT = 1.25
-SPREADS_PER_RADIUS = 2.0
-NORMS_PER_RADIUS = 2.5
-"""Keeps the projection, at half the radius, from shrinking gradients that have little noise."""
 
 
 def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
@@ -61,7 +56,7 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
         tip=run_id,
         beacon=beacon,
         draw=beacon[:DRAW_BYTES],
-        radius=run.calibration.radius,
+        radii=radius.first(run.calibration, beacon),
         step=run.start,
         hashed_step=run.start - 1,
         checkpoint=(run.start, run.checkpoint),
@@ -174,7 +169,7 @@ def _check_parent(view: View, block: Block, *, vouched: bool) -> None:
 
 def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: bool) -> list[News]:
     grid, calibration = view.grid, view.run.calibration
-    require(work.radius == view.radius and len(work.slices) == grid.columns, "a step for another grid")
+    require(work.radii == view.radii and len(work.slices) == grid.columns, "a step for another grid")
     require(len(grid.voters) >= view.voters_to_begin, "too few peers to begin")
     for result in work.slices:
         require(
@@ -188,9 +183,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     notes = [read_as(a, AuditNote) for a in audits] if vouched else view.check_audits(audits, block.round)
     targets = {note.target for note in notes}
 
-    wanted = max(max(SPREADS_PER_RADIUS * s.spread, NORMS_PER_RADIUS * s.outcome.norm) for s in work.slices)
-    radius = min(max(wanted * sqrt(grid.columns), state.radius / RADIUS_DRIFT), state.radius * RADIUS_DRIFT)
-    state.radius = min(max(radius, calibration.radius_floor), calibration.radius_cap)
+    state.radii = radius.follow(view.gauges, calibration, view.sampled, work.slices, state.beacon)
     state.step, state.redraws, state.vetoes = state.step + 1, 0, 0
     state.carries = state.carries.after(grid, state.step, work)
     turnout = sum(bitmap.count(result.contributors) for result in work.slices) / grid.columns

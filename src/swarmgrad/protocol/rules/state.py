@@ -8,6 +8,7 @@ from msgspec import Struct
 from swarmgrad.protocol.rules.carries import Carries
 from swarmgrad.protocol.rules.debts import Lane
 from swarmgrad.protocol.rules.grid import Layout
+from swarmgrad.protocol.rules.radius import Radii
 from swarmgrad.protocol.types.blocks import Finding, Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT, Member, PeerId
 from swarmgrad.protocol.types.statements import Charge
@@ -107,7 +108,7 @@ class State(Struct, kw_only=True):
     recent_ticks: list[int] = []
     first_step: bytes = b""
     """The digest of the block with the first step. Two ledgers of one run file differ in it."""
-    radius: float
+    radii: Radii
     hashed_step: int = -1
     checkpoint: tuple[int, bytes]
     """The latest step with a published checkpoint, and the digest of its manifest."""

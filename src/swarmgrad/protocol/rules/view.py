@@ -4,14 +4,13 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from functools import cache, cached_property, partial
 from itertools import islice
-from math import sqrt
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.protocol.rules import batches, roll
+from swarmgrad.protocol.rules import batches, radius, roll
 from swarmgrad.protocol.rules.debts import Dues
 from swarmgrad.protocol.rules.grid import Grid, Layout, grid_of, majority, quorum, tolerated
 from swarmgrad.protocol.rules.state import News, State
@@ -135,9 +134,19 @@ class View:
     def codec(self, columns: int | None = None) -> Codec:
         return Codec(self.run.calibration.floats, columns or self.grid.columns, self.run.precision)
 
-    @property
-    def radius(self) -> float:
-        return self.state.radius / sqrt(self.grid.columns)
+    @cached_property
+    def gauges(self) -> radius.Radii:
+        return radius.for_layout(self.state.radii, self.grid.columns, self.state.layout_since)
+
+    @cached_property
+    def radii(self) -> tuple[float, ...]:
+        """The clipping radius of each slice."""
+        return tuple(gauge.radius for gauge in self.gauges.gauges)
+
+    @cached_property
+    def sampled(self) -> list[PeerId]:
+        """The members whose inputs the radii follow."""
+        return radius.sample(self.gauges, self.grid.place)
 
     @property
     def settled(self) -> bool:

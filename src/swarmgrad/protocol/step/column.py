@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from statistics import median_low
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
@@ -12,7 +11,7 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.jobs import Clipping, ClipSlice, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.rules import carries
+from swarmgrad.protocol.rules import carries, radius
 from swarmgrad.protocol.rules.evidence import recipe_for, split
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
 from swarmgrad.protocol.types import bitmap
@@ -87,8 +86,10 @@ class Column:
     def well_formed(self, signed: Signed, tile: Tile) -> bool:
         """Whether a tile, of whichever column, belongs to this step."""
         stage, grid = self._stage, self._stage.grid
-        wanted = stage.height, stage.step, grid.columns, stage.view.radius, stage.model.state_hash
-        if (tile.height, tile.step, tile.columns, tile.radius, tile.state_hash) != wanted:
+        wanted = stage.height, stage.step, grid.columns, stage.model.state_hash
+        if (tile.height, tile.step, tile.columns, tile.state_hash) != wanted:
+            return False
+        if stage.view.radii[tile.column : tile.column + 1] != (tile.radius,):
             return False
         on_grid = tile.column < grid.columns and tile.row in grid.tiles[tile.column]
         if not on_grid or signed.signer != grid.owner(tile.row, tile.column):
@@ -306,10 +307,10 @@ class Column:
             afresh = bitmap.pack(tile.row for tile in tiles if not tile.carry)
             rows = bitmap.pack(tile.row for tile in tiles)
             contributors = bitmap.pack(given.signer for tile in tiles for given in tile.inputs)
-            # A tile of one input has no spread of its own, but then the tiles' spread is the inputs'.
-            spread = max(median_low(tile.outcome.spread for tile in tiles), outcome.spread)
+            measured = (([given.signer for given in tile.inputs], tile.outcome.lengths) for tile in tiles)
+            lengths = radius.report(stage.view.sampled, measured)
             result = SliceResult(
-                rows, contributors, recipe.digest, outcome, spread, residues, afresh, bool(recipe.carry)
+                rows, contributors, recipe.digest, outcome, lengths, residues, afresh, bool(recipe.carry)
             )
             self.results[key] = recipe, result
             ctx.hold(blob, stage.height)

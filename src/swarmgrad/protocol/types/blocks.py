@@ -20,6 +20,8 @@ MAX_BLOCK_BYTES = 1 << 20
 
 Count = Annotated[int, Meta(ge=0, le=1 << 48)]
 Length = Annotated[float, Meta(ge=0, le=1e300)]
+Lengths = Annotated[bytes, Meta(max_length=8 * MAX_COLUMNS)]
+"""Packed by `radius.pack_lengths`."""
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Bitmap = Annotated[bytes, Meta(max_length=1 << 14)]
 Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
@@ -81,7 +83,8 @@ class Outcome(Record, frozen=True):
     """The result of one run of the clipping rule."""
 
     digest: Digest
-    spread: Length
+    lengths: Lengths
+    """Of a tile's inputs, in their order."""
     norm: Length
     residue: Digest | None = None
     """Of what rounding took from the result, which the next tile or slice adds back."""
@@ -92,8 +95,8 @@ class SliceResult(Record, frozen=True):
     contributors: Bitmap
     recipe: Digest
     outcome: Outcome
-    spread: Length
-    """How far a typical contributor's input lies from the others."""
+    lengths: Lengths
+    """Of the inputs of those contributors that the radius follows, in the order of their numbers."""
     residues: Annotated[bytes, Meta(max_length=1 << 18)] = b""
     """The fingerprints of its tiles' residues, in order."""
     afresh: Bitmap = b""
@@ -105,8 +108,8 @@ class SliceResult(Record, frozen=True):
 class Work(Record, frozen=True):
     """One training step."""
 
-    radius: Length
-    """The published clipping radius for each slice."""
+    radii: Annotated[tuple[Length, ...], Meta(max_length=MAX_COLUMNS)]
+    """The published clipping radius of each slice."""
     slices: Annotated[tuple[SliceResult, ...], Meta(min_length=1, max_length=MAX_COLUMNS)]
     audits: Annotated[tuple[Signed, ...], Meta(max_length=8)]
 

@@ -1,0 +1,194 @@
+"""The clipping radius of each slice, and how it follows the inputs.
+
+A radius must let rare, large honest inputs through, so it follows a mean of squares and not a median. Liars
+could set such a mean. So it is taken over time for each member by itself, and the radius follows the median
+member. A column reports its own inputs' lengths, so its word can narrow its slice's radius, but can widen
+it only as far as other columns, or those of an earlier layout, have gone.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import accumulate
+from math import frexp, fsum, ldexp, sqrt
+from statistics import median_low
+from struct import iter_unpack
+from typing import NamedTuple
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import SliceResult, require
+from swarmgrad.protocol.types.run import Calibration, PeerId
+
+DRIFT = 1.25
+"""A radius changes by at most this factor in a step. A column's own word adds at most this to its ceiling."""
+FEWEST_SPREADS, MOST_SPREADS = 2.0, 2.8
+"""Between these, the radius is just wide enough for the median member's farthest input."""
+MEDIANS_PER_RADIUS = 1.5
+"""Lets the radius rise with the present step's inputs, before their mean over many steps has."""
+NORMS_PER_RADIUS = 2.5
+"""Keeps the projection, at half the radius, from shrinking gradients that have little noise."""
+FIRST_PERIOD, LONGEST_PERIOD = 4, 128
+"""A radius follows this period's steps and the last's. Early periods are short, and double."""
+SAMPLE = 48
+"""The lengths of this many members' inputs go into a block."""
+LENGTH_BYTES = 2
+
+
+class Tally(NamedTuple):
+    """Of the squared distances of some inputs from their steps' means."""
+
+    steps: int = 0
+    total: float = 0.0
+    peak: float = 0.0
+
+    def join(self, other: "Tally") -> "Tally":
+        return Tally(self.steps + other.steps, self.total + other.total, max(self.peak, other.peak))
+
+
+class Gauge(NamedTuple):
+    """What the ledger knows of one slice."""
+
+    radius: float
+    ceiling: float
+    """As wide as this layout's column may make the radius, whatever the others report."""
+    wanted: float = 0.0
+    """What the column's latest report asked for, if that was refused."""
+    earlier: Tally = Tally()
+    """The median member's last period."""
+    members: Mapping[PeerId, Tally] = {}
+
+
+class Radii(NamedTuple):
+    gauges: tuple[Gauge, ...]
+    draw: bytes
+    """The beacon that draws this period's sample of members."""
+    dealt: int = 0
+    """The height at which the layout began that these are for."""
+    steps: int = 0
+    """Since the vector was last cut into another number of slices."""
+
+    @property
+    def whole(self) -> float:
+        """The radius of the whole vector."""
+        return sqrt(fsum(gauge.radius * gauge.radius for gauge in self.gauges))
+
+
+def first(calibration: Calibration, beacon: bytes) -> Radii:
+    return Radii((Gauge(calibration.radius, DRIFT * calibration.radius),), beacon)
+
+
+def for_layout(radii: Radii, columns: int, dealt: int) -> Radii:
+    if len(radii.gauges) != columns:
+        # Any slice may now hold what made the widest of the old ones wide.
+        squares = [gauge.radius * gauge.radius for gauge in radii.gauges]
+        radius = sqrt(max(squares) + median_low(squares) * (len(squares) / columns - 1))
+        return Radii((Gauge(radius, DRIFT * radius),) * columns, radii.draw, dealt)
+    if dealt == radii.dealt:
+        return radii
+    # A new column may confirm what the old one was refused, but only by measuring afresh.
+    gauges = (
+        Gauge(gauge.radius, gauge.wanted) if gauge.wanted else gauge._replace(ceiling=DRIFT * gauge.radius)
+        for gauge in radii.gauges
+    )
+    return radii._replace(gauges=tuple(gauges), dealt=dealt)
+
+
+def sample(radii: Radii, members: Iterable[PeerId]) -> list[PeerId]:
+    """Whose inputs are measured. Others coming or going hardly changes that."""
+    drawn = list(members)
+    if len(drawn) > SAMPLE:
+        drawn.sort(key=lambda peer: derive("radius sample", radii.draw, peer))
+    return sorted(drawn[:SAMPLE])
+
+
+def report(sampled: Sequence[PeerId], tiles: Iterable[tuple[Sequence[PeerId], bytes]]) -> bytes:
+    """A `SliceResult.lengths`, from each tile's senders and its `Outcome.lengths`."""
+    lengths = {
+        peer: packed[place * LENGTH_BYTES :][:LENGTH_BYTES].ljust(LENGTH_BYTES, b"\0")
+        for senders, packed in tiles
+        for place, peer in enumerate(senders)
+    }
+    return b"".join(lengths.get(peer, b"") for peer in sampled)
+
+
+def follow(
+    radii: Radii,
+    calibration: Calibration,
+    sampled: Sequence[PeerId],
+    slices: Sequence[SliceResult],
+    beacon: bytes,
+) -> Radii:
+    """The radii after a step."""
+    steps, share = radii.steps + 1, 1 / sqrt(len(slices))
+    closes = steps % LONGEST_PERIOD == 0 or (steps >= FIRST_PERIOD and steps.bit_count() == 1)
+    measured = [
+        _measure(gauge, sampled, result, closes) for gauge, result in zip(radii.gauges, slices, strict=True)
+    ]
+    usual = DRIFT * median_low(wanted for _, wanted in measured)
+    gauges = []
+    for gauge, wanted in measured:
+        granted = min(wanted, max(gauge.ceiling, usual))
+        radius = min(max(granted, gauge.radius / DRIFT), gauge.radius * DRIFT)
+        radius = min(max(radius, calibration.radius_floor * share), calibration.radius_cap * share)
+        gauges.append(gauge._replace(radius=radius, wanted=wanted if wanted > granted else 0.0))
+    return Radii(tuple(gauges), beacon if closes else radii.draw, radii.dealt, steps)
+
+
+def _measure(
+    gauge: Gauge, sampled: Sequence[PeerId], result: SliceResult, closes: bool
+) -> tuple[Gauge, float]:
+    """The gauge with this step's inputs, and the radius that it asks for."""
+    squares, members = _squared_distances(sampled, result), dict(gauge.members)
+    for peer, square in squares.items():
+        members[peer] = members.get(peer, Tally()).join(Tally(1, square, square))
+    typical = _median_member(list(members.values()))
+    window = gauge.earlier.join(typical)
+    spread = sqrt(max(window.total, 0) / max(window.steps, 1))
+    wanted = max(
+        min(max(sqrt(window.peak), FEWEST_SPREADS * spread), MOST_SPREADS * spread),
+        MEDIANS_PER_RADIUS * sqrt(max(median_low(squares.values() or [0]), 0)),
+        NORMS_PER_RADIUS * result.outcome.norm,
+    )
+    gauge = gauge._replace(earlier=typical, members={}) if closes else gauge._replace(members=members)
+    # Zeros fit any radius. If the median member has sent nothing else, rare inputs still need this one.
+    return gauge, wanted if window.peak else max(wanted, gauge.radius)
+
+
+def _squared_distances(sampled: Sequence[PeerId], result: SliceResult) -> dict[PeerId, float]:
+    """Of the sampled inputs from the true gradient: on average, their squares less its square."""
+    senders = [peer for peer in sampled if bitmap.contains(result.contributors, peer)]
+    require(len(result.lengths) == LENGTH_BYTES * len(senders), "lengths of other inputs than the sample's")
+    count, norm = bitmap.count(result.contributors), min(result.outcome.norm, 1e100)
+    squares = [length * length for length in unpack_lengths(result.lengths)]
+    if count == 1:  # A lone input has no spread, but must fit within half the radius.
+        return {peer: 4 * square for peer, square in zip(senders, squares, strict=True)}
+    # The mean of a few inputs is longer than the true gradient, by its share of their noise.
+    signal = max(count * norm * norm - fsum(squares) / max(len(squares), 1), 0) / (count - 1)
+    return {peer: square - signal for peer, square in zip(senders, squares, strict=True)}
+
+
+def _median_member(tallies: Sequence[Tally]) -> Tally:
+    """Each member counts as often as it contributed."""
+    if not tallies:
+        return Tally()
+    counts = [tally.steps for tally in tallies]
+    mean = _weighted_median([tally.total / tally.steps for tally in tallies], counts)
+    return Tally(max(counts), mean * max(counts), _weighted_median([tally.peak for tally in tallies], counts))
+
+
+def pack_lengths(lengths: Iterable[float]) -> bytes:
+    """Each to within 0.2%, as eight bits of exponent and eight of fraction. Zero stays zero."""
+    parts = map(frexp, lengths)
+    codes = (fraction and ((exponent + 126) << 8) + round(512 * fraction) for fraction, exponent in parts)
+    return b"".join(min(max(int(code), 0), 0xFFFF).to_bytes(LENGTH_BYTES) for code in codes)
+
+
+def unpack_lengths(packed: bytes) -> list[float]:
+    return [code and ldexp(256 + code % 256, code // 256 - 136) for (code,) in iter_unpack(">H", packed)]
+
+
+def _weighted_median(values: Sequence[float], weights: Sequence[int]) -> float:
+    """The smallest value that at least half of the weight does not exceed."""
+    ordered = sorted(zip(values, weights, strict=True))
+    below = accumulate(weight for _, weight in ordered)
+    half = sum(weights) / 2
+    return next(value for (value, _), weight in zip(ordered, below, strict=True) if weight >= half)
