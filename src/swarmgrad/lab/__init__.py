@@ -6,4 +6,5 @@ schedules, mishaps, promises    random faults in the simulator, and a check of e
 watched                         a simulated swarm under that check, for faults that a test scripts
 attacks, drill                  hostile peers, and one for an organizer's own run
 records, shift                  what went into each step, and how far attackers moved it
+steering                        a simulated swarm under attackers that only choose among true values
 """

@@ -1,0 +1,310 @@
+"""Attackers that tell no lie and make every choice together: as senders, as owners and as leaders.
+
+They exist in the simulator only, where they can share what each has seen at no cost. A slice's *lean* is its
+product with the attackers' direction, less that of the mean gradient.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, replace
+from functools import cached_property
+from itertools import combinations, islice
+from typing import Any, Protocol, TypeVar
+from unittest.mock import patch
+
+import numpy as np
+from msgspec import structs
+
+from swarmgrad.crypto.hashing import Blob, Buffer, digest
+from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.lab.simulator import Simulation
+from swarmgrad.numeric.codec import Stage as Packing
+from swarmgrad.numeric.model import Model
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.leader import Leader
+from swarmgrad.protocol.rules import evidence, gradients
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.step.column import Column, HeldTile
+from swarmgrad.protocol.step.planner import MIN_ROW_SHARE, Planner
+from swarmgrad.protocol.step.tiles import TileOwner
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.messages import Abstain, Message
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import DRAW_BYTES, Input, TileList, read_as
+from swarmgrad.tasks.base import Vector
+
+T = TypeVar("T")
+
+
+class Goal(Protocol):
+    """What the attackers want, and what they can work out about the task."""
+
+    def direction(self, model: Model) -> Vector:
+        """The unit vector along which they want this step's aggregate to lie. Called once for each step."""
+
+    def gradients(self, parameters: Vector, seeds: Sequence[bytes]) -> Vector:
+        """One row for each batch."""
+
+
+@dataclass(frozen=True)
+class Tactic:
+    """Thresholds are in standard deviations of a lean."""
+
+    patience: int = 0
+    """For so many steps, every role keeps out each slice that leans the wrong way."""
+    pulses: bool = False
+    """Only in every second turn, so that those slices come back together, in a fuller step."""
+    drop_slices: float | None = None
+    """A sender never sends a slice that leans this far the wrong way, whatever that costs it."""
+    drop_batches: float | None = None
+    """The same for a whole batch."""
+    foresight: bool = False
+    """Where allies lead twice in a row, they pick the slices that the coming batches lose."""
+    redraw: bool = False
+    """A leader gives up its turn if its beacon would draw batches that lean the wrong way."""
+    tries: int = 1
+    """How many subsets an owner or a leader rounds, to keep the one whose error leans most."""
+
+
+EVERYTHING = Tactic(drop_slices=2.0, drop_batches=1.2, foresight=True, redraw=True, tries=64)
+TACTICS = {
+    "calm": Tactic(),
+    "greedy": Tactic(patience=1 << 30),
+    "greedy-rounding": Tactic(patience=1 << 30, tries=64),
+    "rounding": Tactic(tries=64),
+    "pulses": Tactic(patience=1, pulses=True),
+    "drop-slices": Tactic(drop_slices=2.0),
+    "drop-batches": Tactic(drop_batches=1.2),
+    "foresight": Tactic(foresight=True),
+    "redraw": Tactic(redraw=True),
+    "all": EVERYTHING,
+    "all-pulses": replace(EVERYTHING, patience=1, pulses=True),
+}
+
+
+class Sight:
+    """What the attackers know at one height."""
+
+    def __init__(self, coalition: "Coalition", view: View, model: Model, direction: Vector) -> None:
+        self._coalition, self.view, self.direction = coalition, view, direction
+        self._parameters, self._codec = model.parameters.copy(), view.codec()
+        self._aims = self._codec.take_all(direction)
+        self._specs = [gradients.due(view, peer, b"") for peer in sorted(view.grid.place)]
+        leans = self._products([spec.batch_seed for spec in self._specs])
+        self.centre, self.spread = leans.mean(0), leans.std(0, ddof=1)
+        """Of an input's product with the direction, by column."""
+        self.whole = {spec.peer: float(row.sum()) for spec, row in zip(self._specs, leans, strict=True)}
+        """Each due gradient's product with the direction."""
+        self.whole_spread = float(leans.sum(1).std(ddof=1))
+        self.is_last = view.state.next_layout is not None and view.state.next_layout_at == view.height
+        """No residue outlasts a layout."""
+
+    @cached_property
+    def _by_column(self) -> Vector:
+        """The direction with all but one column blanked, for each column."""
+        codec, floats = self._codec, len(self.direction)
+        places = codec.take_all(np.arange(1, floats + 1, dtype=np.float32)).astype(np.int64)
+        parts = np.zeros((floats + 1, codec.columns), np.float32)
+        parts[places, np.arange(codec.columns)[:, None]] = self._aims
+        return parts[1:]
+
+    def _products(self, seeds: Sequence[bytes]) -> Vector:
+        return self._coalition.goal.gradients(self._parameters, seeds) @ self._by_column
+
+    def along(self, packing: Packing, column: int, packed: Buffer | None) -> float:
+        return float(self._codec.decode(packing, column, packed) @ self._aims[column]) if packed else 0
+
+    def _beacon(self, view: View) -> bytes | None:
+        """That of the first leader of a view, if it is an ally."""
+        if (leader := view.leader(0)) not in self._coalition.allies:
+            return None
+        identity = self._coalition.simulation.hosts[leader].identity
+        return digest(identity.bls_sign(view.domain.beacon(view.height, view.state.beacon)))
+
+    def _drawn_by(self, beacon: bytes) -> Vector:
+        seeds = [replace(spec, draw=beacon[:DRAW_BYTES]).batch_seed for spec in self._specs]
+        leans: Vector = self._products(seeds) - self.centre
+        return leans
+
+    @cached_property
+    def dislikes_beacon(self) -> bool:
+        return bool((beacon := self._beacon(self.view)) and self._drawn_by(beacon).sum() < 0)
+
+    @cached_property
+    def ahead(self) -> dict[PeerId, Vector]:
+        """The leans of the batches two steps on, if allies make both beacons before them."""
+        view, first = self.view, self._beacon(self.view)
+        state = structs.replace(view.state, height=view.height, beacon=first or b"")
+        second = first and self._beacon(View(view.run, view.domain, view.verifier, state))
+        return dict(zip(self.whole, self._drawn_by(second), strict=True)) if second else {}
+
+
+def _variations(chosen: set[T], doubtful: Sequence[T]) -> Iterator[set[T]]:
+    """The choice itself, and then with more and more of the doubtful items changed."""
+    for count in range(len(doubtful) + 1):
+        yield from (chosen.symmetric_difference(flips) for flips in combinations(doubtful, count))
+
+
+class Coalition:
+    def __init__(self, simulation: Simulation, allies: set[int], goal: Goal, tactic: Tactic) -> None:
+        self.simulation, self.allies, self.goal, self._tactic = simulation, allies, goal, tactic
+        self._sights: dict[int, Sight] = {}
+        self._losing: set[PeerId] = set()
+        """Owners that will claim to have lost the residue of their last tile."""
+
+    def sight(self, view: View, model: Model) -> Sight:
+        if view.height not in self._sights:
+            same_step = (s.direction for s in self._sights.values() if s.view.state.step == view.state.step)
+            direction = next(same_step, None)
+            sight = Sight(self, view, model, self.goal.direction(model) if direction is None else direction)
+            self._sights = {h: s for h, s in self._sights.items() if h > view.height - 4}
+            self._sights[view.height] = sight
+        return self._sights[view.height]
+
+    def _sight_of(self, stage: Stage) -> Sight | None:
+        """None for an honest peer."""
+        engine = self.simulation.hosts[stage.ctx.me].engine if stage.ctx.me in self.allies else None
+        return self.sight(stage.view, engine.model) if engine and engine.model and stage.training else None
+
+    @contextmanager
+    def acting(self) -> Iterator[None]:
+        """While this lasts, each of these methods runs the attackers' version on an ally."""
+        hooks: list[tuple[type, str, Callable[..., Any]]] = [
+            (Stage, "post", self._post),
+            (TileOwner, "_clip", self._clip),
+            (Planner, "plan", self._plan),
+            (Leader, "_plan", self._lead),
+        ]
+        with ExitStack() as patches:
+            for kind, name, hook in hooks:
+                patches.enter_context(patch.object(kind, name, self._wrap(getattr(kind, name), hook)))
+            yield
+
+    def _wrap(self, honest: Callable[..., T], hook: Callable[..., T]) -> Callable[..., T]:
+        def method(part: Any, *arguments: Any, **options: Any) -> T:
+            if sight := self._sight_of(getattr(part, "_stage", part)):
+                return hook(sight, honest, part, *arguments, **options)
+            return honest(part, *arguments, **options)
+
+        return method
+
+    def _worth(self, sight: Sight, signed: Signed, lean: float) -> float:
+        """What the attackers gain if this step uses an input."""
+        tactic, given, step = self._tactic, read_as(signed, Input), sight.view.state.step + 1
+        if tactic.foresight and signed.signer in sight.ahead:
+            # An unused slice comes back in place of that one.
+            return float(sight.ahead[signed.signer][given.column])
+        picky = step - given.step < tactic.patience and not (tactic.pulses and step // 2 % 2)
+        return lean * picky
+
+    def _post(
+        self, sight: Sight, post: Callable[..., None], stage: Stage, to: Any, message: Message,
+        blob: Blob | None = None, **options: Any,
+    ) -> None:  # fmt: skip
+        given, tactic = statement_in(message), self._tactic
+        if isinstance(message, Signed) and isinstance(given, Input) and blob:
+            lean = sight.along("input", given.column, blob.data) - sight.centre[given.column]
+            whole = sight.whole[stage.ctx.me] - sight.centre.sum() if given.step == stage.step else 0
+            if (
+                self._worth(sight, message, lean) < 0
+                or (tactic.drop_slices and lean < -tactic.drop_slices * sight.spread[given.column])
+                or (tactic.drop_batches and whole < -tactic.drop_batches * sight.whole_spread)
+            ):
+                return post(stage, to, Abstain(stage.height))
+        return post(stage, to, message, blob, **options)
+
+    def _choose(
+        self, worths: dict[T, float], enough: Callable[[set[T]], bool], error: Callable[[set[T]], float]
+    ) -> set[T]:
+        """The subset whose worth, with its rounding error, is greatest."""
+        ranked = sorted(worths, key=worths.__getitem__)
+        chosen = {item for item in ranked if worths[item] >= 0}
+        while not enough(chosen) and len(chosen) < len(ranked):
+            chosen.add(next(item for item in reversed(ranked) if item not in chosen))
+        if self._tactic.tries == 1:
+            return chosen
+        doubtful = sorted(worths, key=lambda item: abs(worths[item]))[:10]
+        subsets = islice(filter(enough, _variations(chosen, doubtful)), self._tactic.tries)
+        return max(
+            subsets, key=lambda items: sum(map(worths.__getitem__, items)) + error(items), default=chosen
+        )
+
+    def _clip(self, sight: Sight, clip: Callable[[TileOwner], None], owner: TileOwner) -> None:
+        stage, inputs, column = owner._stage, owner._inputs, owner._stage.column
+        values = {peer: sight.along("input", column, blob.data) for peer, (_, blob) in inputs.items()}
+        worths = {p: self._worth(sight, inputs[p][0], v - sight.centre[column]) for p, v in values.items()}
+        if stage.ctx.me in self._losing:
+            self._losing.remove(stage.ctx.me)
+            owner._carry = owner._carry if not stage.view.state.carries.may_lose(stage.ctx.me) else None
+            losing = False
+        elif losing := self._tactic.tries > 1 and stage.view.state.carries.may_lose(stage.ctx.me):
+            self._losing.add(stage.ctx.me)
+        carry = owner._carry.data if owner._carry else None
+
+        def error(peers: set[PeerId]) -> float:
+            parts = [inputs[peer][1].data for peer in sorted(peers)]
+            tile = evidence.clip(
+                stage.codec, (stage.height, owner._row, column), parts, stage.view.radii[column], carry
+            )
+            repaid = 0 if losing or sight.is_last else sight.along("input", column, tile.residue)
+            total = len(peers) * sight.along("tile", column, tile.data) + repaid
+            return total - sum(map(values.__getitem__, peers))
+
+        for peer in inputs.keys() - self._choose(worths, bool, error):
+            del inputs[peer]
+        clip(owner)
+
+    def _lead(self, sight: Sight, lead: Callable[[Leader], None], leader: Leader) -> None:
+        if self._tactic.redraw and not leader._stage.round and sight.dislikes_beacon:
+            return leader.resign()
+        return lead(leader)
+
+    def _plan(
+        self, sight: Sight, plan: Callable[[Planner], tuple[TileList, ...] | None], planner: Planner
+    ) -> tuple[TileList, ...] | None:
+        columns = plan(planner)
+        return columns and tuple(self._pick(sight, column, tiles) for column, tiles in enumerate(columns))
+
+    def _spy(self, view: View, column: int, tiles: TileList) -> Column | None:
+        """The part of an ally that holds all of these tiles."""
+        for ally in self.allies.intersection(view.grid.column_members[column]):
+            peer = self.simulation.hosts[ally].peer
+            height = peer._height if peer else None
+            if (
+                height
+                and height.stage.view is view
+                and all(name in height._column.tiles for _, name in tiles)
+            ):
+                return height._column
+        return None
+
+    def _pick(self, sight: Sight, column: int, tiles: TileList) -> TileList:
+        view = sight.view
+        if (spy := self._spy(view, column, tiles)) is None:
+            return tiles
+        held: dict[int, HeldTile] = {row: spy.tiles[name] for row, name in tiles}
+        blobs = {row: spy._stage.ctx.held(item.tile.outcome.digest) for row, item in held.items()}
+        sizes = {row: len(item.tile.inputs) for row, item in held.items()}
+        means = {row: sight.along("tile", column, blob.data if blob else None) for row, blob in blobs.items()}
+        worths = {
+            row: sum(
+                self._worth(sight, given, means[row] - sight.centre[column]) for given in item.tile.inputs
+            )
+            for row, item in held.items()
+        }
+
+        def enough(rows: set[int]) -> bool:
+            wide = view.grid.rows_covered(rows, column) >= MIN_ROW_SHARE * view.grid.rows
+            return wide and sum(map(sizes.__getitem__, rows)) >= view.min_contributors
+
+        def error(rows: set[int]) -> float:
+            recipe = evidence.recipe_for(view, [held[row].tile for row in sorted(rows)], afresh=False)
+            if len(parts := spy._blobs(recipe)) < len(recipe.parts):
+                return 0
+            made = evidence.cook(view, recipe, parts)
+            repaid = 0 if sight.is_last else sight.along("remainder", column, made.residue)
+            total = recipe.divisor * sight.along("slice", column, made.data) + repaid
+            return total - sum(sizes[row] * means[row] for row in rows)
+
+        rows = self._choose(worths, enough, error)
+        return tuple(tile for tile in tiles if tile[0] in rows)
