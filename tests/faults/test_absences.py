@@ -111,5 +111,5 @@ def test_a_swarm_that_loses_most_of_its_dialable_peers_trains_again_without_them
         swarm.crash(host)
     start = swarm.now
     swarm.advance(3, seconds=60)
-    swarm.run_until(lambda: {1, 2} <= swarm.checker.view.state.away, start + 60 - swarm.now)
+    swarm.run_until(lambda: len(swarm.noted("evicted", swarm.hosts[0])) == 2, start + 60 - swarm.now)
     assert {news["peer"] for news in swarm.noted("evicted")} == {1, 2}

@@ -12,6 +12,7 @@ BLOB = Blob.of(b"a slice")
 def server_of(court):
     ctx = Context(Options(court.identities[0], b"secret", "", 1), court.view)
     ctx.me, ctx.links = 0, {-2, *range(1, len(court.identities))}
+    ctx.admitted.add(-2)
     return ctx, Server(ctx)
 
 

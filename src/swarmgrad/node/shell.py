@@ -185,6 +185,8 @@ class Shell:
                 wanted = {member.key: member.address for member in effect.members}
                 wanted |= {contact.key: contact.address for contact in contacts}
                 self.transport.want(wanted, searching=effect.searching)
+            case fx.Probe() if effect.peer in self._keys:
+                self.transport.call_back(self._keys[effect.peer], effect.address)
             case fx.Disconnect() if effect.peer in self._keys:
                 self._complain(
                     "dropped", f"peer {effect.peer} keeps sending invalid messages: {effect.reason}"
@@ -273,7 +275,7 @@ class Shell:
         if key not in self._ids:
             self._ids[key] = guest = PeerId(next(self._guest_ids))
             self._keys[guest] = key
-        self.feed(fx.LinkUp(self._ids[key]))
+        self.feed(fx.LinkUp(self._ids[key], key, self.transport.is_incoming(key)))
 
     def link_down(self, key: bytes) -> None:
         if (peer := self._ids.get(key)) is not None:

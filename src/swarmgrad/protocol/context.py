@@ -16,11 +16,13 @@ from swarmgrad.protocol.jobs import Job
 from swarmgrad.protocol.rules.clock import Stopwatch
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed
-from swarmgrad.protocol.types.messages import Message
+from swarmgrad.protocol.types.messages import Apply, CallBack, Lack, Message, Refusal, Status, Want
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import Presence, Statement
 
 R = TypeVar("R")
+_FOR_ANYBODY = Status | Want | Lack | Apply | Refusal | CallBack
+"""What a stranger may be sent, besides the run file. Its key may be in a later ledger than mine."""
 NOBODY = PeerId(-1)
 STRIKE, MAX_STRIKES = 2, 6
 """Being late adds this many points and being in time takes one off, so that alternating does not pay."""
@@ -74,6 +76,10 @@ class Context:
         self.busy = 0.0
         """As the last `Load` gave it."""
         self.links: set[PeerId] = set()
+        self.admitted: set[PeerId] = set()
+        """The guests that I serve."""
+        self.reached: bool | None = None
+        """Whether others can dial the address in my options, once I know."""
         self.linked: dict[PeerId, int] = {}
         """The height at which each link came up."""
         self.down: set[PeerId] = set()
@@ -99,10 +105,24 @@ class Context:
     def seated(self) -> bool:
         return self.me in self.view.grid.place
 
+    def serves(self, peer: PeerId) -> bool:
+        return peer >= 0 or peer in self.admitted
+
+    @property
+    def address(self) -> str:
+        """Where I am known to take calls."""
+        if self.reached is None and self.options.address and self.me != NOBODY:
+            return self.view.state.members[self.me].address
+        return self.options.address if self.reached else ""
+
+    def application(self, address: str) -> Application | None:
+        given = self.options.application
+        return given and self.view.domain.application_with(self.options.identity, address, given.invitation)
+
     @property
     def presence(self) -> Presence:
         """What I would have the ledger say of me."""
-        return Presence(self.view.height, self.options.address, self.leaving, self.for_good)
+        return Presence(self.view.height, self.address, self.leaving, self.for_good)
 
     @property
     def data_share(self) -> float:
@@ -136,12 +156,15 @@ class Context:
         for peer in to:
             if peer == self.me:
                 self.loopback.append((message, blob))
-            elif peer in self.links:
+            elif peer in self.links and (self.serves(peer) or self._is_public(message, blob)):
                 peers.append(peer)
         if peers:
             self.effects.append(
                 Send(peers, message, blob, urgency or ("step" if blob else "control"), expires)
             )
+
+    def _is_public(self, message: Message, blob: Blob | None) -> bool:
+        return blob.digest == self.view.domain.run_id if blob else isinstance(message, _FOR_ANYBODY)
 
     def some_links(self, count: int) -> list[PeerId]:
         """Random linked peers, of which those heard from lately come first."""

@@ -39,6 +39,14 @@ class Connect:
 
 
 @dataclass(slots=True)
+class Probe:
+    """Dial a linked peer at this address once, under a new key, and hang up."""
+
+    peer: PeerId
+    address: str
+
+
+@dataclass(slots=True)
 class Disconnect:
     peer: PeerId
     reason: str
@@ -68,7 +76,7 @@ class Obtained:
     blob: Blob
 
 
-Effect = Send | Expire | Connect | Disconnect | Perform | Note | Obtained
+Effect = Send | Expire | Connect | Probe | Disconnect | Perform | Note | Obtained
 
 
 @dataclass(slots=True)
@@ -83,6 +91,9 @@ class Received:
 @dataclass(slots=True)
 class LinkUp:
     peer: PeerId
+    key: bytes = b""
+    incoming: bool = False
+    """The other end has dialled."""
 
 
 @dataclass(slots=True)

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.effects import Probe
 from swarmgrad.protocol.height import Height, StepMessage
 from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.rules.view import Forged
@@ -61,18 +62,28 @@ class Inbox:
                 self._services.router.relay(sender, message)
             case wire.Bounce() if height:
                 height.on_bounce(sender, message.peer)
+            case wire.Want() if not ctx.serves(sender) and message.digest != ctx.view.domain.run_id:
+                ctx.send([sender], wire.Lack(message.digest))
             case wire.Want():
                 self._services.server.want(sender, message.digest)
             case wire.Lack():
                 self._services.fetcher.refused(sender, message.digest)
             case wire.Submit() if self._sync.may_reply(sender):
                 self._services.petitions.submit(message.entry)
+            case wire.Apply() if sender < 0 and self._sync.may_reply(sender):
+                if self._services.doorman.on_application(sender, message.application):
+                    self._neighbourhood.addresses.tell(sender)
+            case wire.Refusal():
+                self._services.doorman.on_refusal(sender, message)
+            case wire.CallBack() if ctx.serves(sender) and self._sync.may_reply(sender):
+                ctx.effects.append(Probe(sender, message.address))
             case wire.Status():
                 self._on_status(sender, message)
             case wire.Commits() if message.start <= ctx.view.height:
                 taking_part = height is not None
                 if self._commit(message.commits[ctx.view.height - message.start :]):
                     self._sync.answered(sender)
+                    self._services.doorman.on_welcome(sender)
                     if not taking_part and not self._sync.is_ahead(sender):
                         self._sync.say("follow", [sender])
                 elif message.start + len(message.commits) > ctx.view.height:
@@ -114,15 +125,15 @@ class Inbox:
             self._early.keep(self._ctx.view, sender, height, message, blob, near=near)
 
     def _on_status(self, sender: PeerId, status: wire.Status) -> None:
-        mine = self._ctx.view.height
+        mine, served = self._ctx.view.height, self._ctx.serves(sender)
         self._sync.hear(sender, status.height, chosen=sender in self._neighbourhood.wanted)
         if status.mode != "tell" and self._sync.may_reply(sender):
             if status.mode == "hello" or status.height > mine:
                 self._sync.say("tell", [sender])
-            if status.mode == "follow" or (status.mode == "ask" and status.height < mine):
+            if served and (status.mode == "follow" or (status.mode == "ask" and status.height < mine)):
                 if status.height + 1 >= mine or self._services.server.allow_page(sender, status.height):
                     self._sync.send_commits(sender, status.height)
-            elif status.height == mine and (height := self._height()):
+            elif served and status.height == mine and (height := self._height()):
                 height.repair(sender, status)
         self._learn(sender, status)
 

@@ -19,9 +19,11 @@ from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.inbox import Inbox
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.neighbourhood import Neighbourhood
+from swarmgrad.protocol.net.doorman import Doorman
 from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.loader import Loader
+from swarmgrad.protocol.net.reachability import Reachability
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules.state import State
@@ -67,6 +69,7 @@ class Peer:
         self._early = Early()
         self._docket_due = False
         self.fetcher, self._server, self._router = Fetcher(ctx), Server(ctx), Router(ctx)
+        self._doorman, self._reachability = Doorman(ctx), Reachability(ctx, self._address_changed)
         self._vault = Vault(ctx, self.fetcher)
         self._court = Court(ctx, self.fetcher, self._docket_changed)
         self._petitions = Petitions(ctx, self._docket_changed)
@@ -86,7 +89,7 @@ class Peer:
         self._services = Services(
             self.fetcher, self._server, self._vault, self._court, self._contributor, self._census,
             self._recovery, self._router, self._sync, self._petitions, self._departures, self._neighbourhood,
-            self._decide, self._rebuild,
+            self._doorman, self._decide, self._rebuild,
         )  # fmt: skip
         self._inbox = Inbox(
             ctx, self._services, self._early,
@@ -139,6 +142,8 @@ class Peer:
                 ctx.links.add(peer)
                 ctx.down.discard(peer)
                 ctx.heard[peer] = ctx.linked[peer] = ctx.view.height
+                self._doorman.link_up(event)
+                self._reachability.link_up(event)
                 self._sync.say("hello", [peer])
                 self._neighbourhood.addresses.tell(peer)
                 if self._height:
@@ -147,6 +152,8 @@ class Peer:
                         self._height.stage.retell_leader(detour=False)
             case fx.LinkDown(peer):
                 self._neighbourhood.lost(peer)
+                self._doorman.link_down(peer)
+                self._reachability.link_down(peer)
                 self._early.forget(peer)
                 self._sync.forget(peer)
                 self.fetcher.refused(peer)
@@ -208,6 +215,7 @@ class Peer:
         self._loader.review()
         self._court.review()
         self._neighbourhood.update()
+        self._doorman.on_commit()
         self._early.expire(view.height)
         self._review_departures()
         return True
@@ -291,7 +299,14 @@ class Peer:
     def _knock(self) -> None:
         if not self.ctx.seated:
             abreast = self._sync.is_abreast(self._neighbourhood.wanted)
-            self._petitions.knock(ready=self.replica.nearly_current and abreast and self._chain.anchored)
+            current = self.replica.nearly_current and abreast and self._chain.anchored
+            self._petitions.knock(ready=current and not self._reachability.checking)
+
+    def _address_changed(self) -> None:
+        for peer in sorted(self.ctx.links):
+            self._neighbourhood.addresses.tell(peer)
+        self._docket_changed()
+        self._knock()
 
     def _docket_changed(self) -> None:
         if not self._docket_due:
@@ -314,6 +329,8 @@ class Peer:
         ctx.forever.after(HEARTBEAT_SECONDS, self._heartbeat)
         self._router.refill()
         self._sync.refill()
+        self._doorman.review()
+        self._reachability.review()
         self._neighbourhood.watch(self._recovery.complaint)
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))

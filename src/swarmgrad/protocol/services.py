@@ -7,6 +7,7 @@ from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.neighbourhood import Neighbourhood
+from swarmgrad.protocol.net.doorman import Doorman
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.serving import Server
@@ -32,6 +33,7 @@ class Services:
     petitions: Petitions
     departures: Departures
     neighbourhood: Neighbourhood
+    doorman: Doorman
     commit: Callable[[Commit], None]
     """My own agreement has ended."""
     distrust: Callable[[], None]

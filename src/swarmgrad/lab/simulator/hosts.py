@@ -33,6 +33,8 @@ class Profile:
     """One way, added to what it sends."""
     upload_bytes_per_second: float = 1e9
     dialable: bool = True
+    closed: bool = False
+    """It gives its address, but the port takes no calls. This may change while it runs."""
     data_bytes: int | None = None
     """Its room for training data. Without a limit, a founder starts with all the data."""
     parts: Parts = field(default_factory=Parts)
@@ -54,6 +56,8 @@ class Host:
     links: dict[int, int] = field(default_factory=dict)
     """For each linked host, a serial number. Messages die with the link that they were sent on."""
     names: dict[int, PeerId] = field(default_factory=dict)
+    callers: set[int] = field(default_factory=set)
+    """The hosts whose last link with it was of their dialling."""
     wanted: dict[int, str] = field(default_factory=dict)
     """The address at which it dials each host."""
     queues: defaultdict[Queue, list[tuple[bool, int, fx.Perform]]] = field(
@@ -70,6 +74,10 @@ class Host:
     @property
     def address(self) -> str:
         return f"host{self.number}:{self.port}" if self.profile.dialable else ""
+
+    @property
+    def takes_calls(self) -> bool:
+        return self.profile.dialable and not self.profile.closed
 
     def act(self, life: int, action: Callable[[*Given], object], *given: *Given) -> None:
         """Run something of this life's now, or when a pause ends."""

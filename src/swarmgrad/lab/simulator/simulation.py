@@ -220,6 +220,8 @@ class Simulation:
                 self._wires.expire(host, effect.below)
             case fx.Connect():
                 self._wires.connect(host, effect)
+            case fx.Probe():
+                self._wires.probe(host, effect)
             case fx.Disconnect():
                 self._wires.disconnect(host, effect.peer)
 

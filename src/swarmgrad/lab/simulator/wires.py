@@ -14,6 +14,7 @@ from swarmgrad.protocol.types.run import PeerId
 DEAD_LINK_SECONDS = 10.0
 REDIAL_SECONDS = 0.5
 CONTACTS = 3
+PROBER = PeerId(-1 << 32)
 
 
 class Wires:
@@ -67,7 +68,7 @@ class Wires:
         """A searching host's contacts are the first host and the latest ones, wherever they are now."""
         host.wanted = {self._by_key[member.key].number: member.address for member in request.members}
         if request.searching:
-            dialable = [other for other in self.hosts if other.address and other is not host]
+            dialable = [other for other in self.hosts if other.takes_calls and other is not host]
             host.wanted.update((other.number, other.address) for other in dialable[:1] + dialable[-CONTACTS:])
         for number in sorted(host.wanted):
             self._dial(host, self.hosts[number], 0)
@@ -100,7 +101,7 @@ class Wires:
             if old < 0 <= (new := self._name(host, self.hosts[number])):
                 host.names[number] = new
                 self._feed(host, fx.LinkDown(old))
-                self._feed(host, fx.LinkUp(new))
+                self._feed(host, fx.LinkUp(new, self.hosts[number].identity.key, number in host.callers))
 
     def _dial(self, a: Host, b: Host, delay: float) -> None:
         pair = a.number, b.number
@@ -108,13 +109,28 @@ class Wires:
             self._dialling.add(pair)
             self._clock.at(delay + 2 * (a.profile.delay_seconds + b.profile.delay_seconds), self._link, a, b)
 
+    def _answers(self, a: Host, b: Host, address: str) -> bool:
+        cut = (a.number, b.number) in self.cut or (b.number, a.number) in self.cut
+        running = b.peer is not None and a.paused is None and b.paused is None
+        return running and not cut and b.takes_calls and address == b.address
+
+    def probe(self, host: Host, request: fx.Probe) -> None:
+        def call(other: Host) -> None:
+            if self._answers(host, other, request.address):
+                self._feed(other, fx.LinkUp(PROBER, incoming=True))
+                self._feed(other, fx.LinkDown(PROBER))
+
+        if other := self._host_of(host, request.peer):
+            self._clock.later(
+                host, 2 * (host.profile.delay_seconds + other.profile.delay_seconds), call, other
+            )
+
     def _link(self, a: Host, b: Host) -> None:
         pair = a.number, b.number
         self._dialling.discard(pair)
         if b.number in a.links or b.number not in a.wanted:
             return
-        blocked = pair in self.cut or pair[::-1] in self.cut or a.wanted[b.number] != b.address
-        if b.peer is None or blocked or a.paused is not None or b.paused is not None:
+        if not self._answers(a, b, a.wanted[b.number]):
             if a.paused is None:
                 self._feed(a, fx.LinkDown(self._name(a, b)))
             self._dial(a, b, REDIAL_SECONDS)
@@ -122,9 +138,11 @@ class Wires:
         if a.number in b.links:
             self._drop(b, a, b.links[a.number])
         a.links[b.number] = b.links[a.number] = next(self._serials)
+        a.callers.discard(b.number)
+        b.callers.add(a.number)
         for one, other in (a, b), (b, a):
             one.names[other.number] = self._name(one, other)
-            self._feed(one, fx.LinkUp(one.names[other.number]))
+            self._feed(one, fx.LinkUp(one.names[other.number], other.identity.key, one is b))
 
     def _unlink(self, a: Host, b: Host) -> None:
         if serial := a.links.get(b.number):

@@ -77,13 +77,15 @@ class Dialer:
             dial.link = None
             dial.ended.set_result(reason)
 
-    def call_back(self, key: bytes, address: str) -> None:
+    def call_back(self, key: bytes, address: str, account: bytes) -> None:
         """Greet a peer once and hang up. A new key keeps the call from displacing our link."""
-        if key not in self._call_backs and self._backoff.wait_s(key, address, inf) <= 0:
-            task = self._call_backs[key] = asyncio.get_running_loop().create_task(self._greet(key, address))
+        if key not in self._call_backs and self._backoff.wait_s(account, address, inf) <= 0:
+            self._backoff.failed(account, address)
+            task = asyncio.get_running_loop().create_task(self._greet(key, address, account))
             task.add_done_callback(lambda _: self._call_backs.pop(key))
+            self._call_backs[key] = task
 
-    async def _greet(self, key: bytes, address: str) -> None:
+    async def _greet(self, key: bytes, address: str, account: bytes) -> None:
         ended = asyncio.Event()
         hub = replace(
             self._hub,
@@ -99,10 +101,8 @@ class Dialer:
         finally:
             timer.cancel()
             link.close(Cause.LOCAL)
-        self._score(link, address)
-
-    def _score(self, link: Link, address: str) -> None:
-        (self._backoff.failed if link.greeting.needs else self._backoff.answered)(link.key, address)
+        if not link.greeting.needs:
+            self._backoff.answered(account, address)
 
     def _wait_s(self, key: bytes, address: str) -> float:
         return self._backoff.wait_s(key, address, _SEARCHING_WAIT_S if self.searching else inf)
@@ -120,7 +120,7 @@ class Dialer:
             dial.ended = ended = asyncio.get_running_loop().create_future()
             await self._connect(link, address)
             reason = await asyncio.shield(ended)
-            self._score(link, address)
+            (self._backoff.failed if link.greeting.needs else self._backoff.answered)(key, address)
             if reason.cause is not Cause.DUPLICATE:
                 self._report(key, reason)
             if not link.greeting.needs:

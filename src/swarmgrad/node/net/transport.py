@@ -150,8 +150,10 @@ class Transport:
 
     def call_back(self, key: bytes, address: str) -> None:
         """Let a peer find out whether it can be dialled at an address."""
-        if not self._closing:
-            self._dialer.call_back(key, address)
+        if not self._closing and (link := self._links.get(key)):
+            # A visitor's key is free, so its failures count against its machine.
+            account = link.host.encode() if self._crowd.is_visitor(key) else key
+            self._dialer.call_back(key, address, account)
 
     def is_incoming(self, key: bytes) -> bool:
         return key in self._links and not self._links[key].dialled

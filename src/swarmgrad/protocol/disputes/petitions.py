@@ -6,7 +6,7 @@ from functools import partial
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.rules import clock, ledger, membership
-from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Entry, Signed, Verdict, encode
+from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Entry, Lapse, Signed, Verdict, encode
 from swarmgrad.protocol.types.messages import Submit
 from swarmgrad.protocol.types.statements import Accusation, Invitations, read
 
@@ -32,7 +32,11 @@ class Petitions:
 
     def submit(self, entry: Entry) -> None:
         """My room goes by a block's order of entries, so frequent announcers cannot keep anything out."""
-        if isinstance(entry, Verdict) or entry in self._waiting or len(encode(entry)) > MAX_CARRIED_BYTES:
+        if (
+            isinstance(entry, Verdict | Lapse)
+            or entry in self._waiting
+            or len(encode(entry)) > MAX_CARRIED_BYTES
+        ):
             return
         if isinstance(entry, Signed) and isinstance(read(entry), Accusation):
             return  # An accuser has a seat, and so a route of its own.
@@ -50,7 +54,7 @@ class Petitions:
     def _own(self) -> list[Entry]:
         ctx = self._ctx
         if ctx.me == NOBODY:
-            return [ctx.options.application] if ctx.options.application and not ctx.leaving else []
+            return [application] if (application := ctx.application(ctx.address)) and not ctx.leaving else []
         if ctx.me in ctx.view.state.banned:
             return []
         statements = [ctx.presence if self._owes_presence() else None, self._news_of_invitations()]

@@ -15,12 +15,12 @@ def admit(view: View, state: State, application: Application) -> list[News]:
     known = any(member.key == other.key or member.bls_key == other.bls_key for other in state.members)
     require(not known, "this key is a member already")
     require(len(state.members) < MAX_MEMBERS, "the run is full")
-    message = view.domain.application(member)
     if invitation:
-        _check_invitation(view, state, invitation, message)
+        _check_invitation(view, state, invitation, view.domain.use(member))
     else:
         require(view.run.rules.admission == "open", "this run admits peers by invitation only")
         membership.check_room_on_probation(state)
+    message = view.domain.application(member)
     require(verifier.verify(member.key, message, application.signature), "a forged application")
     require(
         verifier.verify_possession(member.key, member.bls_key, member.bls_proof), "no proof of the BLS key"

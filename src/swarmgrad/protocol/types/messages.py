@@ -7,6 +7,7 @@ from msgspec import Meta
 
 from swarmgrad.protocol.types.blocks import (
     MAX_BLOCK_BYTES,
+    Application,
     BlockBytes,
     Commit,
     Count,
@@ -17,11 +18,12 @@ from swarmgrad.protocol.types.blocks import (
     Signed,
     parse,
 )
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import Address, PeerId
 from swarmgrad.protocol.types.statements import AnyStatement, Certified, Fingerprint, Statement
 
 MAX_MESSAGE_BYTES = 2 * MAX_BLOCK_BYTES + (1 << 16)
 MAX_COMMITS = 64
+MAX_REASON = 200
 
 
 class Routed(Record, tag="routed", frozen=True):
@@ -98,6 +100,22 @@ class Submit(Record, tag="submit", frozen=True):
     entry: Entry
 
 
+class Apply(Record, tag="apply", frozen=True):
+    """If your ledger does not list me, this is why you may serve me."""
+
+    application: Application
+
+
+class Refusal(Record, tag="refusal", frozen=True):
+    reason: Annotated[str, Meta(max_length=MAX_REASON)]
+
+
+class CallBack(Record, tag="call-back", frozen=True):
+    """Please dial me, so that I know whether this address works."""
+
+    address: Address
+
+
 class Status(Record, tag="status", frozen=True):
     """Where I stand. `hello` asks for your status, `ask` for what I lack, `follow` for the next block too."""
 
@@ -143,7 +161,7 @@ class Commits(Record, tag="commits", frozen=True):
 
 Message = (
     Signed | Certified | Routed | Bounce | Abstain | Inspect | Offer | Push | WantTile | Want | Give | Lack
-    | WantHeader | Submit | Status | Locked | Commits
+    | WantHeader | Submit | Status | Locked | Commits | Apply | Refusal | CallBack
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | Standing] = msgspec.msgpack.Decoder(

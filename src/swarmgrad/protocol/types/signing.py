@@ -36,6 +36,10 @@ class Domain:
     def application(self, member: Member) -> bytes:
         return derive("application", self.run_id, member.key, member.bls_key, member.address.encode())
 
+    def use(self, member: Member) -> bytes:
+        """What an invitation's key signs. The address is left to the newcomer, who has yet to try it."""
+        return derive("use", self.run_id, member.key, member.bls_key)
+
     def grant(self, invitation_key: bytes, issued: int = 0) -> bytes:
         return derive("invitation", self.run_id, invitation_key, issued)
 
@@ -47,14 +51,15 @@ class Domain:
         self, identity: Identity, address: str, invitation: tuple[Identity, bytes] | None, issued: int = 0
     ) -> Application:
         """A request to join. `invitation` is the one-time key with the inviter's signature on it."""
+        used = None
+        if invitation:
+            key, grant = invitation
+            used = Invitation(key.key, grant, key.sign(self.use(member_of(identity, address))), issued)
+        return self.application_with(identity, address, used)
+
+    def application_with(self, identity: Identity, address: str, used: Invitation | None) -> Application:
         member = member_of(identity, address)
-        message = self.application(member)
-        used = (
-            Invitation(invitation[0].key, invitation[1], invitation[0].sign(message), issued)
-            if invitation
-            else None
-        )
-        return Application(member, identity.sign(message), used)
+        return Application(member, identity.sign(self.application(member)), used)
 
 
 def member_of(identity: Identity, address: str) -> Member:

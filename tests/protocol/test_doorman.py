@@ -1,0 +1,67 @@
+"""A stranger gets the run file, which the run's id names, and nothing else."""
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.simulator.fakes import FakeIdentity
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.types import messages as wire
+
+GUEST = -1000
+
+
+def running():
+    swarm = WatchedSwarm(3)
+    swarm.advance(3)
+    return swarm
+
+
+def application(swarm, guest, number):
+    """With the invitation that the simulator gives to that host."""
+    domain, ticket = swarm.checker.view.domain, FakeIdentity(derive("simulated invitation", number))
+    return domain.apply(guest, "", (ticket, swarm.hosts[0].identity.sign(domain.grant(ticket.key))))
+
+
+def answers(swarm, key, shown):
+    """The kinds of message and effect that a guest draws by asking for everything."""
+    host, found = swarm.hosts[0], set()
+    state = host.peer.ctx.view.state
+
+    def observe(who, effect):
+        if who is host and isinstance(effect, fx.Send) and GUEST in effect.to:
+            found.add(type(effect.message))
+        elif isinstance(effect, fx.Probe) and effect.peer == GUEST:
+            found.add(fx.Probe)
+
+    swarm.observers.append(observe)
+    if GUEST not in host.peer.ctx.links:
+        swarm.feed(host, fx.LinkUp(GUEST, key, incoming=True))
+    requests = [wire.Status(mode, height) for mode in ("ask", "follow") for height in (1, state.height + 1)]
+    requests += [wire.Want(digest) for digest in swarm.checker.blocks[-1].work.digests]
+    for message in *map(wire.Apply, shown), *requests, wire.CallBack("somewhere:1"):
+        swarm.feed(host, fx.Received(GUEST, message))
+    swarm.advance(2)
+    swarm.observers.remove(observe)
+    return found - {wire.Status, wire.Lack, wire.Apply}
+
+
+def test_a_guest_is_served_until_somebody_else_uses_its_invitation():
+    swarm, guest = running(), FakeIdentity(b"guest")
+    shown = application(swarm, guest, 3)
+    assert answers(swarm, guest.key, [shown]) >= {wire.Commits, wire.Give, fx.Probe}
+    swarm.join(Profile())
+    assert swarm.run_until(lambda: swarm.noted("joined", swarm.hosts[0]), 10)
+    assert answers(swarm, guest.key, [shown]) == {wire.Refusal}
+
+
+def test_a_stranger_gets_nothing_with_no_application_or_with_anothers():
+    swarm = running()
+    assert not answers(swarm, b"stranger", [])
+    assert not answers(swarm, b"stranger", [application(swarm, FakeIdentity(b"guest"), 3)])
+
+
+def test_an_uninvited_peer_is_told_why_and_learns_no_block():
+    swarm = running()
+    host = swarm.join(Profile(), invited=False)
+    swarm.wait(3)
+    assert "invitation" in swarm.noted("refused", host)[0]["reason"] and host.peer.ctx.view.state.height == 0
