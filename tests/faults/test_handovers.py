@@ -129,7 +129,7 @@ def test_a_member_without_a_seat_links_to_the_relays_through_which_voters_poll_i
     grid = ctx.view.grid
     assert not ctx.seated
     routes = routes_of(ctx.view, grid)
-    assert all(ctx.links.issuperset(routes.relays(voter, ctx.me)) for voter in grid.voters)
+    assert all(ctx.links.issuperset(routes.relays(voter, ctx.me, lambda _: True)) for voter in grid.voters)
 
 
 @pytest.mark.parametrize("redraw", [False, True])

@@ -10,6 +10,10 @@ from swarmgrad.protocol.rules.grid import Grid, draw_layout
 SHAPES = [(2, 1, 100), (7, 1, 100), (20, 4, 100), (40, 11, 8), (59, 59, 8), (70, 52, 8), (160, 45, 100)]
 
 
+def running(_peer):
+    return True
+
+
 def routes(peers, dialable, mesh_peers):
     """The first `dialable` take calls, and there is one probationer behind NAT."""
     layout = draw_layout(range(peers), range(dialable), [peers], b"seed", 0)
@@ -23,8 +27,8 @@ def test_any_two_members_have_a_link_or_relays_that_are_linked_to_both(peers, di
     for one, other in combinations(grid.place, 2):
         linked = one in found.links(other)
         assert linked == (other in found.links(one)) and (min(one, other) < dialable or not linked)
-        assert linked or found.relays(one, other)
-        for relay in found.relays(one, other):
+        assert linked or found.relays(one, other, running)
+        for relay in found.relays(one, other, running):
             assert {one, other} - {relay} <= found.links(relay)
     assert all(grid.neighbours(peer) <= found.links(peer) for peer in grid.place)
 
@@ -33,15 +37,15 @@ def test_any_two_members_have_a_link_or_relays_that_are_linked_to_both(peers, di
 def test_a_broadcast_reaches_everybody_in_two_hops(peers, dialable, mesh_peers):
     found, grid = routes(peers, dialable, mesh_peers)
     for origin in grid.place:
-        first = found.audience(origin, origin) & found.links(origin)
-        second = (found.audience(relay, origin) & found.links(relay) for relay in first)
+        first = found.audience(origin, origin, running) & found.links(origin)
+        second = (found.audience(relay, origin, running) & found.links(relay) for relay in first)
         assert first.union({origin}, *second) == set(grid.place)
 
 
 def test_a_member_without_a_seat_is_linked_to_the_relays_of_every_voter():
     found, grid = routes(160, 45, 100)
     assert not found.star
-    assert all(found.links(999).issuperset(found.relays(voter, 999)) for voter in grid.voters)
+    assert all(found.links(999).issuperset(found.relays(voter, 999, running)) for voter in grid.voters)
 
 
 def test_messages_take_more_relays_where_fewer_peers_can_be_dialled():
@@ -52,3 +56,9 @@ def test_messages_take_more_relays_where_fewer_peers_can_be_dialled():
 def test_links_grow_with_the_square_root_of_a_swarm_behind_nat():
     found, grid = routes(1800, 500, 100)
     assert max(len(found.links(peer)) for peer in grid.place if peer >= 500) < 4 * 1800**0.5
+
+
+def test_a_broadcast_reaches_everybody_through_the_last_relay_that_runs():
+    found, grid = routes(40, 11, 100)
+    assert found.audience(7, 20, {7}.__contains__) == grid.place.keys() - range(11)
+    assert found.relays(20, 30, {7}.__contains__) == [7]

@@ -5,6 +5,7 @@ many as make it unlikely that all are hostile.
 """
 
 from collections import defaultdict
+from collections.abc import Callable
 from functools import cache, lru_cache
 from math import comb
 
@@ -31,11 +32,11 @@ class Routes:
     """
 
     def __init__(self, grid: Grid, dialable: frozenset[PeerId], hostile: int, mesh_peers: int) -> None:
-        self._grid, self._dialable = grid, dialable
+        self._grid, self._dialable, self._hostile = grid, dialable, hostile
         # In the order of the seats, which is random: attackers that joined together have adjacent numbers.
         self._ring = [peer for peer in grid.place if peer in dialable and peer in grid.voters]
         self.width = relays_needed(hostile, len(self._ring))
-        """How many relays a message takes."""
+        """How many relays a message takes, while all are running."""
         self.star = len(grid.place) <= mesh_peers or len(self._ring) <= self.width * grid.columns
         self._gateways = [] if self.star else [self._choose_gateways(c) for c in range(grid.columns)]
         self._rows_served: defaultdict[PeerId, list[int]] = defaultdict(list)
@@ -78,15 +79,21 @@ class Routes:
             self._links[peer] = frozenset(peers if open_door else peers & self._dialable) - {peer}
         return self._links[peer]
 
-    def relays(self, sender: PeerId, receiver: PeerId) -> list[PeerId]:
-        """Voters that are linked to both, in the order in which a message takes them."""
-        if self.star:
-            start = (sender + receiver) % max(1, len(self._ring))
-            return self._ring[start:] + self._ring[:start]
-        (row, column), (far_row, far_column) = self._place(sender), self._place(receiver)
-        return sorted(self._gateways[far_column][row] | self._gateways[column][far_row])
+    def _live_ring(self, is_up: Callable[[PeerId], bool]) -> tuple[list[PeerId], int]:
+        """The fewer relays are running, the larger the hostile share of them may be."""
+        ring = list(filter(is_up, self._ring))
+        return ring, relays_needed(self._hostile, len(ring))
 
-    def audience(self, relay: PeerId, origin: PeerId) -> set[PeerId]:
+    def relays(self, sender: PeerId, receiver: PeerId, is_up: Callable[[PeerId], bool]) -> list[PeerId]:
+        """The voters, linked to both, that a message goes through. `is_up` is as the sender sees it."""
+        if self.star:
+            ring, width = self._live_ring(is_up)
+            start = (sender + receiver) % max(1, len(ring))
+            return (ring[start:] + ring[:start])[:width]
+        (row, column), (far_row, far_column) = self._place(sender), self._place(receiver)
+        return sorted(filter(is_up, self._gateways[far_column][row] | self._gateways[column][far_row]))
+
+    def audience(self, relay: PeerId, origin: PeerId, is_up: Callable[[PeerId], bool]) -> set[PeerId]:
         """The peers to which `relay`, which may be the origin itself, passes a broadcast."""
         grid = self._grid
         if self.star:
@@ -94,9 +101,9 @@ class Routes:
                 return set(grid.place)
             if origin in self._dialable or relay not in self._ring:
                 return set()
-            place, size = self._ring.index(relay), len(self._ring)
-            hidden = grid.place.keys() - self._dialable
-            return {peer for peer in hidden if (place - origin - peer) % size < self.width}
+            ring, width = self._live_ring(lambda peer: peer == relay or is_up(peer))
+            place, hidden = ring.index(relay), grid.place.keys() - self._dialable
+            return {peer for peer in hidden if (place - origin - peer) % len(ring) < width}
         (row, column), own_column = grid.place[origin], grid.place[relay][1]
         peers = self._hubs(origin) if relay == origin else set()
         if relay in self._gateways[own_column][row]:

@@ -28,8 +28,7 @@ class Router:
 
     def relays(self, peer: PeerId) -> list[PeerId]:
         """The neighbours through which I first try to reach a peer."""
-        linked = [relay for relay in self.routes.relays(self._ctx.me, peer) if relay in self._ctx.links]
-        return linked[: self.routes.width] if self.routes.star else linked
+        return self.routes.relays(self._ctx.me, peer, self._ctx.links.__contains__)
 
     def refill(self) -> None:
         self._used.clear()
@@ -81,4 +80,5 @@ class Router:
         """Do my part in a broadcast that I have checked, wherever I got it from."""
         ctx, grid = self._ctx, self._ctx.view.grid
         if ctx.seated and origin in grid.place:
-            ctx.send(sorted(self.routes.audience(ctx.me, origin) - {ctx.me, origin}), message)
+            peers = self.routes.audience(ctx.me, origin, ctx.links.__contains__)
+            ctx.send(sorted(peers - {ctx.me, origin}), message)
