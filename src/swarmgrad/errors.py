@@ -11,6 +11,17 @@ class Diverged(UserError):
     """Training has blown up, and more steps would not mend the model."""
 
 
+class Inexact(UserError):
+    """A task's gradients cannot have the same bytes on every machine. `obstacle` says why, in a clause."""
+
+    def __init__(self, obstacle: str, remedy: str = 'avoid that, or found a run with arithmetic = "plain"'):
+        super().__init__(obstacle, remedy)
+        self.obstacle, self._remedy = obstacle, remedy
+
+    def __str__(self) -> str:
+        return f"the task's gradients cannot be exact, because {self.obstacle}: {self._remedy}"
+
+
 class Invalid(Exception):
     """Bytes from another peer, or from a damaged ledger, break a rule of the protocol."""
 

@@ -89,6 +89,12 @@ class Task(ABC):
     def adopt(self, table: tuple[TensorSpec, ...], founders_bytes: Callable[[TensorSpec], bytes]) -> None:  # noqa: B027
         """Take the run's table, and the founder's bytes of any fixed tensor that differs here."""
 
+    def set_arithmetic(self, *, exact: bool) -> None:  # noqa: B027
+        """Switch to exact arithmetic or back, if the task has both, and set `bit_reproducible` to match."""
+
+    def test_device(self) -> None:  # noqa: B027
+        """Raise UserError if this machine gets hard cases of the task's arithmetic wrong."""
+
     def tensors(self, parameters: Vector) -> dict[str, Vector]:
         """The parameters by name, for `swarmgrad export`."""
         return {"parameters": parameters}

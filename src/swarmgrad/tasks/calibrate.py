@@ -6,7 +6,7 @@ import statistics
 import numpy as np
 
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.errors import UserError
+from swarmgrad.errors import Inexact, UserError
 from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN, WOBBLE_MARGIN
 from swarmgrad.protocol.types.run import FULL_EFFORT, Calibration
 from swarmgrad.tasks.base import Task, Vector
@@ -57,6 +57,7 @@ def calibrate(
     if not np.isfinite(sketch(initial)).all():
         raise UserError("the task's initial parameters are not all finite: fix its initial()")
     initial_digest = vector_digest(initial)
+    task.test_device()
 
     batches = BATCHES if len(initial) > FEW_FLOATS else BATCHES_FOR_FEW_FLOATS
     gradients = [_finite_gradient(task, initial, _batch(seed, number)) for number in range(batches)]
@@ -85,6 +86,7 @@ def calibrate(
 def self_test(task: Task, initial_parameters: Vector, calibration: Calibration, seed: int) -> None:
     """Refuse to take part from a machine whose honest gradients would fail an audit."""
     remedy = "use the founder's library versions, and the cpu device if another one fails"
+    task.test_device()
     trainable, batch = calibration.trainable, _batch(seed, 0)
     for weathered, reference in enumerate(calibration.references):
         point = _weathered(initial_parameters, trainable) if weathered else initial_parameters
@@ -185,10 +187,13 @@ def _check_repeats(task: Task, initial: Vector, batch: bytes, first: Summary, tw
             cause = "it keeps state between calls: compute each gradient from the arguments alone"
         else:
             cause = "its gradient uses unseeded randomness: derive it from the batch's seed"
+    elif afresh.digest != first.digest:
+        raise Inexact(
+            "another processor gets other bytes, as from data that the factory or NumPy computes",
+            "do not declare it exact or bit_reproducible",
+        )
     elif not elsewhere <= TWIN_TOLERANCE:
         cause = "its factory uses unseeded randomness: derive it from setup.seed"
-    elif afresh.digest != first.digest:
-        cause = "another processor gets other bytes: do not declare it bit_reproducible"
     else:
         return elsewhere
     raise UserError(f"auditors could not repeat this task, because {cause}")

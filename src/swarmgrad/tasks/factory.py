@@ -16,6 +16,8 @@ from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.shards import whole_files
 from swarmgrad.tasks.sources import Source
 
+MICRO_BATCH_TOKENS = 2048
+
 Options = TypeVar("Options", bound=Struct)
 Sharder = Callable[[Sequence[Path]], Iterable[bytes]]
 
@@ -92,3 +94,8 @@ def read_options(options: dict[str, Any], kind: type[Options]) -> Options:
         return msgspec.convert(options, kind)
     except msgspec.ValidationError as error:
         raise UserError(f"fix the task's options: {error}".replace("`$.", "`")) from error
+
+
+def micro_batch(batch: int, context: int) -> int:
+    """How many of a batch's windows a small machine can hold the activations of at once."""
+    return min(batch, max(1, MICRO_BATCH_TOKENS // context))

@@ -10,6 +10,7 @@ from collections.abc import Callable
 import numpy as np
 
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import Inexact
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
 from swarmgrad.tasks.generators import seeded_generators
@@ -82,7 +83,7 @@ def rehearse(task: Task, parameters: Vector) -> None:
     def attempt(seed: bytes) -> object:
         try:
             return sketch(task.gradient(parameters, seed, 1 / FULL_EFFORT))
-        except HiddenState:
+        except (HiddenState, Inexact):
             raise
         except Exception:  # A bad record is no reason to refuse the task.
             return None

@@ -17,7 +17,7 @@ from swarmgrad.tasks.base import Task
 from swarmgrad.tasks.corpus import HELD_OUT_ONE_IN, check_length, cut_corpus
 from swarmgrad.tasks.documents import read_passages
 from swarmgrad.tasks.extras import require
-from swarmgrad.tasks.factory import BuiltIn, Setup, read_options
+from swarmgrad.tasks.factory import BuiltIn, Setup, micro_batch, read_options
 from swarmgrad.tasks.sources import Source
 
 TRIAL_CHARACTERS = 1 << 25
@@ -28,6 +28,8 @@ class HfOptions(Struct, frozen=True):
     """A name on the hub or a folder. In the run file it is only a label."""
     context: Annotated[int, Meta(ge=2, le=32768)] = 128
     batch: Annotated[int, Meta(ge=1, le=4096)] = 4
+    micro_batch: Annotated[int, Meta(ge=1, le=4096)] | None = None
+    """Windows in each pass. It is part of an exact gradient, so founding fixes it for every machine."""
     freeze: tuple[str, ...] = ()
     """Shell patterns for the names of parameters that are not trained."""
     field: str = "text"
@@ -64,7 +66,8 @@ def _prepare(given: dict[str, Any], data: Source) -> tuple[Struct, Iterable[byte
     tokens = source.tokenize(read_passages(data, options.field))
     corpus = cut_corpus(tokens, source.token_type, window, options.batch, data)
     label = folder.resolve().name if folder.is_dir() else options.model
-    return structs.replace(options, model=label), chain(source.shards(), corpus)
+    rows = options.micro_batch or micro_batch(options.batch, options.context)
+    return structs.replace(options, model=label, micro_batch=rows), chain(source.shards(), corpus)
 
 
 def _load(setup: Setup) -> Task:

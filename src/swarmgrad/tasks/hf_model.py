@@ -82,7 +82,7 @@ def build_model(files: Files, tensor_bytes: dict[str, int]) -> PreTrainedModel:
         with tempfile.TemporaryDirectory() as folder:
             write_files({CONFIG: files[CONFIG]}, Path(folder))
             config = AutoConfig.from_pretrained(folder, trust_remote_code=False, local_files_only=True)
-        # Fused attention draws its own dropout masks, which differ between devices.
+        # Torch's fused attention draws its own dropout masks, which differ between devices.
         model: PreTrainedModel = AutoModelForCausalLM.from_config(  # type: ignore[no-untyped-call]
             config, dtype=torch.float32, attn_implementation="eager", trust_remote_code=False
         )
@@ -121,7 +121,12 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         self._files = {name: stream[end - sizes[name] : end] for name, end in ends}
         first_data_shard = self._first_tensor_shard + _shard_count(sum(self._manifest.tensor_bytes.values()))
         corpus = Corpus(setup, options.context + 1, first_data_shard)
-        super().__init__(setup, self._pretrained, corpus, options.batch)
+        super().__init__(setup, self._pretrained, corpus, options.batch, options.micro_batch)
+
+    def set_arithmetic(self, *, exact: bool) -> None:
+        super().set_arithmetic(exact=exact)
+        if self._model._supports_sdpa and self._model._can_set_attn_implementation():
+            self._model.set_attn_implementation("sdpa" if exact else "eager")
 
     def logits(self, model: PreTrainedModel, tokens: Tensor) -> Tensor:
         scores: Tensor = forward(model, tokens).logits

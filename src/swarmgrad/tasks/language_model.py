@@ -1,13 +1,15 @@
 """Next-token prediction on a corpus, whichever model does the predicting."""
 
 from abc import abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import torch
 from torch import Tensor
+from torch.nn import functional
 
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.corpus import Corpus, Windows
+from swarmgrad.tasks.exact import is_exact
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.torch_task import Batch, Model, TorchTask
 from swarmgrad.terminal import inert
@@ -17,9 +19,12 @@ TEMPERATURE = 0.6
 
 
 class LanguageModelTask(TorchTask[Model]):
-    def __init__(self, setup: Setup, build: Callable[[], Model], corpus: Corpus, rows: int) -> None:
+    def __init__(
+        self, setup: Setup, build: Callable[[], Model], corpus: Corpus, rows: int, micro_batch: int | None
+    ) -> None:
         self._corpus = corpus
         self._rows = rows
+        self._micro_batch = micro_batch or rows
         super().__init__(setup, build, self._loss_on_batch, self._loss_on_held_out)
 
     @abstractmethod
@@ -43,22 +48,23 @@ class LanguageModelTask(TorchTask[Model]):
                 tokens.append(int(torch.multinomial(chances, 1, generator=generator)))
         return tokens[context:]
 
-    def _loss_on_batch(self, model: Model, batch: Batch) -> Tensor:
-        return self._loss_on(model, self._corpus.batch(batch.seed, batch.size(self._rows)))
+    def _loss_on_batch(self, model: Model, batch: Batch) -> Iterator[Tensor]:
+        return self._shares_of_loss(model, self._corpus.batch(batch.seed, batch.size(self._rows)))
 
     def _loss_on_held_out(self, model: Model) -> Tensor:
         windows = self._corpus.held_out(HELD_OUT_BATCHES * self._rows)
-        batches = (windows[start : start + self._rows] for start in range(0, len(windows), self._rows))
-        return torch.stack([len(batch) * self._loss_on(model, batch) for batch in batches]).sum() / len(
-            windows
-        )
+        return torch.stack(list(self._shares_of_loss(model, windows))).sum()
 
-    def _loss_on(self, model: Model, windows: Windows) -> Tensor:
-        return self.window_loss(model, torch.from_numpy(windows).to(self.device))
+    def _shares_of_loss(self, model: Model, windows: Windows) -> Iterator[Tensor]:
+        """What each micro-batch adds to the mean loss."""
+        for part in torch.split(torch.from_numpy(windows).to(self.device), self._micro_batch):
+            yield self.window_loss(model, part) * (len(part) / len(windows))
 
 
 def cross_entropy(scores: Tensor, targets: Tensor) -> Tensor:
-    """Torch's own adds up a large vocabulary so carelessly that processors disagree by 5e-4."""
+    if is_exact():
+        return functional.cross_entropy(scores.flatten(0, 1), targets.flatten())
+    # Torch's own adds up a large vocabulary so carelessly that processors disagree by 5e-4.
     scores = scores - scores.detach().amax(2, keepdim=True)
     return (scores.logsumexp(2) - scores.gather(2, targets[..., None])[..., 0]).mean(1).mean()
 

@@ -37,6 +37,14 @@ class LocalSteps(Task):
         if inner.buffer_floats:
             raise UserError("local steps do not suit a model with running statistics: remove local_steps")
         self._inner, self._count, self._rate = inner, count, rate
+        self.bit_reproducible = inner.bit_reproducible
+
+    def set_arithmetic(self, *, exact: bool) -> None:
+        self._inner.set_arithmetic(exact=exact)
+        self.bit_reproducible = self._inner.bit_reproducible
+
+    def test_device(self) -> None:
+        self._inner.test_device()
 
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
         point, path, squares = parameters.copy(), np.zeros_like(parameters), np.zeros_like(parameters)

@@ -28,8 +28,8 @@ from swarmgrad.tasks.text import TEXT
 BUILT_IN = {"synthetic": SYNTHETIC, "text": TEXT, "hf": HF}
 SEED = "seed"
 """The key under which a spec's options carry the run's seed."""
-LOCAL_STEPS = "local_steps"
-"""An option that every task takes."""
+LOCAL_STEPS, ARITHMETIC = "local_steps", "arithmetic"
+"""Options that every task takes."""
 
 
 def prepare_task(
@@ -50,6 +50,9 @@ def prepare_task(
     local_steps = options.pop(LOCAL_STEPS, 1)
     if type(local_steps) is not int or not 1 <= local_steps <= MAX_LOCAL_STEPS:
         raise UserError(f"{LOCAL_STEPS} is {local_steps!r}: give a whole number from 1 to {MAX_LOCAL_STEPS}")
+    arithmetic = options.pop(ARITHMETIC, None)
+    if arithmetic not in (None, "exact", "plain"):
+        raise UserError(f'{ARITHMETIC} is {arithmetic!r}: give "exact" or "plain", or leave it out')
     try:
         source = find_files(data, text=name in BUILT_IN, output=shard_dir)
         if name in BUILT_IN:
@@ -67,7 +70,9 @@ def prepare_task(
         raise UserError(f"cannot prepare the task's data: {error}") from error
     for sentence in source.account():
         report(sentence)
-    return TaskSpec(name, {**options, SEED: seed}, shards, code, local_steps, dataset=dataset)
+    return TaskSpec(
+        name, {**options, SEED: seed}, shards, code, local_steps, arithmetic=arithmetic, dataset=dataset
+    )
 
 
 def load_task(spec: TaskSpec, machine: Machine) -> Task:
@@ -79,6 +84,8 @@ def load_task(spec: TaskSpec, machine: Machine) -> Task:
     if not isinstance(task, Task):
         raise UserError(f"{spec.name} returned a {type(task).__name__}: return a swarmgrad.tasks.Task")
     task.lenient = spec.lenient
+    if spec.arithmetic == "exact":
+        task.set_arithmetic(exact=True)
     if custom:
         guard(task, package=spec.name.partition(":")[0].partition(".")[0])
     if spec.tensors:

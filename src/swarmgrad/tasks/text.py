@@ -3,14 +3,14 @@
 from collections.abc import Iterable, Iterator
 from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task
 from swarmgrad.tasks.corpus import cut_corpus
 from swarmgrad.tasks.documents import Passage, check_tokens, read_passages
 from swarmgrad.tasks.extras import require
-from swarmgrad.tasks.factory import BuiltIn, Setup, read_options
+from swarmgrad.tasks.factory import BuiltIn, Setup, micro_batch, read_options
 from swarmgrad.tasks.sources import Source
 
 HEAD_WIDTH = 16
@@ -21,6 +21,8 @@ class TextOptions(Struct, frozen=True):
     layers: Annotated[int, Meta(ge=1, le=128)] = 3
     context: Annotated[int, Meta(ge=2, le=8192)] = 64
     batch: Annotated[int, Meta(ge=1, le=4096)] = 16
+    micro_batch: Annotated[int, Meta(ge=1, le=4096)] | None = None
+    """Windows in each pass. It is part of an exact gradient, so founding fixes it for every machine."""
     activation: Literal["gelu", "relu"] = "gelu"
     dropout: Annotated[float, Meta(ge=0, lt=1)] = 0.0
     field: str = "text"
@@ -47,6 +49,9 @@ def _encode(passage: Passage) -> bytes:
 
 def _prepare(given: dict[str, Any], source: Source) -> tuple[Struct, Iterable[bytes]]:
     options = read_options(given, TextOptions)
+    options = structs.replace(
+        options, micro_batch=options.micro_batch or micro_batch(options.batch, options.context)
+    )
     require("torch")
     passages = read_passages(source, options.field) if source.files else _python_reference()
     return options, cut_corpus(map(_encode, passages), "u1", options.context + 1, options.batch, source)

@@ -82,7 +82,9 @@ def _uniform(seed: bytes, count: int, bound: float) -> Tensor:
 class TextTask(LanguageModelTask[ByteTransformer]):
     def __init__(self, setup: Setup, options: TextOptions) -> None:
         corpus = Corpus(setup, options.context + 1)
-        super().__init__(setup, lambda: ByteTransformer(options, setup.seed), corpus, options.batch)
+        super().__init__(
+            setup, lambda: ByteTransformer(options, setup.seed), corpus, options.batch, options.micro_batch
+        )
 
     def logits(self, model: ByteTransformer, tokens: Tensor) -> Tensor:
         return model.forward(tokens)

@@ -3,13 +3,11 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-import numpy as np
 import torch
-from blake3 import blake3
 from torch import Tensor
 from torch.nn import functional
 
-from swarmgrad.crypto.hashing import derive
+from swarmgrad.tasks.exact.fused import dropout
 from swarmgrad.tasks.generators import seeded_generators, torch_seed
 
 
@@ -34,11 +32,5 @@ def seeded(seed: bytes, device: torch.device) -> Iterator[None]:
 
 
 def _portable_dropout(input: Tensor, p: float = 0.5, training: bool = True, inplace: bool = False) -> Tensor:
-    if not training or p == 0:
-        return input
-    # The key comes from torch's CPU generator, which activation checkpointing rewinds for its second pass.
-    key = int(torch.randint(1 << 62, (), device="cpu"))
-    draws = np.frombuffer(blake3(derive("dropout", key)).digest(2 * input.numel()), "<u2")
-    keep = torch.from_numpy(draws >= round(p * (1 << 16))).to(input.device).view(input.shape)
-    scale = keep.to(input.dtype).mul_(1 / (1 - p) if p < 1 else 0)
-    return input.mul_(scale) if inplace else input * scale
+    result = dropout(input, p, training)
+    return input.copy_(result) if inplace and result is not input else result

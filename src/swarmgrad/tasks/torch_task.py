@@ -2,8 +2,9 @@
 
 import math
 import warnings
+from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Generic, TypeVar, get_args
@@ -17,6 +18,8 @@ from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Role, TensorSpec
 from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
 from swarmgrad.tasks.draws import draw_integers
+from swarmgrad.tasks.exact import ExactMode
+from swarmgrad.tasks.exact.device_test import prove
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.torch_random import seeded
 from swarmgrad.tasks.torch_roles import find_roles
@@ -47,13 +50,14 @@ class TorchTask(Task, Generic[Model]):
     """The vector holds the trainable parameters, then the tensors that batches change, such as statistics.
 
     Between calls the model holds no trainable weights: during one they are views of the caller's vector.
+    `batch_loss` may yield the loss in parts, such as micro-batches, and each part's graph is freed in turn.
     """
 
     def __init__(
         self,
         setup: Setup,
         build: Callable[[], Model],
-        batch_loss: Callable[[Model, Batch], Tensor],
+        batch_loss: Callable[[Model, Batch], Tensor | Iterator[Tensor]],
         held_out_loss: Callable[[Model], Tensor],
     ) -> None:
         torch.set_num_threads(setup.machine.threads)
@@ -64,6 +68,7 @@ class TorchTask(Task, Generic[Model]):
         self._held_out_loss = held_out_loss
         self._model = self._build_on_cpu().to(self.device)
         self._untouched = True
+        self._exact = False
         self._slots = find_slots(self._model)
         if not any(slot.trainable for slot in self._slots.values()):
             raise UserError("the model has no trainable parameters: freeze fewer of them")
@@ -110,17 +115,25 @@ class TorchTask(Task, Generic[Model]):
         parts = (self._built.get(entry.name, slots[entry.name].tensor) for entry in entries)
         return torch.cat([part.detach().cpu().flatten() for part in parts]).numpy()
 
-    def arithmetic(self, seed: bytes) -> AbstractContextManager[object]:
-        """What surrounds each pass through the model, forward and backward."""
-        return seeded(seed, self.device)
+    def set_arithmetic(self, *, exact: bool) -> None:
+        self.bit_reproducible = self._exact = exact
+
+    def test_device(self) -> None:
+        if self._exact:
+            prove(self.device)
 
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
         gradients = self._views(self._output.zero_())
-        with self.model_at(parameters) as model:
+        with self.model_at(parameters):
             for entry in self._with_role("trained"):
                 self._slots[entry.name].tensor.grad = gradients[entry.name]
-            with self.arithmetic(seed), torch.enable_grad():
-                torch.autograd.backward(self._batch_loss(model.train(), Batch(seed, share, self.device)))
+            with (
+                seeded(seed, self.device),
+                torch.enable_grad(),
+                ExactMode() if self._exact else nullcontext(),
+            ):
+                for part in self._loss_parts(seed, share):
+                    torch.autograd.backward(part)
             before = self._views(_share_memory(parameters))
             for entry in self._with_role("averaged"):
                 after = self._slots[entry.name].current()
@@ -130,7 +143,8 @@ class TorchTask(Task, Generic[Model]):
         return self._output.cpu().numpy()
 
     def loss(self, parameters: Vector) -> float:
-        with self.model_at(parameters) as model, self.arithmetic(HELD_OUT):
+        """In plain arithmetic, where a token's scores owe nothing to later ones, not even rounding."""
+        with self.model_at(parameters) as model, seeded(HELD_OUT, self.device):
             return float(self._held_out_loss(model))
 
     def tensors(self, parameters: Vector) -> dict[str, Vector]:
@@ -195,9 +209,13 @@ class TorchTask(Task, Generic[Model]):
     def _with_role(self, *roles: Role) -> list[TensorSpec]:
         return [entry for entry in self.table() if entry.role in roles]
 
+    def _loss_parts(self, seed: bytes, share: float) -> Iterator[Tensor]:
+        loss = self._batch_loss(self._model.train(), Batch(seed, share, self.device))
+        return loss if isinstance(loss, Iterator) else iter([loss])
+
     def _trial_batch(self, seed: bytes, share: float) -> Tensor:
         with seeded(seed, self.device), torch.enable_grad():
-            return self._batch_loss(self._model.train(), Batch(seed, share, self.device))
+            return deque(self._loss_parts(seed, share), maxlen=1)[0]
 
     def _trial_held_out(self) -> float:
         with seeded(HELD_OUT, self.device), torch.no_grad():

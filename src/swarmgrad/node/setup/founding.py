@@ -17,7 +17,8 @@ from swarmgrad.node.storage.shelf import Shelf, room_for
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.types.run import FORMAT, Member, Origin, Rules, Run, TaskSpec
+from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Rules, Run, TaskSpec
+from swarmgrad.tasks.arithmetic import choose_arithmetic
 from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.extras import loaded_versions
@@ -71,10 +72,19 @@ def found(
     initial = inherited.parameters if inherited else task.initial()
     _check_memory(len(initial))
     spec = with_table(spec, task, shards)
-    twin = None if spec.name == "synthetic" else Twin(spec, shards)
-    calibration = calibrate(task, charter.seed, initial=initial, twin=twin)
-    if spec.name not in BUILT_IN and not spec.lenient:
-        rehearse(task, initial)
+    custom = spec.name not in BUILT_IN
+
+    def measure(settled: TaskSpec) -> Calibration:
+        twin = None if settled.name == "synthetic" else Twin(settled, shards)
+        measured = calibrate(task, charter.seed, initial=initial, twin=twin)
+        if custom and not settled.lenient:
+            rehearse(task, initial)
+        return measured
+
+    if custom and spec.lenient and not task.bit_reproducible:
+        # It is not rehearsed, and members who found a successor each by themselves must all choose alike.
+        spec = replace(spec, arithmetic="plain")
+    spec, calibration = choose_arithmetic(spec, task, measure)
     if not inherited:  # Members found a successor each by themselves, and their losses may round differently.
         calibration = replace(calibration, initial_loss=float(f"{task.loss(initial):.3g}"))
     # Members found a successor each by themselves, and need not hold all the data.

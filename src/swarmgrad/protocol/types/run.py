@@ -86,6 +86,10 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """Whether every machine can compute the initial parameters, so that nobody stores them."""
     lenient: bool = False
     """Lets a migrated task, which cannot be edited, keep state that a new run would be refused for."""
+    arithmetic: Literal["exact", "plain"] | None = None
+    """Whether gradients have the same bytes on every machine. None lets founding choose."""
+    obstacle: str = ""
+    """What kept founding from choosing exact arithmetic."""
     dataset: Dataset | None = None
     data_bytes: Annotated[int, Meta(ge=0)] = 0
     """The disk that all the shards take, those of the dataset included. Zero if that is not known."""

@@ -1,0 +1,107 @@
+"""The kernels for tensors of any shape, on whichever device holds them."""
+
+import functools
+import math
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from importlib.util import find_spec
+
+import torch
+from torch import Tensor
+
+from swarmgrad.tasks.exact.cpu import CpuKernels
+from swarmgrad.tasks.exact.kernels import Kernels
+from swarmgrad.tasks.exact.products import LONGEST, ROTATED
+
+VOCABULARY = 30_000
+"""A product with a side this long is taken for a language model's head."""
+
+Dims = int | Sequence[int] | None
+
+_forced: list[Kernels] = []
+
+
+@contextmanager
+def using(kernels: Kernels) -> Iterator[None]:
+    """Use these kernels in the whole process, to test or to time them."""
+    _forced.append(kernels)
+    try:
+        yield
+    finally:
+        _forced.pop()
+
+
+def kernels_for(x: Tensor) -> Kernels:
+    return _forced[-1] if _forced else fastest(x.device)
+
+
+@functools.cache
+def fastest(device: torch.device) -> Kernels:
+    if device.type == "cpu":
+        return CpuKernels()
+    # Triton multiplies int8 on tensor cores from Ampere on.
+    nvidia = device.type == "cuda" and torch.version.cuda
+    if nvidia and torch.cuda.get_device_capability(device) >= (8, 0) and find_spec("triton"):
+        from swarmgrad.tasks.exact.gpu import GpuKernels
+
+        return GpuKernels(device)
+    return Kernels()
+
+
+def curve(name: str, x: Tensor, factor: Tensor | None = None) -> Tensor:
+    if factor is not None:
+        factor = factor.expand_as(x).contiguous()
+    return kernels_for(x).curve(name, x.contiguous(), factor)
+
+
+def reduced_dims(x: Tensor, dims: Dims) -> list[int]:
+    listed = [dims] if isinstance(dims, int) else dims or range(x.ndim)
+    return sorted(dim % x.ndim for dim in listed) if x.ndim else []
+
+
+def total(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
+    dims, shape = reduced_dims(x, dims), x.shape
+    result = [1 if dim in dims else size for dim, size in enumerate(shape) if keepdim or dim not in dims]
+    length = math.prod(shape[dim] for dim in dims)
+    if length == 1:
+        return x.clone(memory_format=torch.contiguous_format).view(result)
+    if dims[-1] - dims[0] < len(dims):
+        inner = math.prod(shape[dims[-1] + 1 :])
+    else:
+        x, inner = x.movedim(dims, list(range(-len(dims), 0))), 1
+    return kernels_for(x).total(x.contiguous().view(-1, length, inner)).view(result)
+
+
+def mean(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
+    sums = total(x, dims, keepdim)
+    return sums.mul_(sums.numel() / x.numel())
+
+
+def product(left: Tensor, right: Tensor, start: Tensor | None = None) -> Tensor:
+    """`left @ right + start`, for matrices."""
+    (rows, inner), columns = left.shape, right.shape[1]
+    if right.shape[0] != inner or right.device != left.device:
+        torch.mm(left, right)  # For its error.
+    if inner == 1:
+        return (left * right if start is None else left * right + start).contiguous()
+    left, right = (x if 1 in x.stride() else x.contiguous() for x in (left, right.T))
+    out, kernels, terms = left.new_empty(rows, columns), kernels_for(left), _terms(rows, inner, columns)
+    if start is not None:
+        start = start.to(out.device).expand(rows, columns)
+        start = start if start.stride(1) == 1 else start.contiguous()
+    if inner <= LONGEST:
+        kernels.product(left, right, terms, out, start)
+        return out
+    for a, b in zip(torch.split(left, LONGEST, 1), torch.split(right, LONGEST, 1), strict=True):
+        kernels.product(a, b, terms, out, start)
+        start = out
+    return out
+
+
+def _terms(*sides: int) -> int:
+    """One int8 term is enough for a backward pass, except through the head. Narrow products are cheap anyway.
+
+    Activation checkpointing repeats a forward pass within the backward one, but with gradients enabled.
+    """
+    backward = torch._C._current_graph_task_id() >= 0 and not torch.is_grad_enabled()
+    return 1 if backward and min(sides) >= ROTATED and max(sides) < VOCABULARY else 2

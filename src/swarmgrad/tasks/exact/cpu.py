@@ -1,0 +1,86 @@
+"""The kernels in C. The structures that are packed here are declared in native/."""
+
+import struct
+from enum import IntEnum
+
+import torch
+from torch import Tensor
+
+from swarmgrad.tasks.exact import _native
+from swarmgrad.tasks.exact.attention import Attention
+from swarmgrad.tasks.exact.functions import CURVES
+from swarmgrad.tasks.exact.kernels import Kernels
+from swarmgrad.tasks.exact.noise import Dropout
+from swarmgrad.tasks.exact.products import signs
+
+BUILDS = _native.builds()
+"""What this processor can run, from the slowest to the fastest."""
+_CURVE_NUMBERS = {name: number for number, name in enumerate(CURVES)}
+
+Field = Tensor | int | float | None
+
+
+class _Kernel(IntEnum):
+    CURVE, TOTAL, DROP, EXP_SUMS, SCALED_EXP, PRODUCT, ATTEND = range(7)
+
+
+class CpuKernels(Kernels):
+    def __init__(self, build: str = BUILDS[-1]) -> None:
+        self.name = build
+        self._build = BUILDS.index(build)
+
+    def curve(self, name: str, x: Tensor, factor: Tensor | None = None) -> Tensor:
+        out = x.new_empty(x.shape)
+        self._call(_Kernel.CURVE, _CURVE_NUMBERS[name], x.numel(), x, factor, out)
+        return out
+
+    def total(self, x: Tensor) -> Tensor:
+        outer, length, inner = x.shape
+        out = x.new_empty(outer, inner)
+        self._call(_Kernel.TOTAL, outer, length, inner, x, out)
+        return out
+
+    def drop(self, x: Tensor, dropout: Dropout) -> Tensor:
+        out = x.new_empty(x.shape)
+        self._call(_Kernel.DROP, *x.shape, x, out, *dropout.fields())
+        return out
+
+    def exp_sums(self, x: Tensor) -> tuple[Tensor, Tensor]:
+        top, sums = x.new_empty(len(x)), x.new_empty(len(x))
+        self._call(_Kernel.EXP_SUMS, *x.shape, x, top, sums)
+        return top, sums
+
+    def scaled_exp(self, x: Tensor, top: Tensor, factor: Tensor) -> Tensor:
+        out = x.new_empty(x.shape)
+        self._call(_Kernel.SCALED_EXP, *x.shape, x, top, factor, out)
+        return out
+
+    def product(self, left: Tensor, right: Tensor, terms: int, out: Tensor, start: Tensor | None) -> None:
+        operands: list[Field] = [left, len(left), *left.stride(), right, len(right), *right.stride()]
+        start_stride = 0 if start is None else start.stride(0)
+        self._call(
+            _Kernel.PRODUCT, *operands, left.shape[1], terms, signs(left.device), start, start_stride, out
+        )
+
+    def attend(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
+        self._attend(call, top, mass, None, [output])
+
+    def attend_backward(
+        self, call: Attention, slope: Tensor, top: Tensor, mass: Tensor, drift: Tensor, out: list[Tensor]
+    ) -> None:
+        self._attend(call, top, mass, drift, [slope, *out])
+
+    def _attend(
+        self, call: Attention, top: Tensor, mass: Tensor, drift: Tensor | None, others: list[Tensor]
+    ) -> None:
+        batch, heads, queries, features = call.query.shape
+        fields: list[Field] = [batch, heads, queries, call.key.shape[2], features, call.causal]
+        fields += float(call.scale), *call.dropout.fields(), top, mass, drift
+        for x in call.query, call.key, call.value, call.bias, *others:
+            fields += (None,) * 4 if x is None else (x, *x.stride()[:3])
+        self._call(_Kernel.ATTEND, *fields)
+
+    def _call(self, kernel: _Kernel, *fields: Field) -> None:
+        layout = "".join(["d" if type(field) is float else "q" for field in fields])
+        values = [field.data_ptr() if isinstance(field, Tensor) else field or 0 for field in fields]
+        _native.call(self._build, kernel, struct.pack(layout, *values), torch.get_num_threads())

@@ -1,0 +1,191 @@
+"""Stand-ins for composite operators, which torch would break up differently on each kind of device.
+
+They run above autograd. One may return None to let torch break the operator up after all.
+"""
+
+import math
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch._C import _DisableTorchDispatch as below_mode
+from torch.autograd import Function
+
+from swarmgrad.errors import Inexact
+from swarmgrad.tasks.exact import functions
+from swarmgrad.tasks.exact.attention import Attention
+from swarmgrad.tasks.exact.compute import kernels_for, total
+from swarmgrad.tasks.exact.noise import Dropout
+from swarmgrad.tasks.exact.products import LONGEST_SNAP
+
+NO_REDUCTION, MEAN = 0, 1
+
+
+class _Fused(Function):
+    @classmethod
+    def run(cls, *arguments: object) -> Tensor:
+        result: Tensor = cls.apply(*arguments)  # type: ignore[no-untyped-call]
+        return result
+
+
+def _saved(context: Any, operator: str) -> Any:
+    """Call this under the mode: reading saved tensors can repeat a checkpointed forward pass."""
+    if torch.is_grad_enabled():
+        raise Inexact(f"the second derivative of aten.{operator} has no exact version")
+    return context.saved_tensors
+
+
+class _Drop(_Fused):
+    @staticmethod
+    def forward(context: Any, x: Tensor, dropout: Dropout) -> Tensor:
+        context.dropout = dropout
+        with below_mode():
+            rows = x.contiguous().view(-1, x.shape[-1] if x.ndim else 1)
+            # Autograd forbids writing into a view that a function returned.
+            return kernels_for(x).drop(rows, dropout).view(x.shape).detach()
+
+    @staticmethod
+    def backward(context: Any, *slopes: Tensor) -> tuple[Tensor, None]:
+        return _Drop.run(slopes[0], context.dropout), None
+
+
+def dropout(x: Tensor, p: float, train: bool) -> Tensor:
+    """This one works outside the mode too."""
+    if not 0 <= p <= 1:
+        raise ValueError(f"a dropout probability is between 0 and 1, not {p}")
+    if not (train and p and x.numel()):
+        return x
+    with below_mode():
+        drawn = Dropout.draw(p)
+    if x.dtype == torch.float32:
+        return _Drop.run(x, drawn)
+    return x * _Drop.run(torch.ones_like(x, dtype=torch.float32), drawn).to(x.dtype)
+
+
+def _adjacent(x: Tensor) -> Tensor:
+    return x if x.stride(-1) == 1 else x.contiguous()
+
+
+def _heads_like(x: Tensor) -> Tensor:
+    """Each position's heads lie together, as the layers before and after attention have them."""
+    _, heads, length, features = x.shape
+    return x.new_empty_strided(x.shape, (length * heads * features, features, heads * features, 1))
+
+
+class _Attend(_Fused):
+    @staticmethod
+    def forward(
+        context: Any, query: Tensor, key: Tensor, value: Tensor, bias: Tensor | None, *rest: Any
+    ) -> Tensor:
+        causal, scale, chance = rest
+        with below_mode():
+            context.options = causal, scale, Dropout.draw(chance)
+            call = Attention(_adjacent(query), _adjacent(key), _adjacent(value), bias, *context.options)
+            output, top, mass = _heads_like(query), *(query.new_empty(query.shape[:-1]) for _ in range(2))
+            kernels_for(query).attend(call, output, top, mass)
+        context.save_for_backward(query, key, value, bias, output, top, mass)
+        return output
+
+    @staticmethod
+    def backward(context: Any, *slopes: Tensor) -> tuple[Tensor | None, ...]:
+        query, key, value, bias, output, top, mass = _saved(context, "scaled_dot_product_attention")
+        with below_mode():
+            call = Attention(_adjacent(query), _adjacent(key), _adjacent(value), bias, *context.options)
+            slope, out = _adjacent(slopes[0]), [_heads_like(x) for x in (query, key, value)]
+            drift = total((output * slope).transpose(1, 2), -1).transpose(1, 2).contiguous()
+            kernels_for(query).attend_backward(call, slope, top, mass, drift, out)
+        return *out, None, None, None, None
+
+
+def attention(
+    query: Tensor,
+    key: Tensor,
+    value: Tensor,
+    attn_mask: Tensor | None = None,
+    dropout_p: float = 0.0,
+    is_causal: bool = False,
+    *,
+    scale: float | None = None,
+    enable_gqa: bool = False,
+) -> Tensor:
+    scale, bias = 1 / math.sqrt(query.shape[-1]) if scale is None else scale, attn_mask
+    if enable_gqa and key.shape[-3] != query.shape[-3]:
+        key, value = (x.repeat_interleave(query.shape[-3] // x.shape[-3], -3) for x in (key, value))
+    if bias is not None and bias.dtype == torch.bool:
+        bias = query.new_zeros(bias.shape).masked_fill_(~bias, -math.inf)
+    fits = (
+        key.shape == value.shape
+        and query.ndim == 4
+        and (query.shape[:2], query.shape[3:]) == (key.shape[:2], key.shape[3:])
+        and query.shape[3] <= LONGEST_SNAP
+        and not (bias is not None and bias.requires_grad)
+        and all(
+            x is None or (x.dtype == torch.float32 and x.device == query.device and x.numel())
+            for x in (query, key, value, bias)
+        )
+    )
+    if fits:
+        if bias is not None:
+            bias = _adjacent(bias.expand(*bias.shape[:-1], key.shape[2])).expand(*query.shape[:3], -1)
+        return _Attend.run(query, key, value, bias, is_causal, scale, dropout_p)
+    scores = query @ key.mT * scale
+    if is_causal:
+        scores = scores.masked_fill(scores.new_ones(scores.shape[-2:], dtype=torch.bool).triu(1), -math.inf)
+    return torch.dropout((scores if bias is None else scores + bias).softmax(-1), dropout_p, True) @ value
+
+
+class _CrossEntropy(_Fused):
+    @staticmethod
+    def forward(context: Any, scores: Tensor, target: Tensor) -> Tensor:
+        with below_mode():
+            top, sums = kernels_for(scores).exp_sums(scores)
+            losses = top - scores.gather(1, target[:, None])[:, 0] + functions.log(sums)
+        context.save_for_backward(scores, target, top, sums)
+        return losses
+
+    @staticmethod
+    def backward(context: Any, *slopes: Tensor) -> tuple[Tensor, None]:
+        scores, target, top, sums = _saved(context, "cross_entropy_loss")
+        with below_mode():
+            slope = kernels_for(scores).scaled_exp(scores, top, (slopes[0] / sums).contiguous())
+            places = target[:, None]
+            return slope.scatter_(1, places, slope.gather(1, places) - slopes[0][:, None]), None
+
+
+def cross_entropy(
+    scores: Tensor,
+    target: Tensor,
+    weight: Tensor | None = None,
+    reduction: int = MEAN,
+    ignore_index: int = -100,
+    label_smoothing: float = 0.0,
+) -> Tensor | None:
+    plain = weight is None and not label_smoothing and scores.ndim == 2 and target.shape == scores.shape[:1]
+    if not (plain and scores.numel() and (scores.dtype, target.dtype) == (torch.float32, torch.int64)):
+        return None
+    counted = target != ignore_index
+    losses = _CrossEntropy.run(scores.contiguous(), target * counted).where(counted, 0.0)
+    if reduction == NO_REDUCTION:
+        return losses
+    return losses.sum() / counted.sum() if reduction == MEAN else losses.sum()
+
+
+def rms_norm(x: Tensor, shape: list[int], weight: Tensor | None = None, eps: float | None = None) -> Tensor:
+    squares = (x * x).mean(list(range(-len(shape), 0)), keepdim=True)
+    y = x * (squares + (torch.finfo(x.dtype).eps if eps is None else eps)).rsqrt()
+    return y if weight is None else y * weight
+
+
+def batch_norm(*arguments: Any) -> Tensor:
+    """The last argument would allow cuDNN."""
+    return torch.native_batch_norm(*arguments[:-1])[0]
+
+
+COMPOSITES: dict[str, Callable[..., Tensor | None]] = {
+    "dropout": dropout,
+    "scaled_dot_product_attention": attention,
+    "cross_entropy_loss": cross_entropy,
+    "rms_norm": rms_norm,
+    "batch_norm": batch_norm,
+}

@@ -1,0 +1,5 @@
+"""The kernels in Triton, for NVIDIA GPUs. Importing this package needs Triton."""
+
+from swarmgrad.tasks.exact.gpu.launch import GpuKernels
+
+__all__ = ["GpuKernels"]

@@ -1,0 +1,99 @@
+"""products.int8_product in Triton: column peaks, scales, row peaks, rounding, and the product itself."""
+
+import triton
+import triton.language as tl
+
+from swarmgrad.tasks.exact import products
+from swarmgrad.tasks.exact.gpu.pointwise import ROUNDER, TINY_BITS, bits, from_bits, inverse, size_bits, span
+
+ROTATED = tl.constexpr(products.ROTATED)
+LOW_TERM = tl.constexpr(products.LOW_TERM)
+HUGE_BITS = tl.constexpr((127 + 60) << 23)
+BAND = tl.constexpr(8)
+"""This many tiles, one below the other, run side by side and share the right operand in the cache."""
+
+
+@triton.jit
+def column_peaks(x, peaks, rows, inner, row_stride, column_stride, height: tl.constexpr, turns: tl.constexpr):
+    column = span(1, ROTATED)[None, :]
+    tops = tl.zeros((height, ROTATED), tl.int32)
+    for turn in tl.static_range(turns):
+        row = (tl.program_id(0).to(tl.int64) * turns + turn) * height + tl.arange(0, height)[:, None]
+        values = tl.load(x + row * row_stride + column * column_stride, (row < rows) & (column < inner), 0)
+        tops = tl.maximum(tops, size_bits(values))
+    tl.atomic_max(peaks + column, tl.max(tops, 0, keep_dims=True), sem="relaxed")
+
+
+@triton.jit
+def balance(left_peaks, right_peaks, signs, left_scales, right_scales):
+    at = span(0, ROTATED)
+    left = tl.minimum(tl.maximum(tl.load(left_peaks + at), TINY_BITS), HUGE_BITS)
+    right = tl.minimum(tl.maximum(tl.load(right_peaks + at), TINY_BITS), HUGE_BITS)
+    scale = from_bits(((right - left) >> 1) + (127 << 23)) * tl.load(signs + at)
+    tl.store(left_scales + at, scale * 0.125)
+    tl.store(right_scales + at, inverse(scale) * 0.125)
+
+
+@triton.jit
+def rotate(x):
+    """Splitting down to single columns makes the compiler give each thread a whole row."""
+    height: tl.constexpr = x.shape[0]
+    width: tl.constexpr = x.shape[1]
+    if width == 2:
+        a, b = tl.split(x)
+        return tl.join(a + b, a - b)
+    else:  # noqa: RET505 (Triton would compile what follows a return)
+        a, b = tl.split(x.reshape(height, 2, width // 2).permute(0, 2, 1))
+        a, b = rotate(a), rotate(b)
+        return tl.join(a + b, a - b).permute(0, 2, 1).reshape(height, width)
+
+
+@triton.jit
+def unit_of(top_bits):
+    top = from_bits(tl.maximum(top_bits, TINY_BITS))
+    return top * (1 / 127) + (top - top)
+
+
+@triton.jit
+def quantize(x, scales, tops, high, low, rows, inner, row_stride, column_stride, height: tl.constexpr):
+    """Without `high`, raises the rotated rows' peaks in `tops`. With it, rounds them by those peaks."""
+    row, column = span(0, height)[:, None], span(1, ROTATED)[None, :]
+    y = tl.load(x + row * row_stride + column * column_stride, (row < rows) & (column < inner), 0)
+    y = rotate(y * tl.load(scales + column))
+    if high is None:
+        tl.atomic_max(tops + row, tl.max(size_bits(y), 1, keep_dims=True), row < rows, sem="relaxed")
+    else:
+        y *= inverse(unit_of(tl.load(tops + row, row < rows)))
+        at, raised = row * (tl.cdiv(inner, ROTATED) * ROTATED) + column, y + ROUNDER
+        tl.store(high + at, bits(raised).to(tl.int8), row < rows)
+        if low is not None:
+            tl.store(low + at, bits((y - (raised - ROUNDER)) * LOW_TERM + ROUNDER).to(tl.int8), row < rows)
+
+
+@triton.jit
+def multiply(
+    left_high, left_low, left_tops, right_high, right_low, right_tops, start, start_stride, out,
+    rows, inner, columns, height: tl.constexpr, width: tl.constexpr, depth: tl.constexpr,
+):  # fmt: skip
+    in_band = BAND * tl.cdiv(columns, width)
+    band, place = tl.program_id(0) // in_band * BAND, tl.program_id(0) % in_band
+    tall = tl.minimum(tl.cdiv(rows, height) - band, BAND)
+    first_row, first_column = (band + place % tall) * height, place // tall * width
+    sums, cross = tl.zeros((height, width), tl.int32), tl.zeros((height, width), tl.int32)
+    for k in range(0, inner, depth):
+        a, b = left_high.load([first_row, k]), right_high.load([first_column, k])
+        sums = tl.dot(a, b.T, sums, out_dtype=tl.int32)
+        if left_low is not None:
+            cross = tl.dot(a, right_low.load([first_column, k]).T, cross, out_dtype=tl.int32)
+            cross = tl.dot(left_low.load([first_row, k]), b.T, cross, out_dtype=tl.int32)
+    y = sums.to(tl.float32)
+    if left_low is not None:
+        y += cross.to(tl.float32) * (1 / LOW_TERM)
+    row = first_row.to(tl.int64) + tl.arange(0, height)[:, None]
+    column = first_column + tl.arange(0, width)[None, :]
+    y *= unit_of(tl.load(left_tops + row, row < rows))
+    y *= unit_of(tl.load(right_tops + column, column < columns))
+    inside = (row < rows) & (column < columns)
+    if start is not None:
+        y += tl.load(start + row * start_stride + column, inside)
+    tl.store(out + row * columns + column, y, inside)

@@ -1,0 +1,60 @@
+"""The operations that take most of a gradient's time, in plain PyTorch. This is their specification.
+
+A subclass may compute any of them faster, but must give the same bits. Results are written into tensors that
+the caller made, or are contiguous: torch picks some algorithms by strides, so those must not vary either.
+"""
+
+from torch import Tensor
+
+from swarmgrad.tasks.exact import attention, functions, products
+from swarmgrad.tasks.exact.attention import Attention
+from swarmgrad.tasks.exact.noise import Dropout
+
+
+class Kernels:
+    """Every float tensor is float32, and none is empty."""
+
+    name = "specification"
+
+    def curve(self, name: str, x: Tensor, factor: Tensor | None = None) -> Tensor:
+        """One of `functions.CURVES` at `x`, times `factor`. Both are contiguous, and of one shape."""
+        y = functions.CURVES[name](x)
+        return y if factor is None else y * factor
+
+    def total(self, x: Tensor) -> Tensor:
+        """The sums over the middle one of three dimensions. `x` is contiguous."""
+        return functions.total(x, 1)[:, 0]
+
+    def drop(self, x: Tensor, dropout: Dropout) -> Tensor:
+        """Dropout on a contiguous matrix."""
+        return x * dropout.factors(len(x), x.shape[1], x.device)
+
+    def exp_sums(self, x: Tensor) -> tuple[Tensor, Tensor]:
+        """For each row of a contiguous matrix, its highest value, and the sum of exp(value - highest)."""
+        top = x.amax(1, keepdim=True).clamp(min=attention.LOWEST)
+        return top[:, 0], functions.total(functions.exp(x - top), 1)[:, 0]
+
+    def scaled_exp(self, x: Tensor, top: Tensor, factor: Tensor) -> Tensor:
+        """exp(x - top) * factor, with one `top` and `factor` for each row. All are contiguous."""
+        return functions.exp(x - top[:, None]) * factor[:, None]
+
+    def product(self, left: Tensor, right: Tensor, terms: int, out: Tensor, start: Tensor | None) -> None:
+        """Write `left @ right.T + start` to the contiguous `out`.
+
+        Each operand has one stride of 1, and at most `products.LONGEST` columns. `start` has the shape of
+        `out` and adjacent columns, and may be `out`.
+        """
+        y = products.int8_product(left, right, terms)
+        out.copy_(y if start is None else y + start)
+
+    def attend(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
+        """Write the results of `attention.forward`. `top` and `mass` are contiguous."""
+        for target, result in zip((output, top, mass), attention.forward(call), strict=True):
+            target.copy_(result)
+
+    def attend_backward(
+        self, call: Attention, slope: Tensor, top: Tensor, mass: Tensor, drift: Tensor, out: list[Tensor]
+    ) -> None:
+        """Write the results of `attention.backward`."""
+        for target, result in zip(out, attention.backward(call, slope, top, mass, drift), strict=True):
+            target.copy_(result)

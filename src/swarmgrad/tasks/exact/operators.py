@@ -1,0 +1,274 @@
+"""Which of torch's operators are exact as they are, and what stands in for the others.
+
+A stand-in has its operator's signature. It raises NotImplementedError for arguments that it does not cover.
+"""
+
+import functools
+import math
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from swarmgrad.tasks.exact import functions, layers
+from swarmgrad.tasks.exact.compute import Dims, curve, mean, product, reduced_dims, total
+from swarmgrad.tasks.exact.products import batched_product
+from swarmgrad.tasks.exact.sampling import SAMPLERS
+
+Operator = Callable[..., Any]
+Number = Tensor | float
+
+_UNROUNDED = """
+    _local_scalar_dense _to_copy _unsafe_index _unsafe_view abs all amax amin aminmax any argmax argmin
+    bucketize cat ceil clamp clamp_max clamp_min clone constant_pad_nd convert_element_type copy
+    diagonal_backward embedding empty empty_like empty_strided eq equal eye fill flip floor full full_like
+    gather ge gt hardtanh hardtanh_backward im2col index index_copy index_fill index_select isinf isnan
+    isneginf isposinf le lift_fresh_copy logical_and logical_not logical_or lt masked_fill masked_scatter
+    masked_select max max_pool2d_with_indices maximum min minimum nan_to_num ne neg new_empty
+    new_empty_strided new_full new_ones new_zeros nonzero ones ones_like reflection_pad2d relu repeat
+    replication_pad2d resize roll scalar_tensor searchsorted select_backward select_scatter set sgn sign
+    slice_backward slice_scatter stack threshold threshold_backward tril triu trunc unsafe_split where zero
+    zeros zeros_like
+"""
+UNROUNDED = frozenset(_UNROUNDED.split())
+"""These only move, compare or convert values."""
+
+
+def _once_rounded(operator: Operator) -> Operator:
+    """Addition and the like, which IEEE 754 specifies. `alpha` would be fused on some machines."""
+
+    def call(x: Number, *others: Number, alpha: float = 1) -> Tensor:
+        if len(others) == 2:
+            alpha, others = float(others[1]), others[:1]
+        result: Tensor = operator(x, *others) if alpha == 1 else operator(x, others[0] * alpha)
+        if result.dtype in (torch.float16, torch.bfloat16) or result.is_complex():
+            raise NotImplementedError
+        return result
+
+    return call
+
+
+def _divide(x: Number, y: Number, *, rounding_mode: str | None = None) -> Tensor:
+    kind = torch.result_type(x, y)
+    if rounding_mode and not kind.is_floating_point:
+        return torch.div(x, y, rounding_mode=rounding_mode)
+    if rounding_mode or (kind.is_floating_point and kind.itemsize < 4):
+        raise NotImplementedError
+    if isinstance(x, Tensor) and not (isinstance(y, Tensor) and (y.ndim or y.device == x.device)):
+        # Given a divisor on the host, a GPU would multiply by its reciprocal.
+        y = x.new_full((), float(y), dtype=kind if kind.is_floating_point else torch.float32)
+    return torch.div(x, y)
+
+
+def _power(base: Number, exponent: Number) -> Tensor:
+    if isinstance(base, Tensor) and not isinstance(exponent, Tensor):
+        if abs(exponent) == 0.5:
+            return curve("sqrt" if exponent > 0 else "rsqrt", base)
+        if exponent == 1:
+            return base.clone()
+        if abs(exponent) in (1, 2, 3, 4):
+            y = functools.reduce(torch.mul, [base] * int(abs(exponent)))
+            return y if exponent > 0 else y.reciprocal()
+    device = next(x.device for x in (base, exponent) if isinstance(x, Tensor))
+    return functions.power(
+        *(torch.as_tensor(x, dtype=torch.float64, device=device) for x in (base, exponent))
+    )
+
+
+def _reduction(reduce: Callable[[Tensor, Dims, bool], Tensor]) -> Operator:
+    def call(x: Tensor, dims: Dims = None, keepdim: bool = False, *, dtype: object = None) -> Tensor:
+        if dtype not in (None, torch.float32):
+            raise NotImplementedError
+        return reduce(x, dims, keepdim)
+
+    return call
+
+
+def _variance_and_mean(
+    x: Tensor, dims: Dims = None, *, correction: float | None = None, keepdim: bool = False
+) -> tuple[Tensor, Tensor]:
+    centre = mean(x, dims, keepdim=True)
+    squares = total((x - centre) * (x - centre), dims, keepdim)
+    freedom = x.numel() // centre.numel() - (1 if correction is None else correction)
+    return squares * (1 / freedom if freedom > 0 else math.nan), centre.view(squares.shape)
+
+
+def _norm(
+    x: Tensor, order: float = 2, dims: Dims = None, keepdim: bool = False, *, dtype: object = None
+) -> Tensor:
+    if order == math.inf:
+        return x.abs().amax(reduced_dims(x, dims), keepdim)
+    if order not in (1, 2) or dtype not in (None, torch.float32):
+        raise NotImplementedError
+    return total(x.abs(), dims, keepdim) if order == 1 else curve("sqrt", total(x * x, dims, keepdim))
+
+
+def _running_sums(x: Tensor, dim: int, *, dtype: object = None) -> Tensor:
+    if dtype not in (None, torch.float32):
+        raise NotImplementedError
+    counts, unit = functions.fixed_point(x, functions.peak(x, dim))
+    return counts.cumsum(dim).float() * unit
+
+
+def _scattered(shape: Sequence[int], values: Tensor, add: Callable[[Tensor, Tensor], Tensor]) -> Tensor:
+    """Zeros to which `add` has added `values`. As whole numbers, those that collide may come in any order."""
+    counts, unit = functions.fixed_point(values, functions.peak(values.reshape(-1), 0)[0])
+    return add(counts.new_zeros(shape), counts).float() * unit
+
+
+def _embedding_backward(slope: Tensor, index: Tensor, rows: int, padding: int, by_frequency: bool) -> Tensor:
+    if by_frequency:
+        raise NotImplementedError
+    used, places = index.flatten().long().unique(return_inverse=True)  # type: ignore[no-untyped-call]
+    slope = slope.reshape(len(places), -1)
+    sums = _scattered((len(used), slope.shape[1]), slope, lambda zeros, x: zeros.index_add_(0, places, x))
+    sums.masked_fill_((used == padding)[:, None], 0)
+    return slope.new_zeros(rows, slope.shape[1]).index_copy_(0, used, sums)
+
+
+def _index_put(
+    x: Tensor, index: Any, values: Tensor, accumulate: bool = False, unsafe: bool = False
+) -> Tensor:
+    put: Callable[..., Tensor] = torch.ops.aten.index_put
+    if not (accumulate and x.is_floating_point()):
+        return put(x, index, values, accumulate)
+    return x + _scattered(x.shape, values.to(x.device), lambda zeros, counts: put(zeros, index, counts, True))
+
+
+def _scatter(x: Tensor, dim: int, index: Tensor, source: Any, *, reduce: str | None = None) -> Tensor:
+    if reduce:
+        raise NotImplementedError
+    return x.scatter(dim, index, source)
+
+
+def _max_pool_backward(slope: Tensor, x: Tensor, *options: Any) -> Tensor:
+    kernel, stride, _, dilation, _, winners = options
+    if max(kernel) <= min(stride or kernel) and max(dilation) == 1:  # No two windows overlap.
+        moved: Tensor = torch.ops.aten.max_pool2d_with_indices_backward(slope, x, *options)
+        return moved
+    add = lambda zeros, counts: zeros.scatter_add_(-1, winners.flatten(-2), counts)  # noqa: E731
+    return _scattered(x.flatten(-2).shape, slope.flatten(-2), add).view(x.shape)
+
+
+def _sort(x: Tensor, dim: int = -1, descending: bool = False, *, stable: bool | None = None) -> Any:
+    return torch.sort(x, stable=True, dim=dim, descending=descending)
+
+
+def _top(x: Tensor, count: int, dim: int = -1, largest: bool = True, ordered: bool = True) -> Any:
+    """Torch's own breaks ties differently on each kind of device."""
+    return tuple(y.narrow(dim, 0, count).contiguous() for y in _sort(x, dim, largest))
+
+
+def _steps(out: Tensor, start: float, step: float) -> Tensor:
+    return out.copy_(torch.arange(len(out), device=out.device).double() * step + start)
+
+
+def _arange(*bounds: float, **options: Any) -> Tensor:
+    out = torch.arange(*bounds, **options)
+    start, _, step = (0, *bounds, 1) if len(bounds) == 1 else (*bounds, 1)[:3]
+    return _steps(out, start, step) if out.is_floating_point() else out
+
+
+def _linspace(start: float, end: float, count: int, **options: Any) -> Tensor:
+    return _steps(torch.empty(count, **options), float(start), float(end - start) / max(count - 1, 1))
+
+
+def _scaled(x: Tensor, factor: float) -> Tensor:
+    return x if factor == 1 else x * factor
+
+
+def _add_product(start: Tensor, a: Tensor, b: Tensor, *, beta: float = 1, alpha: float = 1) -> Tensor:
+    if a.ndim == 2 and alpha == 1:
+        return product(a, b, _scaled(start, beta) if beta else None)
+    y = _scaled(product(a, b) if a.ndim == 2 else batched_product(a, b), alpha)
+    return y + _scaled(start, beta) if beta else y
+
+
+def _gelu(approximate: str) -> str:
+    return "gelu_tanh" if approximate == "tanh" else "gelu"
+
+
+def _round(x: Tensor, *, decimals: int = 0) -> Tensor:
+    if decimals:
+        raise NotImplementedError
+    return x.round()
+
+
+ANY_TYPE: dict[str, Operator] = {
+    "add": _once_rounded(torch.add),
+    "add_": _once_rounded(Tensor.add_),
+    "sub": _once_rounded(torch.sub),
+    "sub_": _once_rounded(Tensor.sub_),
+    "rsub": lambda x, y, alpha=1: _once_rounded(torch.rsub)(_scaled(x, alpha), y),
+    "mul": _once_rounded(torch.mul),
+    "mul_": _once_rounded(Tensor.mul_),
+    "reciprocal": _once_rounded(torch.reciprocal),
+    "div": _divide,
+    "round": _round,
+    "arange": _arange,
+    "linspace": _linspace,
+    "sort": _sort,
+    "topk": _top,
+    "scatter": _scatter,
+    "index_put": _index_put,
+    "_index_put_impl": _index_put,
+    **SAMPLERS,
+}
+"""Stand-ins that take tensors of any type."""
+
+FLOAT32: dict[str, Operator] = {
+    "mm": product,
+    "mv": lambda a, b: product(a, b[:, None])[:, 0],
+    "dot": lambda a, b: total(a * b),
+    "bmm": batched_product,
+    "addmm": _add_product,
+    "baddbmm": _add_product,
+    "sum": _reduction(total),
+    "mean": _reduction(mean),
+    "var_mean": _variance_and_mean,
+    "var": lambda *args, **options: _variance_and_mean(*args, **options)[0],
+    "std": lambda *args, **options: curve("sqrt", _variance_and_mean(*args, **options)[0]),
+    "linalg_vector_norm": _norm,
+    "cumsum": _running_sums,
+    **{name: functools.partial(curve, name) for name in ("exp", "sigmoid", "tanh", "silu", "sqrt", "rsqrt")},
+    "gelu": lambda x, approximate="none": curve(_gelu(approximate), x),
+    "gelu_backward": lambda slope, x, approximate="none": curve(_gelu(approximate) + "_slope", x, slope),
+    "silu_backward": lambda slope, x: curve("silu_slope", x, slope),
+    "sigmoid_backward": lambda slope, y: slope * (y * (1 - y)),
+    "tanh_backward": lambda slope, y: slope * (1 - y * y),
+    "erf": lambda x: functions.normal_below(x * math.sqrt(2)) * 2 - 1,
+    "log": functions.log,
+    "log1p": functions.log1p,
+    "expm1": functions.expm1,
+    "sin": functions.sin,
+    "cos": lambda x: functions.sin(x, quarter_turns=1),
+    "pow": _power,
+    "hypot": lambda x, y: curve("sqrt", x * x + y * y),
+    "addcmul": lambda x, a, b, value=1: x + _scaled(a * b, value),
+    "addcdiv": lambda x, a, b, value=1: x + _scaled(_divide(a, b), value),
+    "lerp": lambda x, end, weight: x + (end - x) * weight,
+    "_softmax": layers.softmax,
+    "_safe_softmax": layers.softmax,
+    "_softmax_backward_data": lambda slope, y, dim, _: y * (slope - total(slope * y, dim, True)),
+    "_log_softmax": layers.log_softmax,
+    "_log_softmax_backward_data": lambda slope, y, dim, _: slope - curve("exp", y, total(slope, dim, True)),
+    "logsumexp": layers.log_sum_exp,
+    "native_layer_norm": layers.layer_norm,
+    "native_layer_norm_backward": layers.layer_norm_backward,
+    "native_batch_norm": layers.batch_norm,
+    "native_batch_norm_backward": layers.batch_norm_backward,
+    "convolution": layers.convolution,
+    "convolution_backward": layers.convolution_backward,
+    "avg_pool2d": layers.average_pool,
+    "avg_pool2d_backward": layers.average_pool_backward,
+    "max_pool2d_with_indices_backward": _max_pool_backward,
+    "embedding_dense_backward": _embedding_backward,
+    "index_add": lambda x, dim, index, values, alpha=1: (
+        x + _scattered(x.shape, _scaled(values, alpha), lambda zeros, y: zeros.index_add_(dim, index, y))
+    ),
+    "scatter_add": lambda x, dim, index, values: (
+        x + _scattered(x.shape, values, lambda zeros, y: zeros.scatter_add_(dim, index, y))
+    ),
+}
+"""Stand-ins for float32 tensors that are not empty. On integers, torch's own operator is exact."""

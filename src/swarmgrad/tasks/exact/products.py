@@ -1,0 +1,84 @@
+"""Matrix products whose sums are of whole numbers, and so the same in any order."""
+
+import functools
+import hashlib
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from swarmgrad.tasks.exact.functions import TINY, bits, from_bits, peak, sqrt
+
+ROTATED = 64
+"""How many inner columns one Hadamard matrix turns."""
+LONGEST = 8192
+"""The most inner columns that share a row's scale."""
+LOW_TERM = 254
+"""How many units of a value's second int8 term make one of its first."""
+LONGEST_SNAP = 256
+SNAP_LENGTH = 4080
+"""Two rows this long, and a little longer by rounding, have partial sums under 2^24: exact in float32."""
+SNAP_PEAK = 2047
+"""Float16 holds whole numbers up to here, so a GPU's tensor cores can multiply them."""
+
+
+@functools.cache
+def signs(device: torch.device) -> Tensor:
+    """Fixed random signs, without which a Hadamard matrix would gather a constant row into one value."""
+    draws = hashlib.shake_128(b"swarmgrad rotation").digest(LONGEST)
+    return torch.tensor([1.0 - 2 * (byte & 1) for byte in draws], dtype=torch.float32, device=device)
+
+
+def balance(left_peaks: Tensor, right_peaks: Tensor) -> tuple[Tensor, Tensor]:
+    """Factors for the inner columns of two operands, which share out each column's outliers between them.
+
+    Halving the difference of two bit patterns gives about the square root of the ratio. The eighths undo the
+    growth of the rotation.
+    """
+    left, right = (bits(top.nan_to_num(1 / TINY).clamp(max=1 / TINY)) for top in (left_peaks, right_peaks))
+    scale = from_bits(((right - left) >> 1) + (127 << 23)) * signs(left.device)[: len(left)]
+    return scale * 0.125, scale.reciprocal() * 0.125
+
+
+def quantize(x: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+    """Rotate the columns, and round each row to two int8 terms. Returns both, and the first one's unit."""
+    x = functional.pad(x, (0, -x.shape[1] % ROTATED))
+    for span in 1, 2, 4, 8, 16, 32:
+        a, b = x.reshape(len(x), -1, 2, span).unbind(2)
+        x = torch.stack([a + b, a - b], 2).flatten(1)
+    top = peak(x, 1)
+    unit = top * (1 / 127) + (top - top)
+    x = x * unit.reciprocal()
+    high = x.round()
+    return high.double(), ((x - high) * LOW_TERM).round().double(), unit
+
+
+def int8_product(left: Tensor, right: Tensor, terms: int) -> Tensor:
+    """`left @ right.T`, from one int8 product, or from three if each value keeps two terms."""
+    left_scale, right_scale = balance(peak(left, 0)[0], peak(right, 0)[0])
+    left_high, left_low, left_unit = quantize(left * left_scale)
+    right_high, right_low, right_unit = quantize(right * right_scale)
+    y = (left_high @ right_high.T).float()
+    if terms == 2:
+        y = y + (left_high @ right_low.T + left_low @ right_high.T).float() * (1 / LOW_TERM)
+    return y * left_unit * right_unit.T
+
+
+def snap(x: Tensor, dim: int, length: int = SNAP_LENGTH) -> tuple[Tensor, Tensor]:
+    """Round each line along `dim` to whole numbers whose norm is about `length`. Returns their unit too."""
+    top = peak(x, dim)
+    x = x * top.reciprocal()  # Or the squares of small gradients would vanish.
+    squares = (x * x * 2.0**22).int().sum(dim, keepdim=True) + LONGEST_SNAP
+    scale = (sqrt(squares.float()).reciprocal() * (length * 2.0**11)).clamp(max=SNAP_PEAK)
+    return (x * scale).round(), top / scale
+
+
+def batched_product(left: Tensor, right: Tensor) -> Tensor:
+    """`left @ right` for stacks of matrices, in float32 on whole numbers."""
+    if left.shape[-1] == 1:  # Rotary angles are made this way, and need every bit.
+        return (left * right).contiguous()
+    y = left.new_zeros(*left.shape[:-1], right.shape[-1])
+    for a, b in zip(torch.split(left, LONGEST_SNAP, -1), torch.split(right, LONGEST_SNAP, -2), strict=True):
+        (a, left_unit), (b, right_unit) = snap(a, -1), snap(b, -2)
+        y += (a @ b) * left_unit * right_unit
+    return y

@@ -1,0 +1,94 @@
+"""Every kernel, on every kind of processor and with any number of threads, gives the pinned hashes."""
+
+import importlib.util
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from swarmgrad.errors import UserError  # noqa: E402
+from swarmgrad.tasks.exact import device_test  # noqa: E402
+from swarmgrad.tasks.exact.compute import fastest, using  # noqa: E402
+from swarmgrad.tasks.exact.cpu import BUILDS, CpuKernels  # noqa: E402
+from swarmgrad.tasks.exact.kernels import Kernels  # noqa: E402
+from swarmgrad.tasks.twin import OLD_PROCESSOR  # noqa: E402
+
+spec = importlib.util.spec_from_file_location("trainings", Path(__file__).with_name("trainings.py"))
+spec.loader.exec_module(trainings := importlib.util.module_from_spec(spec))
+
+CPU = torch.device("cpu")
+SETUPS = [(Kernels(), CPU, 2)] + [
+    (CpuKernels(build), CPU, 1 + number % 3) for number, build in enumerate(BUILDS)
+]
+if torch.cuda.is_available():
+    GPU = torch.device("cuda", 0)
+    SETUPS += [(Kernels(), GPU, 1), (fastest(GPU), GPU, 1)]
+
+
+@pytest.fixture(params=SETUPS, ids=lambda setup: f"{setup[0].name}-{setup[1].type}-{setup[2]}")
+def device(request):
+    kernels, device, threads = request.param
+    before = torch.get_num_threads()
+    torch.set_num_threads(threads)
+    with using(kernels):
+        yield device
+    torch.set_num_threads(before)
+
+
+def test_the_hard_cases_give_their_pinned_hashes(device):
+    for name, (case, pinned) in device_test.CASES.items():
+        assert device_test.fingerprint(device_test.results(case, device)) == pinned, name
+
+
+@pytest.mark.parametrize("model", trainings.MODELS)
+def test_a_few_steps_of_training_give_their_pinned_hash(model, device):
+    assert trainings.train(model, trainings.PINNED_STEPS, device)[0] == trainings.PINNED[model]
+
+
+@pytest.mark.parametrize("settings", [OLD_PROCESSOR, {"ATEN_CPU_CAPABILITY": "avx2"}], ids=["old", "avx2"])
+def test_torchs_own_kernels_for_other_processors_give_them_too(settings):
+    if settings["ATEN_CPU_CAPABILITY"] == "avx2" and "avx2" not in BUILDS:
+        pytest.skip("this processor has no AVX2")
+    program = """
+import torch, trainings
+from swarmgrad.tasks.exact.device_test import prove
+torch.set_num_threads(1)
+prove(cpu := torch.device("cpu"))
+for name, pinned in trainings.PINNED.items():
+    assert trainings.train(name, trainings.PINNED_STEPS, cpu)[0] == pinned, name
+"""
+    subprocess.run(
+        [sys.executable, "-c", program], cwd=Path(__file__).parent, env=os.environ | settings, check=True
+    )
+
+
+def test_a_processor_that_flushes_subnormal_numbers_fails_the_device_test():
+    if not torch.set_flush_denormal(True):
+        pytest.skip("this processor cannot flush them")
+    try:
+        with pytest.raises(UserError, match="fails the test of exact arithmetic, in rounding"):
+            device_test.prove.__wrapped__(CPU)
+    finally:
+        torch.set_flush_denormal(False)
+
+
+@pytest.mark.parametrize(
+    "method", ["curve", "total", "drop", "scaled_exp", "product", "attend", "attend_backward"]
+)
+def test_a_kernel_that_is_wrong_in_one_last_bit_fails_the_device_test(method):
+    def slightly_wrong(*arguments):
+        result = getattr(CpuKernels(), method)(*arguments)
+        written = {"product": 3, "attend": 1, "attend_backward": 5}.get(method)
+        out = result if written is None else arguments[written]
+        out = out[0] if isinstance(out, list) else out
+        out[torch.unravel_index(out.nan_to_num(0, 0, 0).abs().argmax(), out.shape)] *= 1 + 2**-23
+        return result
+
+    kernels = CpuKernels()
+    setattr(kernels, method, slightly_wrong)
+    with using(kernels), pytest.raises(UserError, match="fails the test of exact arithmetic"):
+        device_test.prove.__wrapped__(CPU)
