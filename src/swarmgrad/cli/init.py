@@ -60,6 +60,8 @@ def run(arguments: Namespace) -> None:
         say("Its gradients are exact, so an audit finds a lie of any size.")
     else:
         say(f"Its gradients are not exact, so audits allow each block to be {measured.suspend_gap:.1%} off.")
+        if founded.task.obstacle:
+            say(f"They cannot be, because {founded.task.obstacle}.")
     memory, disk = capacity.memory_needed(founded), capacity.history_needed(founded)
     disk += capacity.data_needed(founded)
     say(f"A peer needs {capacity.amount(memory)} of memory beside libraries, frozen weights and activations.")
