@@ -16,7 +16,7 @@ from swarmgrad.node.setup.founding import Charter, check_choices
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.hf import HfOptions
-from swarmgrad.tasks.registry import LOCAL_STEPS, default_optimizer, prepare_task
+from swarmgrad.tasks.registry import ARITHMETIC, LOCAL_STEPS, default_optimizer, prepare_task
 from swarmgrad.tasks.synthetic import SyntheticOptions
 from swarmgrad.tasks.text import TextOptions
 
@@ -111,7 +111,7 @@ class RunFile:
         except (OverflowError, RecursionError) as error:
             raise UserError(f"{self.path}: an option under [task] is too large ({error}): fix it") from error
         if kind := _TASK_OPTIONS.get(keys.name):
-            self._check_keys(options, (*own, LOCAL_STEPS, *kind.__struct_fields__), "task")
+            self._check_keys(options, (*own, LOCAL_STEPS, ARITHMETIC, *kind.__struct_fields__), "task")
         model = options.get("model")
         if keys.name == "hf" and isinstance(model, str) and model and self._beside(model).is_dir():
             options["model"] = str(self._beside(model))
