@@ -33,6 +33,6 @@ def test_allies_cannot_keep_a_jury_at_work_with_true_charges(monkeypatch):
     skirmish = Skirmish(LITIGANT + "Turnstile", 20, 60, gradient_seconds=1, task_options=options).run()
     entries = [entry for block in skirmish.checker.blocks for entry in block.entries]
     verdicts = [entry for entry in entries if isinstance(entry, Verdict) and entry.final]
-    assert not skirmish.banned and skirmish.suspended.keys() == {min(skirmish.attackers)}
-    # One for each suspension, of 16, 32 and 64 blocks.
+    assert skirmish.banned.keys() <= skirmish.suspended.keys() == {min(skirmish.attackers)}
+    # One for each of two suspensions, and one for the ban.
     assert len(verdicts) <= 3

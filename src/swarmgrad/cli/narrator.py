@@ -20,7 +20,7 @@ MAX_LINE = 400
 _CLEAR_LINE = "\r\x1b[K"
 
 _SENTENCES = {
-    "paused": "Paused: {reason}. Training resumes by itself once enough are back.",
+    "paused": "Paused: {reason}. Training then resumes by itself.",
     "unpaused": "Enough peers are back.",
     "unreachable": "No peer can be reached ({reason}). Still trying.",
     "refused": "Not admitted: {reason}.",
@@ -29,6 +29,8 @@ _SENTENCES = {
     "stocking": "Downloading the task's files: {held} of {shards} are here.",
     "diverged": "This machine's model differs from the swarm's at step {step}. Fetching the swarm's.",
     "disk": "The disk is in trouble: {reason}.",
+    "skipped": "Skipped this peer's batch of step {step}: {reason}.",
+    "unfit": "This peer only votes from now on: {reason}.",
     "resumed": "Taking part from step {step}.",
     "banned": "{who} was banned at step {step}: {reason}.",
     "twin": "Warning: {reason}. If you have copied its folder, stop one of the two.",

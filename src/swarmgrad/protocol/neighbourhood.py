@@ -8,6 +8,7 @@ from swarmgrad.protocol.effects import Connect, Disconnect
 from swarmgrad.protocol.net.addresses import Addresses
 from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.net.routes import routes_of
+from swarmgrad.protocol.rules.fitness import cause_of_halt
 from swarmgrad.protocol.rules.grid import Grid, quorum
 from swarmgrad.protocol.types.run import PeerId, name_peers
 
@@ -97,7 +98,7 @@ class Neighbourhood:
         still = ctx.now - self._progress[1]
         voters = self.seated & ctx.view.grid.voters
         reached, needed = len(voters & ctx.links) + 1, quorum(len(voters) + 1)
-        paused = complaint if still > PAUSE_SECONDS else ""
+        paused = (complaint if still > PAUSE_SECONDS else "") or cause_of_halt(ctx.view.state)
         if still > PAUSE_SECONDS and reached < needed:
             paused = f"{reached} of my {len(voters) + 1} voters are reachable, and {needed} are needed"
             paused += f"; missing: {name_peers(voters - ctx.links)}"

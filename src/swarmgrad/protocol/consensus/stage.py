@@ -48,7 +48,7 @@ class Stage:
         """The last round whose leader has kept me waiting."""
         few = len(self.grid.voters) < view.voters_to_begin or self._has_yet_to_declare_invitations()
         finished = view.state.step >= ctx.options.stop_at
-        self.training = not (few or view.handing_over or finished)
+        self.training = not (few or view.handing_over or view.state.halted_at or finished)
         self.owes_redraw = self.training and view.state.redraws > 0 and view.state.idle_blocks > 0
         """The last block stood in for a redraw. This layout has failed, and no lie here could be vetoed."""
         resting = view.state.resting.keys() | view.state.lapsed()

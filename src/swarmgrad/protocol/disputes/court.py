@@ -8,6 +8,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.disputes.exhibits import Exhibits
+from swarmgrad.protocol.disputes.health import Health
 from swarmgrad.protocol.disputes.juror import Juror, recomputation
 from swarmgrad.protocol.disputes.weighing import weigh
 from swarmgrad.protocol.jobs import SaveBlobs
@@ -25,7 +26,8 @@ class Court:
         self._ctx, self._on_change = ctx, on_change
         self._pending: list[Signed] = []
         self.exhibits = Exhibits(ctx, fetcher)
-        self.juror = Juror(ctx, self.exhibits, on_change, self._follow_up)
+        self.health = Health(ctx, on_change)
+        self.juror = Juror(ctx, self.exhibits, self.health, on_change, self._follow_up)
 
     def examine(
         self,
@@ -51,7 +53,7 @@ class Court:
             elif if_innocent:
                 if_innocent()
 
-        weigh(ctx, ctx.forever, Claim(ctx.view, accusation, blobs, expected, ACCUSER_MARGIN), found)
+        weigh(self.health, ctx.forever, Claim(ctx.view, accusation, blobs, expected, ACCUSER_MARGIN), found)
 
     def file(self, accusation: Accusation) -> None:
         self.carry(self._ctx.sign(accusation))
@@ -62,8 +64,9 @@ class Court:
         self._on_change()
 
     def accusations(self) -> list[Signed]:
-        """Those that the next block could take. The rest wait, for instance until my open case ends."""
-        return [signed for signed in self._pending if self._admissible(signed)]
+        """Those that the next block could take, or else why I make none. The rest wait for their turn."""
+        wanted = [*self.health.report(), *(self._pending if self.health.fit else ())]
+        return [signed for signed in wanted if self._admissible(signed)]
 
     def _admissible(self, signed: Signed) -> bool:
         try:
@@ -95,7 +98,7 @@ class Court:
         ctx, tile = self._ctx, read_as(signed, Tile)
 
         def check_gradient() -> None:
-            if suspect is not None:
+            if suspect is not None and self.health.fit:
                 part = evidence.split(bundle.data, tile.parts)[suspect]
                 accusation = Accusation(tile.height, Charge.GRADIENT, tile.inputs[suspect])
 

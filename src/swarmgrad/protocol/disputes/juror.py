@@ -8,6 +8,7 @@ from math import ceil
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.disputes.exhibits import Exhibits
+from swarmgrad.protocol.disputes.health import Health
 from swarmgrad.protocol.disputes.weighing import weigh
 from swarmgrad.protocol.jobs import Pin, Recompute
 from swarmgrad.protocol.rules import cases, gradients, juries
@@ -53,11 +54,13 @@ class Juror:
         self,
         ctx: Context,
         exhibits: Exhibits,
+        health: Health,
         on_change: Callable[[], None],
         on_answer: Callable[[Accusation, Blob], None],
     ) -> None:
         """`on_answer` gets the bundle that a challenged owner has shown."""
         self._ctx, self._exhibits, self._on_change, self._on_answer = ctx, exhibits, on_change, on_answer
+        self._health = health
         self._trials: dict[bytes, _Trial] = {}
         self._working: Scope | None = None
         self._may_work = False
@@ -105,7 +108,7 @@ class Juror:
         return case.charge is Charge.GRADIENT and untried and ready and ctx.me in juries.judges(case)
 
     def _next(self) -> _Trial | None:
-        if self.busy:
+        if self.busy or not self._health.fit:
             return None
         due = [trial for trial in self._trials.values() if self._is_due(trial)]
         # An examiner is one of three, and a juror one of thirty.
@@ -165,7 +168,10 @@ class Juror:
         else:
             trial.attempted = cases.TERMS  # No later jury needs me to recompute it.
             weigh(
-                self._ctx, trial.scope, Claim(view, accusation, blobs, expected), partial(self._cast, trial)
+                self._health,
+                trial.scope,
+                Claim(view, accusation, blobs, expected),
+                partial(self._cast, trial),
             )
 
     def _cast(self, trial: _Trial, finding: Finding) -> None:

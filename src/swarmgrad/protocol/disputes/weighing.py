@@ -2,7 +2,8 @@
 
 from collections.abc import Callable
 
-from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.context import Scope
+from swarmgrad.protocol.disputes.health import Health
 from swarmgrad.protocol.jobs import Check, Confirm, Unsteady
 from swarmgrad.protocol.rules import gradients
 from swarmgrad.protocol.rules.claims import Claim
@@ -10,7 +11,7 @@ from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.statements import Charge
 
 
-def weigh(ctx: Context, scope: Scope, claim: Claim, then: Callable[[Finding], None]) -> None:
+def weigh(health: Health, scope: Scope, claim: Claim, then: Callable[[Finding], None]) -> None:
     """Work is found wrong only if two computations agree on that.
 
     There is no finding if they do not, or if I no longer hold the parameters.
@@ -18,8 +19,8 @@ def weigh(ctx: Context, scope: Scope, claim: Claim, then: Callable[[Finding], No
 
     def confirmed(result: Finding | Unsteady | None) -> None:
         if isinstance(result, Unsteady):
-            ctx.note("unsteady", reason=result.reason)
-        elif result is not None:
+            health.on_unsteady(result.reason)
+        elif result is Finding.INNOCENT or (result is not None and health.fit):
             then(result)
 
     def checked(result: Finding | Unsteady) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import evidence, juries
+from swarmgrad.protocol.rules import evidence, fitness, juries
 from swarmgrad.protocol.rules.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.state import Case, News, State
 from swarmgrad.protocol.rules.view import View
@@ -42,6 +42,7 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     """Open a case. One peer may face several, since otherwise its allies' sham cases would shield it."""
     accuser, challenge = signed.signer, accusation.charge is Charge.WITHHOLDING
     require(accuser in view.grid.voters and accuser not in state.banned, "this peer may not accuse")
+    require(not state.halted_at, "an accusation during a halt")
     # Going by the accusation's own height stops others from replaying it once the suspension is over.
     term = state.suspensions.get("challenger" if challenge else "accuser", {}).get(accuser)
     require(term is None or term.until <= min(accusation.height, state.height), "a suspended accuser")
@@ -179,6 +180,7 @@ def rule(view: View, state: State, verdict: Verdict) -> list[News]:
                 news += _ban(state, peer, grounds, case)
             else:
                 news += _count_offence(state, peer, dated, grounds, case)
+            fitness.note_conviction(view.run.rules, state, peer)
     # Without a price for overstating, a pair of allies could veto every step with one bad batch.
     lost = finding is Finding.INNOCENT or (finding is Finding.UNCOMPUTABLE and case.gross)
     if lost and case.accuser not in state.banned:

@@ -5,7 +5,17 @@ from collections.abc import Iterable
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import admission, batches, cases, clock, efforts, membership, radius, resting
+from swarmgrad.protocol.rules import (
+    admission,
+    batches,
+    cases,
+    clock,
+    efforts,
+    fitness,
+    membership,
+    radius,
+    resting,
+)
 from swarmgrad.protocol.rules.carries import Carries
 from swarmgrad.protocol.rules.debts import Lane
 from swarmgrad.protocol.rules.grid import Layout
@@ -35,6 +45,7 @@ from swarmgrad.protocol.types.statements import (
     Accusation,
     AuditNote,
     Effort,
+    Fitness,
     Invitations,
     Presence,
     read,
@@ -104,6 +115,8 @@ def _enter(view: View, state: State, entry: Entry) -> list[News]:
         return membership.announce(view, state, entry, statement)
     if isinstance(statement, Invitations):
         return admission.declare(view, state, entry, statement)
+    if isinstance(statement, Fitness):
+        return fitness.report(view, state, entry, statement)
     if isinstance(statement, Effort):
         return efforts.announce(view, state, entry, statement)
     raise Invalid("a statement that is not an entry")
@@ -119,7 +132,7 @@ def priority(view: View, entry: Entry) -> tuple[int, int]:
         return 0, 0
     if isinstance(entry, Application):
         return 2, 0
-    if isinstance(read(entry), Presence | Effort):
+    if isinstance(read(entry), Presence | Effort | Fitness):
         return 2, view.state.announced.get(entry.signer, 0)
     return 1, len(entry.body)
 
@@ -171,6 +184,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     grid, calibration = view.grid, view.run.calibration
     require(work.radii == view.radii and len(work.slices) == grid.columns, "a step for another grid")
     require(len(grid.voters) >= view.voters_to_begin, "too few peers to begin")
+    require(not view.state.halted_at, "a step during a halt")
     for result in work.slices:
         require(
             bitmap.count(result.contributors) >= view.min_contributors, "a slice with too few contributors"
@@ -242,6 +256,8 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     hasty = block.redraw or block.handover or (view.handing_over and not block.work)
     news += cases.summon(view, state, redraw=hasty, idle=not (block.work or hasty or veto))
     news += membership.reseat(view, state, block)
+    if state.halted_at:
+        fitness.review(view.run.rules, state)
     batches.deal(view.run, state)
     if block.redraw or state.layout is not view.state.layout:
         state.carries = Carries(losses={} if block.redraw else state.carries.losses)

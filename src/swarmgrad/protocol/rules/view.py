@@ -172,7 +172,8 @@ class View:
             if case.benches
             and ((case.heeded and self.trusting) or self.height <= case.opened + BRIEF_BENCH_BLOCKS)
         }
-        return frozenset(presumed | self._upheld(Charge.GRADIENT) | self.state.suspended("contributor"))
+        suspended = self.state.suspended("contributor")
+        return frozenset(presumed | self._upheld(Charge.GRADIENT) | suspended | self.state.unfit)
 
     def _upheld(self, charge: Charge) -> set[PeerId]:
         """Those whom examiners have found against. They lose the role until their trial."""
@@ -258,7 +259,8 @@ class View:
         voters, seed = self.grid.voters, derive("duty", self.state.beacon)
 
         def rank(peer: PeerId) -> tuple[bool, bytes]:
-            return peer in self.quiet or self.effort(peer) < FULL_EFFORT, digest(seed + peer.to_bytes(8))
+            unable = peer in self.quiet or peer in self.state.unfit or self.effort(peer) < FULL_EFFORT
+            return unable, digest(seed + peer.to_bytes(8))
 
         enough = min(self.hostile + 1, SAFE_DUTY)
         wanted = round((self._audit_rate - COVERT_SHARE) * len(voters))

@@ -62,7 +62,7 @@ class Auditor:
 
     @property
     def active(self) -> bool:
-        return self.plan.audits
+        return self.plan.audits and self._court.health.fit
 
     @property
     def may_overrun(self) -> bool:

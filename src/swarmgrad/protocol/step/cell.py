@@ -31,6 +31,7 @@ class Cell:
         on_change: Callable[[], None],
     ) -> None:
         self._stage, self._contributor, self._juror, self._server = stage, contributor, court.juror, server
+        self._health = court.health
         self.column = Column(stage, court, fetcher, on_change)
         self.complainant = Complainant(stage, self.column)
         self.slices = Slices(stage)
@@ -53,12 +54,13 @@ class Cell:
 
     def begin(self) -> None:
         stage, contributor, juror = self._stage, self._contributor, self._juror
+        self._health.begin()
         plan = self.auditor.plan
         auditing, one_gradient_fits = plan.replaces_gradient, stage.training and plan.one_gradient_fits
         judging = juror.plan(one_gradient_fits=one_gradient_fits, auditing=auditing)
         if stage.training:
             self.column.write_off()
-            contributor.begin(stage, auditing or judging, self._contributed)
+            contributor.begin(stage, auditing or judging, self._contributed, fit=self._health.fit)
         juror.work()
         self.auditor.judging = one_gradient_fits and juror.busy and not auditing
 

@@ -71,10 +71,10 @@ class Contributor:
         if seated and fits and after.state.step < ctx.options.stop_at:
             stage.scope.run(Contribute(after, ctx.me, after.effort(ctx.me)), computed, even_if_closed=True)
 
-    def begin(self, stage: Stage, auditing: bool, then: Callable[[], None]) -> None:
+    def begin(self, stage: Stage, auditing: bool, then: Callable[[], None], *, fit: bool = True) -> None:
         """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
         ctx, view, columns = self._ctx, stage.view, range(stage.grid.columns)
-        benched = ctx.me in view.benched
+        benched = ctx.me in view.benched or not fit
         debts = {} if benched else self._debts(stage)
         fresh = [column for column in columns if column not in view.dues.batch(ctx.me).displaced]
         if auditing or benched or not fresh:

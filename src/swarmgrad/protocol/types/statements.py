@@ -255,6 +255,12 @@ class Effort(Statement, frozen=True):
     effort: Eighths
 
 
+class Fitness(Statement, frozen=True):
+    """Whether my machine can be trusted with gradients. If not, I only vote and aggregate."""
+
+    fit: bool
+
+
 class Ballot(Record, frozen=True):
     case: Digest
     finding: Finding
@@ -283,6 +289,7 @@ AnyStatement = (
     | Presence
     | Invitations
     | Effort
+    | Fitness
     | Docket
 )
 _STATEMENT: msgspec.msgpack.Decoder[AnyStatement] = msgspec.msgpack.Decoder(AnyStatement)

@@ -1,0 +1,122 @@
+"""A flaky task or device, or one that differs from all others, does not empty the swarm."""
+
+import numpy as np
+import pytest
+
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.rules import cases
+from swarmgrad.tasks.synthetic import SyntheticTask
+
+
+@pytest.fixture(params=[True, False], ids=["exact", "inexact"])
+def exact(request, monkeypatch):
+    monkeypatch.setattr(SyntheticTask, "bit_reproducible", request.param)
+    return request.param
+
+
+def alter(host, change):
+    """Until its next start, this machine's gradients pass through `change`."""
+    compute = host.engine.gradient
+    host.engine.gradient = lambda parameters, spec: change(compute(parameters, spec), spec)
+
+
+def noisy(seed, chosen=lambda spec: True):
+    random = np.random.default_rng(seed)
+    return lambda gradient, spec: gradient + chosen(spec) * random.random(len(gradient), np.float32)
+
+
+def halted(swarm):
+    return swarm.checker.view.state.halted_at
+
+
+def started(peers, **options):
+    swarm = WatchedSwarm(peers, **options)
+    swarm.advance(2, swarm.hosts)
+    return swarm
+
+
+@pytest.mark.parametrize("peers", [4, 20])
+def test_a_flaky_task_halts_the_swarm_with_its_cause_and_bans_nobody(exact, peers):
+    swarm = started(peers)
+    for host in swarm.hosts:
+        alter(host, noisy(host.number, lambda spec: spec.batch_seed[0] < 26))
+    assert swarm.run_until(lambda: halted(swarm), 300)
+    step = swarm.step
+    swarm.wait(20)
+    assert swarm.step == step and not swarm.noted("suspect") and not swarm.noted("suspended")
+    assert all("unseeded randomness" in swarm.noted("paused", host)[-1]["reason"] for host in swarm.hosts)
+
+    unfit = [host for host in swarm.hosts if swarm.noted("unfit", host)]
+    assert len(unfit) < peers
+    swarm.restart(swarm.hosts)
+    swarm.advance(6, swarm.hosts)
+    assert not swarm.checker.view.state.unfit and all(map(swarm.contributed, unfit))
+
+
+def test_a_false_accuser_cannot_use_a_flaky_task_to_ban(exact):
+    """Every juror gets another result than the accused, and another again."""
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="cry-wolf")
+    swarm.run_until(lambda: all(host.engine.model for host in swarm.hosts), 10)
+    for host in swarm.hosts:
+        alter(host, noisy(host.number))
+    swarm.wait(60)
+    assert halted(swarm) and {note["peer"] for note in swarm.noted("suspended")} <= {12, 13}
+
+
+def test_an_auditor_whose_two_results_differ_accuses_nobody_and_only_votes_until_it_restarts(exact):
+    swarm = started(8)
+    victim = swarm.hosts[0]
+    alter(victim, noisy(0, lambda spec: spec.peer != 0))
+    assert swarm.run_until(lambda: swarm.checker.view.state.unfit == {0}, 60)
+    swarm.advance(6, swarm.hosts)
+    (told,) = swarm.noted("unfit")
+    assert "differed" in told["reason"] and not swarm.noted("suspect") and not swarm.contributed(victim)
+    assert 0 in swarm.checker.view.grid.voters and not halted(swarm)
+    swarm.restart([victim])
+    swarm.advance(8, swarm.hosts)
+    assert swarm.contributed(victim)
+
+
+@pytest.mark.parametrize("peers", [4, 14])
+def test_a_device_that_always_differs_is_never_banned_from_an_inexact_task(monkeypatch, peers):
+    """It passed the self-test, and its owner restarts it whenever it complains."""
+    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
+    swarm = started(peers)
+    victim = swarm.hosts[0]
+    for _ in range(cases.BANNING_OFFENCE + 1):
+        alter(victim, lambda gradient, _: -gradient)
+        swarm.advance(50, swarm.hosts)
+        swarm.restart([victim])
+    assert cases.offences(swarm.checker.view.state, 0) == cases.BANNING_OFFENCE - 1
+    assert "another machine" in swarm.noted("unfit", victim)[-1]["reason"]
+    assert {note["peer"] for note in swarm.noted("suspended")} == {0}
+
+
+def test_a_liar_in_an_inexact_task_is_banned_at_its_third_offence(monkeypatch):
+    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="drift")
+    assert swarm.run_until(lambda: swarm.checker.view.state.banned == {12, 13}, 60)
+    assert [note["peer"] for note in swarm.noted("suspended", swarm.hosts[0])].count(12) == 2
+    swarm.advance(3)
+
+
+def test_more_convictions_than_can_be_hostile_halt_the_swarm_until_most_members_restart():
+    """Six of twenty machines compute other bytes, each the same ones every time."""
+    swarm = started(20)
+    swarm.checker.hostile = frozenset(range(6))  # A wrong result that a machine has signed is evidence.
+    for host in swarm.hosts[:6]:
+        alter(host, lambda gradient, _, factor=2 + host.number: gradient * np.float32(factor))
+    assert swarm.run_until(lambda: halted(swarm), 120)
+    swarm.wait(20)
+    state = swarm.checker.view.state
+    assert (
+        len(state.banned) == 4 and "machines differ" in swarm.noted("paused", swarm.hosts[19])[-1]["reason"]
+    )
+
+    members = [host for host in swarm.hosts if host.number not in state.banned]
+    swarm.restart(members[:8])
+    swarm.wait(20)
+    assert halted(swarm)
+    swarm.restart(members[8:9])
+    swarm.advance(5, members)
+    assert swarm.checker.view.state.banned == state.banned
