@@ -1,5 +1,6 @@
 """Run seeded fault schedules in the simulator: `python benchmarks/schedules.py --count 10000`.
 
+`--lifetimes` runs the long ones, of a collective's life.
 `--show SEED` prints one schedule's faults and every peer's log.
 """
 
@@ -9,7 +10,9 @@ import sys
 import time
 import traceback
 from collections import Counter
+from functools import partial
 
+from swarmgrad.lab.lifetimes import Lifetime
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import Schedule
 from swarmgrad.protocol.sync import stripes
@@ -20,7 +23,7 @@ def use_pieces_of(size: int) -> None:
     stripes.CHUNK_BYTES = size
 
 
-def attempt(schedule: Schedule) -> str:
+def attempt(schedule: Schedule | Lifetime) -> str:
     try:
         schedule.run()
     except BrokenPromise as error:
@@ -30,9 +33,9 @@ def attempt(schedule: Schedule) -> str:
     return ""
 
 
-def run(seed: int) -> tuple[str, Counter[str], tuple[float, int]]:
+def run(kind: type[Schedule | Lifetime], seed: int) -> tuple[str, Counter[str], tuple[float, int]]:
     """What went wrong, if anything, what the schedule exercised, and how long it took to heal."""
-    schedule = Schedule(seed)
+    schedule = kind(seed)
     failure, setting = attempt(schedule), schedule.setting
     counts = Counter({note.event for _, _, note in schedule.simulation.notes})
     counts.update(blocks=len(schedule.checker.blocks), attacked=bool(setting.hostile), failed=bool(failure))
@@ -40,12 +43,13 @@ def run(seed: int) -> tuple[str, Counter[str], tuple[float, int]]:
     return failure and f"{label}: {failure}", counts, (round(schedule.healing_seconds, 1), seed)
 
 
-def show(seed: int) -> None:
-    schedule = Schedule(seed)
+def show(kind: type[Schedule | Lifetime], seed: int) -> None:
+    schedule = kind(seed)
     failure = attempt(schedule)
     for now, host, note in schedule.simulation.notes:
         print(f"{now:.3f} host {host}", note.event, {k: v for k, v in note.fields.items() if k != "marks"})
-    print(schedule.setting, *schedule.mishaps.log, failure or "passed", sep="\n")
+    log = schedule.log if isinstance(schedule, Lifetime) else schedule.mishaps.log
+    print(schedule.setting, *log, failure or "passed", sep="\n")
 
 
 def main() -> None:
@@ -53,16 +57,17 @@ def main() -> None:
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--count", type=int, default=200)
     parser.add_argument("--processes", type=int, default=8)
+    parser.add_argument("--lifetimes", dest="kind", action="store_const", const=Lifetime, default=Schedule)
     parser.add_argument("--show", type=int, metavar="SEED")
     parser.add_argument("--piece-bytes", type=int, default=stripes.CHUNK_BYTES, help="try 64")
     options = parser.parse_args()
     use_pieces_of(options.piece_bytes)
     if options.show is not None:
-        return show(options.show)
+        return show(options.kind, options.show)
     start, totals, healings = time.monotonic(), Counter[str](), []
     with multiprocessing.Pool(options.processes, use_pieces_of, [options.piece_bytes]) as pool:
         for failure, counts, healing in pool.imap_unordered(
-            run, range(options.first, options.first + options.count)
+            partial(run, options.kind), range(options.first, options.first + options.count)
         ):
             totals.update(counts, schedules=1)
             healings.append(healing)

@@ -169,6 +169,6 @@ def test_with_slow_steps_the_absent_lose_their_seats_in_a_few_blocks_and_the_pre
     slow_down(swarm, 600)
     swarm.advance(2, seconds=2000)
     swarm.crash(swarm.hosts[4])
-    swarm.advance(8, seconds=10_000)
+    swarm.advance(8, seconds=8 * 3 * 600)
     assert swarm.checker.view.grid.voters == {0, 1, 2, 3}
     assert {news["peer"] for news in swarm.noted("evicted")} == {4}

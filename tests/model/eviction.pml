@@ -1,12 +1,12 @@
 /* A live member is never evicted if the window holds a block that an honest leader wrote.
  *
- * A layout is scheduled at the end of each window, and takes effect two blocks later. It evicts, up to a
- * cap, members that no block in the window shows present. Presences are signed, so a hostile leader can
- * omit them but not forge them. The last member joins with the first layout, in the middle of a window.
+ * A layout is scheduled at the end of each window, and takes effect two blocks later. It evicts members
+ * that no block in the window shows present, as far as the floor of roll.pml lets it. Presences are signed, so
+ * a hostile leader can omit them but not forge them.
+ * The last member joins with the first layout, in the middle of a window.
  *
  * Mutants:
  *   LAST_BLOCK_ONLY   absence is judged by the window's last block
- *   NO_CAP            every absent member goes at once
  *   NO_GRACE          a member is judged on a window that began before it joined
  *   INCOMPLETE_BLOCK  an honest leader lacks a presence: it came late, or the leader had to propose a
  *                     hostile leader's locked block again
@@ -16,11 +16,9 @@
 #define MEMBERS 4
 #define WINDOW 3
 #define WINDOWS 4
-#define CAP 1
 #define NEWCOMER (1 << (MEMBERS - 1)) /* sets of members are bit masks */
 
 #define HAS(set, member) ((set) >> (member) & 1)
-#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
 
 /* The ledger. */
 byte members = NEWCOMER - 1, joining, leaving;
@@ -64,12 +62,8 @@ inline schedule_layout() {
     absent = members & judged & ~shown;
     /* Which of the absent go first does not matter, so every choice is tried. */
     any_subset(leaving, absent);
-#ifndef NO_CAP
-    if :: SIZE(leaving) > CAP -> leaving = 0 :: else fi;
-#endif
     joining = (window == 1 -> NEWCOMER : 0);
     assert(!honest_leader || (leaving & live) == 0);
-    assert(SIZE(leaving) <= CAP);
 #ifdef WITNESS
     assert(leaving == 0);
 #endif

@@ -8,6 +8,7 @@
  * change alone cannot split this swarm even under a wrong rule, so a layout may make three.
  *
  * A layout takes effect two heights after its block. A ban or a redraw takes effect at the next height.
+ * A layout that waits for its roll call is the same to this model as a later block that schedules it.
  *
  * Mutants:
  *   OWN_VOTERS   a block's certificate is counted among the voters that the block itself schedules

@@ -13,6 +13,7 @@ import pytest
 pytestmark = pytest.mark.skipif(not shutil.which("spin"), reason="spin is not installed")
 
 FORK = "committed[0]&&committed[1]"
+HOSTILE_THIRD = "3*bad"
 LIVE_MEMBER_EVICTED = "leaving&live"
 
 
@@ -38,6 +39,8 @@ def search(model, switches, folder, optimization):
         ("agreement", "HOSTILE=0 LOSSES=1 ROUNDS=2"),
         ("handover", "HEIGHTS=3"),
         ("eviction", ""),
+        ("roll", ""),
+        ("roll", "PLANNED=7"),
     ],
 )
 def test_the_rules_are_safe(model, switches, tmp_path):
@@ -57,7 +60,10 @@ def test_the_rules_are_safe(model, switches, tmp_path):
         ("eviction", "LAST_BLOCK_ONLY", LIVE_MEMBER_EVICTED),
         ("eviction", "NO_GRACE", LIVE_MEMBER_EVICTED),
         ("eviction", "INCOMPLETE_BLOCK", LIVE_MEMBER_EVICTED),
-        ("eviction", "NO_CAP", "<=1"),
+        ("roll", "NO_FLOOR", HOSTILE_THIRD),
+        ("roll", "NO_PLAN", HOSTILE_THIRD),
+        ("roll", "ANY_EXPIRY", HOSTILE_THIRD),
+        ("roll", "NO_ROLL_CALL", "(awake+bad)>="),
     ],
 )
 def test_each_mutant_is_caught(model, switches, broken, tmp_path):
@@ -74,6 +80,7 @@ def test_asking_once_after_a_lost_disk_can_fork_when_hostile_voters_are_at_their
         ("agreement", "HOSTILE=0 LOSSES=1 ROUNDS=2 WITNESS", "me>=losses"),
         ("handover", "HEIGHTS=3 WITNESS", "voters[peer]"),
         ("eviction", "WITNESS", "leaving==0"),
+        ("roll", "WITNESS", "asleep>0"),
     ],
 )
 def test_the_models_are_not_safe_merely_by_standing_still(model, switches, reached, tmp_path):

@@ -57,7 +57,8 @@ def _span(seconds: float) -> str:
 
 
 def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
-    yield "Run", f"{overview.name} ({overview.task}, {overview.floats:,} floats, id {overview.run_id[:12]})"
+    identity = "-".join(filter(None, [overview.run_id[:12], overview.ledger_id[:20]]))
+    yield "Run", f"{overview.name} ({overview.task}, {overview.floats:,} floats, id {identity})"
     if mine := overview.contribution:
         pace = "" if mine.gradient_seconds is None else f", {_span(mine.gradient_seconds)} a gradient"
         yield "Your work", f"{mine.used:.0%} used in its last {mine.steps} steps{pace}"
@@ -91,6 +92,12 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
     standings = Counter(row.standing for row in overview.peers)
     counts = ", ".join(f"{count} {standing}" for standing, count in standings.most_common())
     yield "Peers", f"{counts}; a grid of {overview.rows} by {overview.columns}, quorum {overview.quorum}"
+    safety = f"at least {overview.fewest_voters:,} seated, against {overview.hostile:,} hostile"
+    room = f"the organizer can admit {overview.invitations_left:,} more"
+    yield (
+        "Roll",
+        f"{overview.roll:,} members, {safety}; {room}",
+    )
 
 
 def _peer_table(overview: Overview) -> Iterator[str]:

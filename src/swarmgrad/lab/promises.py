@@ -31,6 +31,8 @@ class Checker:
 
     def __init__(self, simulation: Simulation, hostile: frozenset[int] = frozenset()) -> None:
         self._simulation, self.hostile = simulation, hostile
+        self.invited = 0
+        """How many a lone founder has invited, whether or not they have come."""
         self.view = ledger.genesis(simulation.run, simulation.run_id, FakeVerifier())
         """After the highest block that any honest peer has accepted."""
         self.blocks: list[Block] = []
@@ -103,17 +105,17 @@ class Checker:
         self.view = ledger.extend(self.view, commit.block)
         self._tips.append(tip)
         self.blocks.append(block)
-        hostile = {self._simulation.hosts[number].identity.key for number in self.hostile}
+        hostile = {host.identity.key for host in self._simulation.hosts if host.number in self.hostile}
         for peer in self.view.state.banned:
             _expect(self.view.state.members[peer].key in hostile, f"honest peer {peer} was banned")
         voters = self.view.grid.voters
         seated = sum(self.view.state.members[peer].key in hostile for peer in voters)
-        if self.view.state.step and len(self.hostile) <= self._most_hostile():
+        if len(self.hostile) <= self._most_hostile():
             _expect(3 * seated < len(voters), f"the hostile hold {seated} of {len(voters)} seats")
 
     def _most_hostile(self) -> int:
-        """Of all hosts. A test that lets members expire or leave for good must keep the hostile share."""
-        return len(self._simulation.hosts) * 15 // 100
+        """Of all hosts and the invited. A test that takes members off the roll must keep this share."""
+        return max(len(self._simulation.hosts), self.invited + 1) * 15 // 100
 
     def _check_quorum(self, phase: Phase, subject: bytes, certificate: Certificate | None) -> set[int]:
         view = self.view

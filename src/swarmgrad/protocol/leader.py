@@ -24,6 +24,7 @@ from swarmgrad.protocol.types.blocks import (
     Signed,
     Verdict,
     Work,
+    decode_block,
     encode,
 )
 from swarmgrad.protocol.types.run import PeerId
@@ -312,8 +313,9 @@ class Leader:
     ) -> None:
         stage, state = self._stage, self._stage.view.state
         beacon = stage.ctx.options.identity.bls_sign(stage.view.domain.beacon(stage.height, state.beacon))
-        # The last round may have failed because its voters had measured less time than its leader.
-        seconds = 0 if stage.setbacks else stage.ctx.stopwatch.tick(stage.ctx.now)
+        # An earlier proposal may have failed because the voters had measured less time than its leader.
+        refused = any(decode_block(block).seconds for block in self._agreement.blocks.values())
+        seconds = 0 if refused else stage.ctx.stopwatch.tick(stage.ctx.now)
         block = Block(
             stage.height, stage.round, state.tip, self._parent, beacon, state.step + (work is not None),
             stage.model.state_hash, stage.model.checkpoint, work, redraw, entries, seconds, handover,

@@ -90,7 +90,7 @@ class Chain:
         if peer in state.banned:
             return "banned"
         if peer in state.away:
-            return "away"
+            return "away" if peer in state.away_since else "gone"
         if peer in self.view.grid.voters:
             return "voting"
         return "probation" if peer in state.probation else "unseated"

@@ -7,7 +7,7 @@ from msgspec import Struct
 FORMAT = 1
 
 Condition = Literal["starting", "waiting", "training", "paused", "finished", "banned", "failed", "stopped"]
-Standing = Literal["voting", "probation", "unseated", "away", "banned"]
+Standing = Literal["voting", "probation", "unseated", "away", "gone", "banned"]
 
 
 class Step(Struct, frozen=True):
@@ -127,6 +127,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     name: str
     run_id: str
+    ledger_id: str
+    """The digest of the block with the first step, or empty before it. Members of one ledger share it."""
     task: str
     floats: int
     libraries: dict[str, str]
@@ -162,6 +164,13 @@ class Overview(Struct, frozen=True, kw_only=True):
     rows: int
     columns: int
     quorum: int
+    roll: int
+    """The members that the run counts, awake or not."""
+    hostile: int
+    """How many hostile members the voters are proof against."""
+    fewest_voters: int
+    invitations_left: int
+    """How many more members the organizer can admit."""
     peers: list[PeerRow]
     cases: list[OpenCase]
     bans: list[Ban]

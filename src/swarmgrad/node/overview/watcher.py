@@ -16,6 +16,8 @@ from swarmgrad.node.overview.report import Ban, Condition, Overview
 from swarmgrad.node.overview.timing import PHASES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.rules import roll
+from swarmgrad.protocol.rules.grid import fewest_voters
 from swarmgrad.protocol.types.run import TaskSpec
 
 AVERAGED_STEPS = 20
@@ -128,13 +130,19 @@ class Watcher:
         if trouble := self._home.trouble():
             return "paused", trouble
         if condition in ("starting", "training"):
-            voters, needed = len(view.grid.voters), view.run.rules.min_peers
+            joined, needed = roll.size(view.state) + len(view.state.waiting), view.voters_to_begin
             if me is None and self._key:
                 return "waiting", self._log.refusal or "it has not been admitted yet"
+            if joined < needed:
+                return "waiting", f"{joined} of the {needed} peers that the run needs have joined"
+            if me in view.state.waiting:
+                needed = roll.planned_voters(view.run.rules, view.state)
+                return (
+                    "waiting",
+                    f"newcomers get seats once there are {needed} members, and there are {joined}",
+                )
             if me is not None and me not in view.grid.place:
                 return "waiting", "it has no seat yet"
-            if view.state.step == 0 and voters < needed:
-                return "waiting", f"{voters} of the {needed} peers that the run needs have joined"
         return condition, reason
 
     def _with_trial(self, ban: Ban) -> Ban:
@@ -151,6 +159,7 @@ class Watcher:
         return Overview(
             name=view.run.name,
             run_id=view.domain.run_id.hex(),
+            ledger_id=view.state.first_step.hex(),
             task=view.run.task.name,
             floats=view.run.calibration.floats,
             libraries=view.run.libraries,
@@ -178,6 +187,10 @@ class Watcher:
             rows=view.grid.rows,
             columns=view.grid.columns,
             quorum=view.quorum,
+            roll=roll.size(view.state),
+            hostile=view.hostile,
+            fewest_voters=fewest_voters(view.hostile),
+            invitations_left=view.run.rules.max_invitations - len(view.state.invitations),
             peers=chain.peers(),
             cases=chain.cases(),
             bans=[self._with_trial(ban) for ban in chain.bans.found.values()],

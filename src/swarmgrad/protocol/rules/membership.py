@@ -225,13 +225,16 @@ def _seating(rules: Rules, state: State) -> tuple[list[PeerId], list[PeerId]]:
     """Who sits in the next layout: those present, and enough of the latest absentees for the floor."""
     active, seated, since = _active(state), set(state.layout.seats), state.away_since
     voters = [peer for peer in active if peer not in state.probation]
-    absent = (since.keys() - state.waiting - state.probation.keys()) | (seated - set(voters))
+    absent = (state.away - state.waiting - state.probation.keys()) | (seated - set(voters))
+    # Those who are off the roll come last. They are needed only while unused invitations swell it.
     reserves = sorted(absent - state.banned, key=lambda p: (-since.get(p, -1), p not in seated, p))
-    if not any(state.members[peer].address for peer in voters):
+    fewest = fewest_voters(roll.hostile(rules, state))
+    hosts = [peer for peer in reserves if peer in seated and state.members[peer].address]
+    if hosts and not any(state.members[peer].address for peer in voters):
         # Somebody must stay to take the others' calls.
-        voters += [peer for peer in reserves if peer in seated and state.members[peer].address][:1]
-    lacking = max(0, fewest_voters(roll.hostile(rules, state)) - len(voters))
-    voters += [peer for peer in reserves if peer not in voters[-1:]][:lacking]
+        voters.append(hosts[0])
+        reserves.remove(hosts[0])
+    voters += reserves[: max(0, fewest - len(voters))]
     return sorted(voters), [peer for peer in active if peer in state.probation]
 
 

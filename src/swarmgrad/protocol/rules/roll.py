@@ -21,7 +21,7 @@ def size(state: State) -> int:
 def hostile(rules: Rules, state: State) -> int:
     """The most hostile members. They may all have come first, so the invited who are still to come count."""
     return most_hostile(
-        size(state) + min(state.counted_invitations, state.unused_invitations), rules.hostile_percent
+        min(size(state) + state.counted_invitations, planned_size(state)), rules.hostile_percent
     )
 
 
