@@ -195,7 +195,7 @@ def main() -> None:
     parser.add_argument("--errors", action="store_true", help="compare with the recorded runs")
     parser.add_argument("--peers", type=int, default=1800)
     parser.add_argument("--floats", type=int, default=1_300_000_000)
-    parser.add_argument("--bits", type=int, nargs=3, default=(3, 3, 4), help="for inputs, tiles and slices")
+    parser.add_argument("--bits", type=int, nargs=3, default=(4, 4, 4), help="for inputs, tiles and slices")
     parser.add_argument("--mbit", type=float, nargs=2, default=RATE_MBIT, help="the range of link rates")
     parser.add_argument("--delay-ms", type=float, nargs=2, default=DELAY_MS, help="the range, one way")
     parser.add_argument("--gradient-seconds", type=float, default=0)

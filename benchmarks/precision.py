@@ -7,7 +7,6 @@ The peers are simulated in one process for each run. They use the real codec, op
 
 import argparse
 import json
-import math
 import statistics
 import tempfile
 from collections.abc import Iterable, Sequence
@@ -22,11 +21,17 @@ from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model, learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.rules import radius
+from swarmgrad.protocol.rules.evidence import outcome_of
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import SliceResult
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.tasks import Machine, Task, Vector
+from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
 
+LAYOUT_STEPS = 48
 COLUMNS = {8: 2, 16: 2, 32: 4, 64: 4}
-RADIUS_CHANGE = 1.25
 
 
 @dataclass(frozen=True)
@@ -75,33 +80,34 @@ def train_in_swarm(case: Case, task: Task, spec: OptimizerSpec) -> Vector:
     initial = task.initial().copy()
     model = Model(spec, len(initial), initial)
     codec = Codec(len(initial), COLUMNS[case.peers], Precision(*map(int, case.bits)))
-    radius = 0.0
+    calibration, peers = calibrate(task, case.seed), [PeerId(peer) for peer in range(case.peers)]
+    radii = radius.first(calibration, b"")
     for step in range(case.steps):
         vectors = gradients(task, model.parameters, case.batches(step))
         inputs = [codec.encode(vector, derive("input", step, peer)) for peer, vector in enumerate(vectors)]
-        radius = radius or exchange(codec, inputs, math.inf, step)[1]
-        slices, wanted = exchange(codec, inputs, radius, step)
-        model.apply(codec, slices, radius)
-        radius = min(max(wanted, radius / RADIUS_CHANGE), radius * RADIUS_CHANGE)
+        radii = radius.for_layout(radii, codec.columns, step // LAYOUT_STEPS)
+        each, sampled = [gauge.radius for gauge in radii.gauges], radius.sample(radii, peers)
+        made = [exchange(codec, column, inputs, each[column], sampled, step) for column in range(len(each))]
+        model.apply(codec, [data for data, _ in made], each)
+        radii = radius.follow(radii, calibration, sampled, [result for _, result in made], b"%d" % step)
     return model.parameters
 
 
 def exchange(
-    codec: Codec, inputs: Sequence[list[Buffer]], radius: float, step: int
-) -> tuple[list[Buffer], float]:
-    """The step's slices, and the radius that they ask for."""
-    rows = [inputs[start : start + codec.columns] for start in range(0, len(inputs), codec.columns)]
-    slices, wanted = [], 0.0
-    for column in range(codec.columns):
-        tiles = [
-            codec.tile(column, [packed[column] for packed in row], radius, derive("tile", step, index))
-            for index, row in enumerate(rows)
-        ]
-        weights = [len(row) for row in rows]
-        final = codec.slice(column, [tile.data for tile in tiles], weights, radius, derive("slice", step))
-        slices.append(final.data)
-        wanted = max(wanted, 2 * statistics.median(tile.spread for tile in tiles), 2.5 * final.norm)
-    return slices, wanted
+    codec: Codec, column: int, inputs: Sequence[list[Buffer]], limit: float, sampled: list[PeerId], step: int
+) -> tuple[Buffer, SliceResult]:
+    """One slice, and what a block would say of it. No rounding error is carried."""
+    peers = [PeerId(peer) for peer in range(len(inputs))]
+    rows = [peers[start : start + codec.columns] for start in range(0, len(peers), codec.columns)]
+    tiles = [
+        codec.tile(column, [inputs[peer][column] for peer in row], limit, derive("tile", step, index))
+        for index, row in enumerate(rows)
+    ]
+    final = codec.slice(
+        column, [tile.data for tile in tiles], list(map(len, rows)), limit, derive("slice", step)
+    )
+    lengths = radius.report(sampled, zip(rows, (outcome_of(tile).lengths for tile in tiles), strict=True))
+    return final.data, SliceResult(b"", bitmap.pack(peers), bytes(32), outcome_of(final), lengths)
 
 
 def main() -> None:

@@ -27,7 +27,7 @@ BATCHES = 4
 BATCHES_FOR_FEW_FLOATS = 32
 """Distances between long vectors hardly vary, but between short ones they do."""
 FEW_FLOATS = 1000
-RADIUS_FLOOR, RADIUS_CAP = 1e-4, 1e2
+RADIUS_FLOOR, RADIUS_CAP = 1e-9, 1e2
 """As multiples of the first radius."""
 REPEAT_TOLERANCE = 1e-5
 """A GPU adds in no fixed order, so even one machine need not repeat itself exactly."""

@@ -16,7 +16,7 @@ from checker.verdict import Verdict
 from swarmgrad.lab.records import StepRecord, TileRecord, open_records
 
 ROUNDING = 1 + 1e-4
-RADIUS_FACTOR, RADIUS_FLOOR, RADIUS_CAP = 1.25, 1e-4, 100
+RADIUS_FACTOR, RADIUS_FLOOR, RADIUS_CAP = 1.25, 1e-9, 100
 ATTESTERS = 2
 FREE_LIES = 50
 """Second audits find about one wrong tile in seven, so this many in a row pass once in 2,000 tries."""
