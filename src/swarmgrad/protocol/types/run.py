@@ -7,7 +7,6 @@ from typing import Annotated, Any, Literal, NewType, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
-from swarmgrad.crypto.hashing import derive
 from swarmgrad.crypto.merkle import ROOT_BYTES, Part
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
@@ -190,9 +189,6 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
     def start(self) -> int:
         """The number of steps that were taken before the ledger's first block."""
         return self.origin.step if self.origin else 0
-
-    def batch_seed(self, step: int, peer: int) -> bytes:
-        return derive("batch", self.seed, step, peer)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
