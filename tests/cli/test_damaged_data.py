@@ -1,0 +1,72 @@
+"""Real peers whose data goes bad while they train. Both tasks are exact, so one wrong byte would be a ban."""
+
+import random
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+MAPPED = """
+import numpy as np
+from swarmgrad.tasks import Task, task_factory
+
+class Mapped(Task):
+    bit_reproducible = True
+
+    def __init__(self, setup):
+        self.files = [np.memmap(setup.machine.shard(name), np.uint8, "r") for name in setup.shards]
+
+    def initial(self):
+        return np.zeros(256, np.float32)
+
+    def gradient(self, parameters, seed, share):
+        rows = self.files[seed[0] % len(self.files)].reshape(-1, 256)
+        return parameters - np.asarray(rows.sum(0) / (255 * len(rows)), np.float32)
+
+    def loss(self, parameters):
+        return float(np.mean((parameters - 0.5) ** 2))
+
+@task_factory
+def make(setup):
+    return Mapped(setup)
+"""
+
+
+def spoil(folder, chance):
+    for path in folder.glob("*"):
+        with suppress(FileNotFoundError):
+            if chance.random() < 0.3:
+                path.unlink()
+            else:
+                with path.open("r+b") as file:
+                    file.write(bytes(path.stat().st_size // 2))
+
+
+@pytest.mark.parametrize(("task", "file_bytes"), [("records:make", 1 << 20), ("mapped:make", 1 << 14)])
+def test_a_peer_whose_data_goes_bad_fetches_it_again_and_is_never_accused(collective, task, file_bytes):
+    chance, folder = random.Random(0), collective.folder
+    shutil.copy(Path(__file__).parents[2] / "examples/records.py", folder)
+    (folder / "mapped.py").write_text(MAPPED)
+    (folder / "data").mkdir()
+    for number in range(4):
+        (folder / f"data/{number}").write_bytes(chance.randbytes(file_bytes))
+    collective.found(task={"name": task, "data": "data"}, min_peers=4)
+    organizer = collective.join("organizer")
+    organizer.until(lambda: organizer.events("started"))
+    peers = [
+        collective.join(f"peer{number}", invite, "--address", collective.address(), "--disk-gb", 0.001)
+        for number, invite in enumerate(collective.invite(3))
+    ]
+    victim = peers[0]
+    victim.advances(10)
+    for _ in range(8):
+        spoil(victim.home / "shards", chance)
+        victim.advances(4)
+    computed = len(victim.events("computed"))
+    victim.until(lambda: len(victim.events("computed")) >= computed + 10)
+    assert not organizer.events("accused") and not victim.events("skipped")
+    for peer in peers:
+        peer.process.kill()
+        peer.wait()
+        assert sum(path.stat().st_size for path in (peer.home / "shards").iterdir()) < 1_000_000
