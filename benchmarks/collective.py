@@ -54,7 +54,7 @@ def attack(name: str, allies: str, *words: str) -> None:
 
     join.configure(parser := argparse.ArgumentParser())
     enrolment.enrol(arguments := parser.parse_args(words))
-    parts = parts_for(name, first_step=1, settings={}, allies=range(1, int(allies) + 1))
+    parts = parts_for(name, first_step=2, settings={}, allies=range(1, int(allies) + 1))
     addresses.runner("machine").run(drill.attack(arguments.home, parts))
     os._exit(0)
 

@@ -46,6 +46,8 @@ def test_attackers_that_join_first_wait_for_the_others_who_were_invited():
     swarm.wait(5)
     state = swarm.checker.view.state
     assert state.waiting == {1, 2, 3} and swarm.checker.view.grid.voters == {0} and swarm.step == 0
+    swarm.wait(60)
+    assert swarm.checker.view.state is state
     for _ in range(8):
         swarm.join(Profile())
     swarm.wait(5)

@@ -77,9 +77,9 @@ class Lifetime:
         if number in setting.closed:
             return replace(profile, closed=True)
         if number in setting.hostile:
-            profile.parts = parts_for(
-                setting.attack, first_step=1, settings={}, allies=sorted(setting.hostile)
-            )
+            # Some attacks would keep a newcomer from applying.
+            first, allies = 1 + setting.grows, sorted(setting.hostile)
+            profile.parts = parts_for(setting.attack, first_step=first, settings={}, allies=allies)
         return profile
 
     def run(self) -> None:

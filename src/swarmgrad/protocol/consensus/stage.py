@@ -55,7 +55,9 @@ class Stage:
         rests = [view.leader(round) in resting for round in range(2)]
         self.skips_leader = self.training and rests[0] and not rests[1]
         """The first leader has been failing with its tiles, so we skip its round as gradients are made."""
-        self.settled = finished and view.settled
+        alone = few and len(self.grid.voters) == 1 and not (view.state.roster or view.state.next_layout)
+        self.settled = (finished or alone) and view.settled
+        """Only an entry calls for a block: the run is over, or its founder may wait days for the invited."""
         self._outbox: defaultdict[PeerId, list[tuple[Message, Blob | None, int]]] = defaultdict(list)
         self._for_leader: dict[type[Statement], Signed] = {}
         self._signed: dict[tuple[object, ...], tuple[Signed, Statement]] = {}
