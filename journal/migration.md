@@ -46,6 +46,6 @@ saved the step after it, if there was one. They refuse to follow a run that star
 
 ## Interruption
 
-The new ledger and packs are written beside the old, and one rename commits to them. The run file is replaced last, so that
-every command asks for the migration until it is complete. The test stops it at each of its calls that changes the disk, and
+The new ledger and packs are written beside the old, and one rename commits to them. The run file is replaced last, and
+`join` completes the moves before it starts. `init --from` takes the same road. The test stops it at each of its calls that changes the disk, and
 runs it again.

@@ -23,6 +23,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.format3.folder import Folder
 from swarmgrad.node.migration.procedure import check_old_ledger, migrate
 from swarmgrad.node.storage.store import Store
+from swarmgrad.node.succession.swap import earlier
 
 LAST_STEP = {"synthetic": 21, "text": 5, "hf": 3, "custom": 4}
 
@@ -115,7 +116,7 @@ def test_a_successor_that_contradicts_the_old_ledger_is_refused(released):
         replace(run, origin=replace(run.origin, banned=())),
         replace(run, origin=replace(run.origin, run_id=bytes(32))),
     ):
-        with pytest.raises(UserError, match="that run"):
+        with pytest.raises(UserError, match=r"that run|another run"):
             migrate(home, false.encode())
     assert contents(home.path) == before
 
@@ -123,7 +124,7 @@ def test_a_successor_that_contradicts_the_old_ledger_is_refused(released):
 def test_a_forged_old_certificate_is_found(released):
     home = peer(released, 0)
     migrate(home)
-    with closing(Store(home.path / "format3")) as store:
+    with closing(Store(earlier(home, home.run().origin.run_id).path)) as store:
         record = store.records(store.height(), 1)[0]
         # The record ends with its certificate's signature. That of another block is well formed, but wrong.
         store.append(store.height(), record[:-48] + store.records(1, 1)[0][-48:])
@@ -164,7 +165,10 @@ def test_an_interruption_at_any_write_loses_nothing(released, monkeypatch, follo
             except Cut:
                 pass
         migrate(home, wanted if following else None)
-        assert home.run_file.read_bytes() == wanted and contents(home.path / "format3" / "packs") == packs
+        assert (
+            home.run_file.read_bytes() == wanted
+            and contents(earlier(home, home.run().origin.run_id).packs) == packs
+        )
         assert check_old_ledger(home).steps == 21
         assert_exports_as_released(released, "synthetic")
     assert limit > 20

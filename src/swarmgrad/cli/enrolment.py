@@ -1,6 +1,7 @@
 """From the options of `join` to a home that a peer can start from. A refusal leaves the home as it was."""
 
 from argparse import Namespace
+from contextlib import nullcontext
 from typing import Any
 
 from msgspec.structs import replace
@@ -8,12 +9,16 @@ from msgspec.structs import replace
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import repair
+from swarmgrad.node.migration.procedure import follow_migration, needs_migration
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.bootstrap import fetch_run
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.setup.invitations import Invite, check_admission, read_invite, terms
+from swarmgrad.node.succession.checks import predecessor
+from swarmgrad.node.succession.continuation import follow
+from swarmgrad.node.succession.swap import exclusive
 from swarmgrad.protocol.types.run import Run, decode_run
 from swarmgrad.tasks.custom import check_code, import_factory
 from swarmgrad.tasks.extras import NUMERIC_LIBRARIES, installed_version, require
@@ -26,7 +31,7 @@ _PLACES = {"machine": "this machine", "private": "a private network", "internet"
 
 def enrol(arguments: Namespace) -> None:
     home: Home = arguments.home
-    with home.locked():
+    with exclusive(home) if home.run_file.exists() else nullcontext():
         _prepare(home, arguments)
     if arguments.repair:
         repair(home, home.run())
@@ -48,24 +53,28 @@ def _prepare(home: Home, arguments: Namespace) -> None:
         )
     data = _run_file(home, invite)
     run = decode_run(data)
-    if invite:
+    following = not new and data != home.run_blob().data
+    if invite and not _is_founder(home, run):
         check_admission(invite, run)
-    if new:
+    if new or following:
         say(terms(run))
     _check_address(settings, run, typed=bool(arguments.address or arguments.listen))
     if not arguments.temporary and addresses.run_network(settings, run) != "machine":
         capacity.check_lasting(home.path)
-    if new and run.task.name not in BUILT_IN:
+    if (new or following) and run.task.name not in BUILT_IN:
         _ask_consent(run)
     _check_installation(run, settings.device)
     capacity.check_memory(run)
     if new:
         # A member that resumes on a full disk waits for room instead.
         capacity.check_disk(run, home.path)
-    if new or arguments.disk_gb is not None:
-        limit = None if arguments.disk_gb is None else int(arguments.disk_gb * 1e9)
+    if new or following or arguments.disk_gb is not None:
+        limit = settings.disk_bytes + settings.data_bytes if settings.data_bytes and not new else None
+        limit = limit if arguments.disk_gb is None else int(arguments.disk_gb * 1e9)
         settings = capacity.with_disk_limit(settings, run, limit)
 
+    if following:
+        _follow(home, data, run)
     had_key = home.key_file.exists()
     if new:
         home.create_identity()
@@ -75,6 +84,25 @@ def _prepare(home: Home, arguments: Namespace) -> None:
         home.save_run(data)
     elif new:
         settle(home, data)
+
+
+def _is_founder(home: Home, run: Run) -> bool:
+    return home.key_file.exists() and home.identity().key in {member.key for member in run.founders}
+
+
+def _follow(home: Home, data: bytes, run: Run) -> None:
+    def consent(changes: list[str]) -> None:
+        say("This run continues the one that your peer was in:")
+        for change in changes:
+            say(f"  {change}")
+        if not confirm("Follow it?"):
+            raise UserError("this peer stays in its run, and nothing was changed")
+
+    if needs_migration(predecessor(home, run)):
+        consent([f"it starts from step {run.start:,}, under the rules of this release"])
+        follow_migration(home, data)
+    else:
+        follow(home, data, consent)
 
 
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:
@@ -92,9 +120,10 @@ def _with_options(settings: Settings, arguments: Namespace) -> Settings:
 def _run_file(home: Home, invite: Invite | None) -> bytes:
     if home.run_file.exists():
         blob = home.run_blob()
-        if invite and invite.run_id != blob.digest:
+        if invite is None or invite.run_id == blob.digest:
+            return bytes(blob.data)
+        if invite.secret:  # A successor's members need no pass.
             raise UserError(f"{home.path} belongs to another run: choose another --home")
-        return bytes(blob.data)
     if invite is None:
         raise UserError(f"{home.path} holds no run: give an invitation, or the --home of a peer to resume")
     if invite.network != "internet":

@@ -5,15 +5,21 @@ import shlex
 from argparse import ArgumentParser, Namespace
 from pathlib import Path
 
-from swarmgrad.cli.options import DEFAULT_HOME, add_addresses, add_home
+from msgspec.structs import replace
+
+from swarmgrad.arguments import between
+from swarmgrad.cli.options import DEFAULT_HOME, add_addresses, add_home, home_at
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
-from swarmgrad.node.setup.founding import found, settle
-from swarmgrad.node.setup.invitations import terms
+from swarmgrad.node.setup.founding import Charter, found, settle
+from swarmgrad.node.setup.invitations import Invite, terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
+from swarmgrad.node.succession.continuation import copy_peer, found_successor
+from swarmgrad.node.succession.swap import exclusive
+from swarmgrad.protocol.types.run import Run, TaskSpec
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.terminal import say
 
@@ -23,31 +29,68 @@ def configure(parser: ArgumentParser) -> None:
     parser.add_argument("--example", action="store_true", help="only write a commented RUN.toml to edit")
     add_home(parser)
     add_addresses(parser)
+    parser.add_argument(
+        "--from", dest="earlier", type=Path, metavar="HOME",
+        help="continue that peer's run, with its model, members and bans; in place, unless --home is given",
+    )  # fmt: skip
+    parser.add_argument(
+        "--without", type=between(0, 1 << 30), nargs="+", default=(), metavar="PEER",
+        help="with --from: members to take off the roll, so that the run does not wait for them",
+    )  # fmt: skip
+    parser.set_defaults(home=None)
 
 
 def run(arguments: Namespace) -> None:
-    file: Path = arguments.file
-    home: Home = arguments.home
     if arguments.example:
-        return _write_example(file)
-    if home.run_file.exists():
-        raise UserError(f"{home.path} holds a run already: choose another --home")
-    address, listen = addresses.endpoints(arguments.address, arguments.listen)
-    if not address:
+        return _write_example(arguments.file)
+    if arguments.without and not arguments.earlier:
+        raise UserError("--without names members of an earlier run: add --from")
+    old = Home(arguments.earlier.resolve()) if arguments.earlier else None
+    home: Home = arguments.home or old or home_at(DEFAULT_HOME)
+    if old and home.path.resolve() == old.path:
+        home = old
+    elif home.run_file.exists():
+        raise UserError(f"{home.path} holds a run already: choose another --home, or continue it with --from")
+    settings = _with_address(old.settings() if old else Settings(), arguments)
+    if old is None:
+        charter = _charter(arguments.file, home)
+        founded, initial = found(charter, home.shards, [member_of(home.create_identity(), settings.address)])
+        home.save_settings(capacity.with_disk_limit(settings, founded))
+        settle(home, founded.encode(), initial)
+        return _describe(founded, home, settings)
+    with exclusive(old):
+        if home != old:
+            copy_peer(old, home)
+        charter = _charter(arguments.file, home, old.run().task)
+        # They belong to the earlier run, and the successor's peer would be held to them.
+        settings = replace(settings, contacts=(), invitation=None, anchor=None)
+        home.save_settings(settings)
+        founded = found_successor(old, home, charter, settings.address, arguments.without)
+    return _describe(founded, home, settings)
+
+
+def _with_address(settings: Settings, arguments: Namespace) -> Settings:
+    if arguments.address or arguments.listen:
+        address, listen = addresses.endpoints(arguments.address, arguments.listen)
+        settings = replace(settings, address=address, listen=listen)
+    if not settings.address:
         raise UserError(
             "add --address HOST:PORT with where volunteers can reach this machine, "
             "or --address 127.0.0.1:7433 to try it on this machine alone"
         )
-    network = addresses.locate(address)
-    charter = RunFile(file).charter(home.shards, say)
+    return replace(settings, network=addresses.locate(settings.address))
+
+
+def _charter(file: Path, home: Home, kept: TaskSpec | None = None) -> Charter:
+    charter = RunFile(file).charter(home.shards, say, kept)
     dataset = charter.task.dataset
     epoch = f": an epoch is {dataset.batches:,} batches" if dataset else ""
     say(f"Prepared {len(charter.task.shard_names):,} data shards{epoch}. Calibrating the task.")
-    founded, initial = found(charter, home.shards, [member_of(home.create_identity(), address)])
-    settings = Settings(listen=listen, address=address, network=network)
-    home.save_settings(capacity.with_disk_limit(settings, founded))
-    settle(home, founded.encode(), initial)
+    return charter
 
+
+def _describe(founded: Run, home: Home, settings: Settings) -> None:
+    address, network = settings.address, settings.network or "internet"
     measured, option = (
         founded.calibration,
         ""
@@ -70,8 +113,12 @@ def run(arguments: Namespace) -> None:
         where = "on this machine" if network == "machine" else "in your network"
         say(f"At {address}, only peers {where} can join.")
     say(terms(founded))
+    if founded.origin:
+        link = Invite(home.run_blob().digest, network, ((founded.inviter, address),), None)
+        say(f"It starts after step {founded.start:,}. Members stop their peers, and follow with:")
+        say(f"swarmgrad join {link}")
     say(f"Invite the volunteers: swarmgrad invite --count N{option}")
-    return say(f"Then start your peer:  swarmgrad join{option}")
+    say(f"Then start your peer:  swarmgrad join{option}")
 
 
 def _write_example(file: Path) -> None:

@@ -6,7 +6,8 @@ from pathlib import Path
 from swarmgrad.cli.options import add_folder
 from swarmgrad.lab.local.swarm import homes_in
 from swarmgrad.node.home import Home
-from swarmgrad.node.migration.procedure import OLD, migrate, migrate_together
+from swarmgrad.node.migration.procedure import migrate, migrate_together
+from swarmgrad.node.succession.swap import EARLIER
 from swarmgrad.terminal import say
 
 
@@ -30,7 +31,7 @@ def run(arguments: Namespace) -> None:
         return say(f"{home.path} needs no migration.")
     founded, name = home.run(), home.run_blob().digest.hex()[:12]
     say(f"Migrated {founded.name!r}. It continues after step {founded.start:,} as run {name}.")
-    say(f"The old ledger and packs are in {home.path / OLD}, where `swarmgrad verify` checks them.")
+    say(f"The old ledger and packs are in {home.path / EARLIER}, where `swarmgrad verify` checks them.")
     return say(
         "Members train together only if they have the same run. If another's differs, take the run.bin with "
         "the latest step, and migrate again with --follow."

@@ -10,7 +10,7 @@ DEFAULT_HOME = "~/.swarmgrad"
 """argparse converts a default that is text only when it is used, so --home works without a home folder."""
 
 
-def _home(name: str) -> Home:
+def home_at(name: str) -> Home:
     try:
         return Home(Path(name).expanduser())
     except RuntimeError:
@@ -20,7 +20,7 @@ def _home(name: str) -> Home:
 def add_home(parser: ArgumentParser) -> None:
     parser.add_argument(
         "--home",
-        type=_home,
+        type=home_at,
         default=DEFAULT_HOME,
         metavar="DIR",
         help="the peer's folder, with its key and its copy of the run (default: ~/.swarmgrad)",
@@ -35,7 +35,7 @@ class _IfGiven(Action):
 
 def add_folder(parser: ArgumentParser) -> None:
     """For the commands that only read, which take the folder with or without `--home`."""
-    parser.add_argument("--home", type=lambda name: _home(name).path, default=DEFAULT_HOME, help=SUPPRESS)
+    parser.add_argument("--home", type=lambda name: home_at(name).path, default=DEFAULT_HOME, help=SUPPRESS)
     parser.add_argument(
         "home",
         action=_IfGiven,

@@ -32,12 +32,12 @@ class Milestone(msgspec.Struct, gc=False):
 
 
 def milestones(home: Home) -> list[Milestone]:
-    """Those of the present ledger, which begins at the last migration."""
+    """Those of the present ledger, which begins where the run last gave way to a successor."""
     found: list[Milestone] = []
     for path in (home.events_file.with_suffix(".jsonl.1"), home.events_file):
         with suppress(FileNotFoundError):
             for event in parse_events(path.read_bytes()):
-                if event.get("event") == "migrated":
+                if event.get("event") == "continued":
                     found.clear()
                 elif event.get("event") in _MILESTONES:
                     try:

@@ -1,6 +1,7 @@
 """Reading a peer's folder without changing it, whether or not the peer is running."""
 
 from functools import cached_property
+from pathlib import Path
 
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import UserError
@@ -17,14 +18,16 @@ from swarmgrad.tasks.base import Task
 
 
 class Reader:
-    def __init__(self, home: Home) -> None:
+    def __init__(self, home: Home, shards: Path | None = None) -> None:
+        """`shards` is where the data is, if `home` is an earlier run that a folder keeps."""
+        self._shards = shards or home.shards
         self.home, self.run, self.run_id = home, home.run(), home.run_blob().digest
         self.store = Store(home.path, readonly=True)
         self.history = History(self.store, self.run, lambda: regenerate(self.task, self.run))
 
     @cached_property
     def task(self) -> Task:
-        return Shelf(self.home.shards).load_task(self.run.task)
+        return Shelf(self._shards).load_task(self.run.task)
 
     def genesis(self) -> View:
         if self.store.height():

@@ -40,7 +40,9 @@ def _carried(kind: type[S], fields: dict[str, Any]) -> S:
 
 def _charter(old: Folder, shards: Path) -> Charter:
     run = old.run
-    precision = Precision() if run.precision == DEFAULT_BITS else _carried(Precision, run.precision)
+    # A level now also says how large its value is, which takes about one bit more.
+    bits = {stage: min(8, max(3, count + 1)) for stage, count in run.precision.items()}
+    precision = Precision() if run.precision == DEFAULT_BITS else _carried(Precision, bits)
     task, optimizer = _carried(TaskSpec, run.task | {"lenient": True}), _carried(OptimizerSpec, run.optimizer)
     if task.name == "hf":
         task = replace(task, shards=hf_shards.converted(task.shards, shards))
@@ -87,34 +89,5 @@ def found_successor(old: Folder, state: State, shards: Path) -> Run:
     absent = set(range(len(ledger.members))) - ledger.last_voters - ledger.banned
     banned, away = (tuple(map(PeerId, sorted(peers))) for peers in (ledger.banned, absent))
     origin = Origin(ledger.run_id, state.step, banned, away)
-    inheritance = Inheritance(origin, state.parameters, state.moments, old.run.inviter)
+    inheritance = Inheritance(origin, state.parameters, state.moments, old.run.inviter, by_each_member=True)
     return found(_charter(old, shards), shards, _members(ledger), inheritance)[0]
-
-
-def check_descent(run: Run, ledger: Ledger) -> Origin:
-    """Raise `UserError` unless `run` starts from a state that this ledger may have led to."""
-    origin, first = run.origin, run.calibration.initial_digest
-    if origin is None or origin.run_id != ledger.run_id:
-        raise UserError("that run does not continue this peer's: give the run.bin of a migrated member")
-    widened = run.calibration.floats > ledger.run.calibration.floats
-    if not widened and ledger.hashes.get(origin.step, first) != first:
-        raise _another_model(origin)
-    return origin
-
-
-def check_successor(run: Run, ledger: Ledger, state: State | None) -> None:
-    """Raise `UserError` if somebody else's successor contradicts anything that this peer knows."""
-    origin, keys = check_descent(run, ledger), [member.key for member in ledger.members]
-    if origin.step < len(ledger.steps):
-        raise UserError(
-            f"that run starts from step {origin.step}, and this peer has saved step {len(ledger.steps)}: "
-            "have the others follow this peer instead"
-        )
-    if state and state.step == origin.step and first_checkpoint(state)[0].digest != run.checkpoint:
-        raise _another_model(origin)
-    if keys != [member.key for member in run.founders[: len(keys)]] or ledger.banned - set(origin.banned):
-        raise UserError("that run lacks members or bans that this peer knows: have it follow this peer")
-
-
-def _another_model(origin: Origin) -> UserError:
-    return UserError(f"that run has another model at step {origin.step} than this peer: do not follow it")

@@ -16,7 +16,7 @@ from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.shelf import Shelf, room_for
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
 from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Rules, Run, TaskSpec
 from swarmgrad.tasks.arithmetic import choose_arithmetic
 from swarmgrad.tasks.base import Machine, Vector
@@ -48,6 +48,10 @@ class Inheritance(NamedTuple):
     parameters: Vector
     moments: Vector
     inviter: bytes
+    tensors: tuple[TensorSpec, ...] = ()
+    """The table that the model must still have, if the earlier run had one."""
+    by_each_member: bool = False
+    """Every member founds the same successor alone, so nothing may depend on its machine or its data."""
 
 
 def check_choices(optimizer: Mapping[str, object], precision: Precision, rules: Rules) -> None:
@@ -72,6 +76,9 @@ def found(
     initial = inherited.parameters if inherited else task.initial()
     _check_memory(len(initial))
     spec = with_table(spec, task, shards)
+    if inherited and inherited.tensors and inherited.tensors != spec.tensors:
+        raise UserError("this task has another model than the run that it is to continue: keep the model")
+    by_each_member = bool(inherited and inherited.by_each_member)
     custom = spec.name not in BUILT_IN
 
     def measure(settled: TaskSpec) -> Calibration:
@@ -85,10 +92,9 @@ def found(
         # It is not rehearsed, and members who found a successor each by themselves must all choose alike.
         spec = replace(spec, arithmetic="plain")
     spec, calibration = choose_arithmetic(spec, task, measure)
-    if not inherited:  # Members found a successor each by themselves, and their losses may round differently.
+    if not by_each_member:
         calibration = replace(calibration, initial_loss=float(f"{task.loss(initial):.3g}"))
-    # Members found a successor each by themselves, and need not hold all the data.
-    if files := {shards / name.hex() for name in (() if inherited else spec.shard_names)}:
+    if files := {shards / name.hex() for name in (() if by_each_member else spec.shard_names)}:
         # Until others have fetched them these are the only copies, and the run can never take other ones.
         sync_directory(shards, files)
         spec = replace(spec, data_bytes=room_for(files))
@@ -97,8 +103,7 @@ def found(
     run = Run(
         FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, charter.optimizer,
         charter.precision, charter.rules, blobs[0].digest, inviter, tuple(founders), origin,
-        # Members found a successor each by themselves, and their versions must not make it differ.
-        {} if inherited else loaded_versions(),
+        {} if by_each_member else loaded_versions(),
     )  # fmt: skip
     return run, [] if task.portable_initial and not run.start else blobs
 

@@ -14,7 +14,7 @@ from msgspec import Meta, Struct, structs
 from swarmgrad.errors import UserError
 from swarmgrad.node.setup.founding import Charter, check_choices
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.types.run import Rules, TaskSpec
 from swarmgrad.tasks.hf import HfOptions
 from swarmgrad.tasks.registry import ARITHMETIC, LOCAL_STEPS, default_optimizer, prepare_task
 from swarmgrad.tasks.synthetic import SyntheticOptions
@@ -50,7 +50,7 @@ Table = TypeVar("Table", bound=Struct)
 class _Document(Struct, frozen=True):
     name: Annotated[str, Meta(min_length=1, max_length=100)]
     steps: Annotated[int, Meta(ge=1, le=1 << 40)]
-    task: dict[str, Any]
+    task: dict[str, Any] | None = None
     seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
     optimizer: dict[str, Any] = {}
     precision: dict[str, Any] = {}
@@ -66,8 +66,13 @@ class _TaskKeys(Struct, frozen=True):
 class RunFile:
     path: Path
 
-    def charter(self, shards: Path, report: Callable[[str], None] = lambda _: None) -> Charter:
-        """Check every key first, and only then cut the data into `shards`, which can take long."""
+    def charter(
+        self, shards: Path, report: Callable[[str], None] = lambda _: None, kept: TaskSpec | None = None
+    ) -> Charter:
+        """Check every key first, and only then cut the data into `shards`, which can take long.
+
+        A file without a task gets `kept`, that of the run which it continues.
+        """
         document = self._table(self._read(), _Document, "")
         rules = self._table(document.rules, Rules, "rules")
         precision = self._table(document.precision, Precision, "precision")
@@ -81,8 +86,11 @@ class RunFile:
         if rules.admission == "open" and rules.min_peers > 1:
             # Only voters count, and a newcomer to an open run becomes one by passing audits during training.
             raise UserError(f"{self.path}: an open run cannot wait for peers on probation: set min_peers = 1")
-        name, options, data = self._task(document.task)
-        spec = prepare_task(name, options, data, shards, document.seed, report)
+        if kept and document.task is None:
+            spec = structs.replace(kept, shards=kept.data_shards, fixed_shards=0, tensors=())
+        else:
+            name, options, data = self._task(document.task or {})
+            spec = prepare_task(name, options, data, shards, document.seed, report)
         chosen = structs.asdict(default_optimizer(spec, document.steps)) | document.optimizer
         optimizer = self._table(chosen, OptimizerSpec, "optimizer")
         return Charter(document.name, document.seed, document.steps, spec, optimizer, precision, rules)

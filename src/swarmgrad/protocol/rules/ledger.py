@@ -38,7 +38,7 @@ from swarmgrad.protocol.types.blocks import (
     encode,
     require,
 )
-from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.run import Origin, Run
 from swarmgrad.protocol.types.signing import Domain
 from swarmgrad.protocol.types.statements import (
     DRAW_BYTES,
@@ -59,7 +59,7 @@ TURNOUT_STEPS = 32
 
 
 def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
-    banned, absent = (set(run.origin.banned), set(run.origin.absent)) if run.origin else (set(), set())
+    origin = run.origin or Origin(b"", 0, (), ())
     beacon = derive("genesis", run_id)
     founders, rules = len(run.founders), run.rules
     invited = max(0, rules.planned_peers - founders)
@@ -73,9 +73,10 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
         checkpoint=(run.start, run.checkpoint),
         members=list(run.founders),
         seen=[0] * founders,
-        away=absent,
-        banned=banned,
-        away_since=dict.fromkeys(sorted(absent), 0),
+        away={*origin.absent, *origin.former},
+        banned=set(origin.banned),
+        dealt=origin.dealt,
+        away_since=dict.fromkeys(origin.absent, 0),
         founding_members=max(founders, rules.planned_peers, rules.min_peers),
         issued_invitations=invited,
         unused_invitations=invited,

@@ -164,6 +164,10 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     banned: tuple[PeerId, ...]
     absent: tuple[PeerId, ...]
     """Members who had no seat at that step. They get one when they come back."""
+    former: tuple[PeerId, ...] = ()
+    """Members who are off the roll, so that nobody waits for them. They too may come back."""
+    dealt: int = 0
+    """How many shards of the same data it dealt, so that this run goes on with the next."""
 
 
 class Run(Struct, frozen=True, forbid_unknown_fields=True):

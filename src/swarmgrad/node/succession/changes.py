@@ -1,0 +1,41 @@
+"""What a successor changes, in words, for a volunteer who must decide whether to follow it."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+
+from swarmgrad.protocol.types.run import Run, name_peers
+
+
+def _settings(run: Run) -> dict[str, Any]:
+    tables = {
+        "task": run.task.options,
+        "optimizer": run.optimizer,
+        "precision": run.precision,
+        "rules": run.rules,
+    }
+    flat = {"name": run.name, "steps": run.steps, "task.name": run.task.name}
+    for title, table in tables.items():
+        flat |= {f"{title}.{key}": value for key, value in msgspec.to_builtins(table).items()}
+    return flat | {"task.local_steps": run.task.local_steps}
+
+
+def changes(old: Run, new: Run, members: int, banned: int) -> Iterator[str]:
+    """`members` and `banned` count those that the volunteer's own ledger has."""
+    before, after = _settings(old), _settings(new)
+    for key in {**before, **after}:
+        if before.get(key) != after.get(key):
+            yield f"{key}: {before.get(key)!r:.80} becomes {after.get(key)!r:.80}"
+    if (old.task.shards, old.task.dataset) != (new.task.shards, new.task.dataset):
+        yield "the data is new"
+    if old.task.code_digest != new.task.code_digest:
+        yield "the task's code is new"
+    if old.inviter != new.inviter:
+        yield "it has another organizer"
+    if len(new.founders) > members:
+        yield f"it has {len(new.founders) - members} members whom this peer has not seen join"
+    if new.origin and len(new.origin.banned) > banned:
+        yield f"it bans {len(new.origin.banned) - banned} members whom this peer has not seen banned"
+    if new.origin and new.origin.former:
+        yield f"it does not wait for {name_peers(new.origin.former)}, who may come back"

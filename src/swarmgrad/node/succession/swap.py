@@ -1,0 +1,72 @@
+"""Replacing a folder's run with its successor, so that an interruption at any point loses nothing.
+
+The new ledger and packs are written beside the old. One rename commits to them, and the moves that follow
+can be repeated. The old run is kept, under `earlier/` and its id. Callers hold the folder's locks.
+"""
+
+import shutil
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.node.events import EventLog
+from swarmgrad.node.home import Home
+from swarmgrad.node.setup import register
+from swarmgrad.node.setup.founding import settle
+from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
+from swarmgrad.node.storage.store import DATABASE
+
+EARLIER, DRAFT, READY, CLEARED = "earlier", ".drafting", ".successor", "cleared"
+
+
+def earlier(home: Home, run_id: bytes) -> Home:
+    """Where a folder keeps a run that it has held."""
+    return Home(home.path / EARLIER / run_id.hex()[:12])
+
+
+@contextmanager
+def exclusive(home: Home) -> Iterator[None]:
+    """Hold the folder against its peer and other commands, and complete an interrupted swap."""
+    with lock_directory(home.path, f"another command is changing {home.path}"), home.locked():
+        _finish(home)
+        yield
+
+
+def is_pending(home: Home) -> bool:
+    return (home.path / READY).exists()
+
+
+def swap(home: Home, run: bytes, first_checkpoint: Sequence[Blob]) -> None:
+    draft = home.path / DRAFT
+    shutil.rmtree(draft, ignore_errors=True)
+    settle(Home(draft), run, first_checkpoint)
+    draft.rename(home.path / READY)
+    sync_directory(home.path)
+    _finish(home)
+
+
+def _move_store(source: Home, target: Home) -> None:
+    patterns = f"{DATABASE}*", source.packs.name, register.FILE
+    for path in [path for pattern in patterns for path in source.path.glob(pattern)]:
+        path.rename(target.path / path.name)
+    sync_directory(source.path, [target.path])
+
+
+def _finish(home: Home) -> None:
+    ready = Home(home.path / READY)
+    if ready.run_file.exists():
+        if not (ready.path / CLEARED).exists():
+            old = earlier(home, home.run_blob().digest)
+            old.path.mkdir(parents=True, exist_ok=True)
+            old.save_run(bytes(home.run_blob().data))
+            sync_directory(home.path, [old.path.parent])
+            _move_store(home, old)
+            write_durably(ready.path / CLEARED, b"")
+        _move_store(ready, home)
+        with closing(EventLog(home.events_file)) as log:
+            log.write("continued", {"step": ready.run().start})
+        sync_directory(home.path, [home.events_file])
+        ready.run_file.replace(home.run_file)
+        sync_directory(home.path)
+    if is_pending(home):
+        shutil.rmtree(ready.path)
