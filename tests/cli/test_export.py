@@ -84,6 +84,7 @@ from swarmgrad.tasks.torch_task import TorchTask
 def build():
     shared = nn.Linear(4, 4)
     model = nn.Sequential(nn.Linear(4, 4).requires_grad_(False), nn.BatchNorm1d(4), shared, shared)
+    model.register_buffer("unsaved", torch.ones(2), persistent=False)
     return model
 
 @task_factory

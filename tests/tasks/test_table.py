@@ -213,3 +213,11 @@ def test_every_peer_has_the_founders_frozen_weights(founder, install, monkeypatc
     np.testing.assert_equal(other.tensors(initial), first.tensors(initial))
     with pytest.raises(UserError, match=r"'0\.weight' is not as in the run"):
         load(spec, 0, width=8)
+
+
+def test_a_migrated_models_counter_is_reset_before_each_batch():
+    task = wrap(buffer(0), count)
+    task.lenient = True
+    assert task.table()[-1].role == "scratch"
+    task.gradient(task.initial(), b"a", 1)
+    assert task.tensors(task.initial())["extra"] == 0

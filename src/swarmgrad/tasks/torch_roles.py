@@ -22,19 +22,24 @@ RunBatch = Callable[[bytes, float], Tensor]
 """From a batch's seed and share to its loss."""
 
 
-def find_roles(slots: dict[str, Slot], run: RunBatch, held_out: Callable[[], float]) -> dict[str, Role]:
-    """Give each tensor its role, or refuse the model. Either way the tensors are left as they were."""
+def find_roles(
+    slots: dict[str, Slot], run: RunBatch, held_out: Callable[[], float], *, lenient: bool
+) -> dict[str, Role]:
+    """Give each tensor its role, or refuse the model. Either way the tensors are left as they were.
+
+    With `lenient`, what would be refused for carrying over between batches counts as scratch.
+    """
     shared = list(overlapping((name, slot.tensor) for name, slot in slots.items()))
     roles: dict[str, Role] = {name: "trained" if slot.trainable else "fixed" for name, slot in slots.items()}
     if "fixed" in roles.values():
         built = {name: slot.tensor.detach() for name, slot in slots.items()}
         try:
-            roles |= _Trial(slots, run, held_out).roles()
+            roles |= _Trial(slots, run, held_out).roles(lenient)
         finally:
             for name, slot in slots.items():
                 slot.put(built[name])
                 slot.tensor.grad = None
-    for one, other in shared:
+    for one, other in () if lenient else shared:
         pair = {roles[one], roles[other]}
         if "scratch" not in pair and pair != {"fixed"}:
             raise HiddenState(
@@ -59,7 +64,7 @@ class _Trial:
         self._restore(list(self._slots))
         self._prints = {name: slot.fingerprint() for name, slot in self._slots.items()}
 
-    def roles(self) -> dict[str, Role]:
+    def roles(self, lenient: bool) -> dict[str, Role]:
         """The roles of the tensors that are neither trained nor fixed."""
         roles: dict[str, Role] = {name: "averaged" for name in self._slots if self._is_statistic(name)}
         roles |= {name: "scratch" for name in self._slots if self._is_unread_count(name)}
@@ -72,7 +77,7 @@ class _Trial:
                 self._run(*batch)
             writers |= dict.fromkeys(self._note_writes(roles), batch)
         for name, batch in writers.items():
-            if roles[name] == "scratch" and name not in known:
+            if roles[name] == "scratch" and name not in known and not lenient:
                 self._require_unread(name, batch, list(roles))
         self._held_out()
         for name in self._note_writes({}):

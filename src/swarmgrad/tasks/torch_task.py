@@ -80,7 +80,7 @@ class TorchTask(Task, Generic[Model]):
 
     def table(self) -> tuple[TensorSpec, ...]:
         if not self._table:
-            roles = find_roles(self._slots, self._trial_batch, self._trial_held_out)
+            roles = find_roles(self._slots, self._trial_batch, self._trial_held_out, lenient=self.lenient)
             self._settle(self._describe(roles))
         return self._table
 
@@ -194,7 +194,7 @@ class TorchTask(Task, Generic[Model]):
             hashed = role == "fixed" or (role == "scratch" and slot.saved)
             digest = tensor_digest(slot.tensor) if hashed else b""
             shipped = slot.tensor.nbytes if hashed and self._ships(name) else 0
-            return TensorSpec(name, shape, role, dtype, aliases, digest, shipped)
+            return TensorSpec(name, shape, role, dtype, aliases, digest, shipped, slot.saved)
 
         return tuple(map(describe, sorted(roles, key=place)))
 
