@@ -56,7 +56,8 @@ def build(options: argparse.Namespace) -> Simulation:
         for _ in range(options.peers)
     ]
     columns = column_count(options.peers, options.peers)
-    full, short = (Codec(floats, columns, Precision()) for floats in (options.floats, SLICE_FLOATS * columns))
+    precision = Precision().for_floats(options.floats)
+    full, short = (Codec(floats, columns, precision) for floats in (options.floats, SLICE_FLOATS * columns))
     scale = full.size("input") / short.size("input")
     simulation = Simulation(
         profiles, options.seed, steps=ENDLESS, options={"floats": short.floats}, scale=scale

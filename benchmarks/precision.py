@@ -87,7 +87,9 @@ def train_in_swarm(case: Case, task: Task, spec: OptimizerSpec) -> Vector:
         inputs = [codec.encode(vector, derive("input", step, peer)) for peer, vector in enumerate(vectors)]
         radii = radius.for_layout(radii, codec.columns, step // LAYOUT_STEPS)
         each, sampled = [gauge.radius for gauge in radii.gauges], radius.sample(radii, peers)
-        made = [exchange(codec, column, inputs, each[column], sampled, step) for column in range(len(each))]
+        made = [
+            exchange(codec, j, inputs, gauge.reach, sampled, step) for j, gauge in enumerate(radii.gauges)
+        ]
         model.apply(codec, [data for data, _ in made], each)
         radii = radius.follow(radii, calibration, sampled, [result for _, result in made], b"%d" % step)
     return model.parameters

@@ -36,14 +36,14 @@ def test_a_lone_gradient_survives_a_whole_step(floats, columns):
 
 
 def test_columns_share_out_every_coordinate_once():
-    codec, vector = Codec(5000, 7, Precision()), np.arange(1, 5001, dtype=np.float32)
+    codec, vector = Codec(5000, 7, Precision(4, 4, 4)), np.arange(1, 5001, dtype=np.float32)
     taken = np.concatenate([codec.take(j, vector) for j in range(7)])
     assert np.array_equal(np.sort(taken[taken > 0]), vector)
 
 
 @pytest.mark.parametrize("columns", [4, 33])
 def test_a_short_vector_is_still_spread_over_the_columns(columns):
-    codec, vector = Codec(1000, columns, Precision()), np.ones(1000, np.float32)
+    codec, vector = Codec(1000, columns, Precision(4, 4, 4)), np.ones(1000, np.float32)
     assert max(codec.take(j, vector).sum() for j in range(columns)) <= 1.1 * 1000 / columns
 
 
@@ -84,7 +84,7 @@ def test_rounding_noise_is_as_documented(bits, variance):
 
 @pytest.mark.parametrize("shape", SHAPES)
 def test_at_every_stage_small_values_keep_their_sign_and_about_their_size_and_zeros_stay_zero(shape):
-    codec, gradient = Codec(4096, 1, Precision()), SHAPES[shape](4096)
+    codec, gradient = Codec(4096, 1, Precision(4, 4, 4)), SHAPES[shape](4096)
     inputs = pack_all(codec, [gradient] * 6)
     tiles = [codec.tile(0, inputs[row::2], NO_LIMIT, b"%d" % row).data for row in range(2)]
     final = codec.slice(0, tiles, [3, 3], NO_LIMIT, b"").data
@@ -97,7 +97,7 @@ def test_at_every_stage_small_values_keep_their_sign_and_about_their_size_and_ze
 
 @pytest.mark.parametrize("shape", SHAPES)
 def test_carried_errors_do_not_add_up(shape):
-    codec, gradient = Codec(4096, 1, Precision()), SHAPES[shape](4096)
+    codec, gradient = Codec(4096, 1, Precision(4, 4, 4)), SHAPES[shape](4096)
     inputs = pack_all(codec, [gradient]) * 3
     exact, sums, carry = codec.decode("input", 0, inputs[0]), np.zeros((2, 4096)), None
     for step in range(200):
@@ -111,7 +111,7 @@ def test_carried_errors_do_not_add_up(shape):
 
 
 def test_a_slice_and_its_remainder_make_up_the_sum_whatever_the_divisor():
-    codec = Codec(4096, 1, Precision())
+    codec = Codec(4096, 1, Precision(4, 4, 4))
     tiles, carry = pack_all(codec, [normal(4096), normal(4096, 1)]), None
     exact = 3 * sum(codec.decode("tile", 0, tile) for tile in tiles)
     total = np.zeros(4096)
@@ -121,8 +121,13 @@ def test_a_slice_and_its_remainder_make_up_the_sum_whatever_the_divisor():
     assert norm(total + codec.decode("remainder", 0, carry) - 3 * exact) < 0.02 * norm(exact)
 
 
+def test_bits_that_are_left_open_follow_the_vectors_length():
+    assert Precision(tile_bits=5).for_floats(1000) == Precision(8, 5, 8)
+    assert Codec(10**6, 2, Precision()).bits == Codec(10**6, 2, Precision(4, 4, 4)).bits
+
+
 def test_any_array_of_the_right_shape_is_a_gradient():
-    codec, gradient = Codec(300, 2, Precision()), normal(300)
+    codec, gradient = Codec(300, 2, Precision(4, 4, 4)), normal(300)
     unaligned = np.frombuffer(b"x" + gradient.tobytes(), np.float32, offset=1)
     for other in unaligned, gradient.astype(np.float64), gradient.repeat(2)[::2]:
         assert codec.encode(other, b"") == codec.encode(gradient, b"")
@@ -131,19 +136,19 @@ def test_any_array_of_the_right_shape_is_a_gradient():
 def test_offsets_past_32_bits_do_not_wrap():
     """The last column ends five floats short, which only a right offset can tell."""
     columns = 2**16
-    codec = Codec(2**32 + 2**23 - 5, columns, Precision())
+    codec = Codec(2**32 + 2**23 - 5, columns, Precision(4, 4, 4))
     values = codec.decode("input", columns - 1, b"\x77" * codec.size("input"))
     assert values[-128:-5].all() and not values[-5:].any()
 
 
 def test_values_that_are_not_finite_count_as_zero():
-    codec, dirty, clean = Codec(300, 2, Precision()), normal(300), normal(300)
+    codec, dirty, clean = Codec(300, 2, Precision(4, 4, 4)), normal(300), normal(300)
     dirty[[0, 150, 299]], clean[[0, 150, 299]] = [np.nan, np.inf, -np.inf], 0
     assert list(map(bytes, codec.encode(dirty, b"s"))) == list(map(bytes, codec.encode(clean, b"s")))
 
 
 def test_zero_stays_zero():
-    codec = Codec(300, 1, Precision())
+    codec = Codec(300, 1, Precision(4, 4, 4))
     tile = codec.tile(0, pack_all(codec, [np.zeros(300, np.float32)] * 3), 1.0, b"")
     assert (tile.lengths, tile.norm) == ((0, 0, 0), 0)
     assert not codec.decode("tile", 0, tile.data).any()
@@ -222,9 +227,9 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
         lambda codec: codec.tile(0, [bytes(codec.size("input"))], float("nan"), b""),
         lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [2**64], 1.0, b""),
         lambda codec: codec.take(-1, normal(100)),
-        lambda codec: Codec(0, 2, Precision()),
+        lambda codec: Codec(0, 2, Precision(4, 4, 4)),
     ],
 )
 def test_wrong_sizes_are_refused(misuse):
     with pytest.raises(ValueError):
-        misuse(Codec(100, 2, Precision()))
+        misuse(Codec(100, 2, Precision(4, 4, 4)))

@@ -8,8 +8,8 @@ from swarmgrad.numeric.specs import Precision
 
 FLOATS = 200_000
 SEED = b"seed"
-CODEC = Codec(FLOATS, 2, Precision())
-BLOCK = np.dtype([("headers", "u1", 4), ("levels", "u1", 16 * Precision().input_bits)])
+CODEC = Codec(FLOATS, 2, Precision(4, 4, 4))
+BLOCK = np.dtype([("headers", "u1", 4), ("levels", "u1", 16 * Precision(4, 4, 4).input_bits)])
 
 
 def normal(seed, floats=FLOATS):

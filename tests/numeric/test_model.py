@@ -93,7 +93,7 @@ def test_buffers_bypass_the_optimizer(trainable):
 
 def follow(start, target, momentum, steps):
     """Buffers that each batch moves towards `target`, through three roundings at the default precision."""
-    codec, model = Codec(len(start), 1, Precision()), Model(SPECS[0], 0, start.copy())
+    codec, model = Codec(len(start), 1, Precision(4, 4, 4)), Model(SPECS[0], 0, start.copy())
     for step in range(steps):
         seed = b"%d" % step
         tile = codec.tile(0, codec.encode(momentum * (model.parameters - target), seed), 1e30, seed)
@@ -116,7 +116,10 @@ def test_a_running_mean_can_change_its_sign():
 
 @pytest.mark.parametrize("spec", SPECS)
 def test_values_that_no_batch_touches_move_as_in_torch(torch, spec):
-    touched, codec = np.resize(np.repeat([True, False, False], 5), FLOATS), Codec(FLOATS, 3, Precision())
+    touched, codec = (
+        np.resize(np.repeat([True, False, False], 5), FLOATS),
+        Codec(FLOATS, 3, Precision(4, 4, 4)),
+    )
     model, weights = Model(spec, FLOATS, normal(0)), torch.tensor(normal(0))
     make = torch.optim.AdamW if spec.name == "adamw" else partial(torch.optim.SGD, momentum=spec.momentum)
     optimizer = make([weights], weight_decay=spec.weight_decay)

@@ -81,7 +81,7 @@ def two_levels(codec, rows, radius):
 @pytest.mark.parametrize("signal", [0.1, 1, 30])
 @pytest.mark.parametrize("placement", ["scattered", "whole rows"])
 def test_attackers_shift_a_slice_by_under_a_fifth_of_the_radius(attack, signal, placement):
-    codec, vectors = Codec(FLOATS, 1, Precision()), gradients(120, signal)
+    codec, vectors = Codec(FLOATS, 1, Precision(4, 4, 4)), gradients(120, signal)
     hostile = np.arange(120) < 18
     if placement == "scattered":
         hostile = np.random.default_rng(1).permutation(hostile)

@@ -38,7 +38,7 @@ class Swarm:
         for gauge, row in zip(
             radii.gauges, np.broadcast_to(lengths, (self.columns, self.peers)), strict=True
         ):
-            outcome = Outcome(bytes(32), b"", np.linalg.norm(np.minimum(row, gauge.radius)) / self.peers)
+            outcome = Outcome(bytes(32), b"", np.linalg.norm(np.minimum(row, gauge.reach)) / self.peers)
             report = radius.report(sampled, [(peers, radius.pack_lengths(row))])
             slices.append(SliceResult(b"", bitmap.pack(peers), bytes(32), outcome, report))
         self.steps += 1
@@ -70,12 +70,21 @@ def test_a_radius_is_nearly_three_spreads_where_large_inputs_are_rare(peers, rar
     assert spreads.min() > 1.8 and np.median(spreads) < 3 and spreads.max() < 3.3
 
 
+@pytest.mark.parametrize("peers", [4, 20, 200])
+def test_inputs_far_beyond_the_radius_are_not_cut_if_many_members_send_some(peers):
+    swarm, chance = Swarm(peers, 2), np.random.default_rng(0)
+    swarm.run(400, lambda: np.where(chance.random(peers) < 0.02, 1, 0.01))
+    assert all(gauge.radius < 0.5 and gauge.reach > 0.99 for gauge in swarm.radii.gauges)
+
+
 @pytest.mark.parametrize("peers", [7, 20, 200])
 @pytest.mark.parametrize("lie", [0, 2.7, 1e9])
 def test_liars_do_not_move_a_radius(peers, lie):
     chance, hostile = np.random.default_rng(0), np.arange(peers) < 0.15 * peers - 0.5
-    radii = Swarm(peers).run(300, lambda: np.where(hostile, lie, chance.uniform(0.7, 1.3, peers)))
+    swarm = Swarm(peers)
+    radii = swarm.run(300, lambda: np.where(hostile, lie, chance.uniform(0.7, 1.3, peers)))
     assert 1.5 < radii.min() <= radii.max() < 3
+    assert all(gauge.reach == gauge.radius for gauge in swarm.radii.gauges)
 
 
 @pytest.mark.parametrize("columns", [2, 3, 33])

@@ -193,7 +193,7 @@ def test_another_machine_passes_audits_and_lies_do_not(founder, activation):
     ours, points = ours.copy(), nudged(initial, found.trainable)
     wobble = np.max([np.abs(task.gradient(point, b"batch", 1) - ours) for point in points], axis=0)
     bias = np.random.default_rng(0).standard_normal(len(ours), np.float32) * ours.std()
-    for precision in Precision(), Precision(input_bits=8):
+    for precision in Precision(4, 4, 4), Precision(input_bits=8):
         assert all(passes(theirs, ours, precision, found.suspend_gap, wobble))
         for lie in -ours, 0 * ours, ours + bias / 1000:
             assert not any(passes(lie, ours, precision, ACCUSER_MARGIN * found.suspend_gap, wobble))

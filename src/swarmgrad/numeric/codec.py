@@ -62,6 +62,7 @@ class Codec:
         self.floats = floats
         self.columns = columns
         self.shape = floats, columns
+        precision = precision.for_floats(floats)
         self.bits: dict[Stage, int] = {
             "input": precision.input_bits,
             "tile": precision.tile_bits,

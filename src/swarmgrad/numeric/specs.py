@@ -8,6 +8,9 @@ from msgspec import Meta, Struct
 Fraction = Annotated[float, Meta(ge=0, lt=1)]
 Role = Literal["trained", "averaged", "fixed", "scratch"]
 
+SHORT_VECTOR_FLOATS = 1 << 14
+"""Such a vector takes a dozen packets at any precision, and many of its groups span unlike tensors."""
+
 
 class TensorSpec(Struct, frozen=True, array_like=True):
     """One row of a run's table of tensors. The vector is the trained rows and then the averaged, in order.
@@ -36,15 +39,16 @@ class TensorSpec(Struct, frozen=True, array_like=True):
 
 
 class Precision(Struct, frozen=True, forbid_unknown_fields=True):
-    """Bits for each float at the three stages of a step.
+    """Bits for each float at the three stages of a step. 0 leaves the choice to `for_floats`."""
 
-    The defaults are the fewest that keep the noise of all three well under a gradient's own. See
-    journal/precision.md.
-    """
+    input_bits: int = 0
+    tile_bits: int = 0
+    slice_bits: int = 0
 
-    input_bits: int = 4
-    tile_bits: int = 4
-    slice_bits: int = 4
+    def for_floats(self, floats: int) -> "Precision":
+        """journal/rounding.md has the losses that these defaults rest on."""
+        usual = 8 if floats <= SHORT_VECTOR_FLOATS else 4
+        return Precision(self.input_bits or usual, self.tile_bits or usual, self.slice_bits or usual)
 
 
 class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):

@@ -21,6 +21,7 @@ from swarmgrad.node.compute.history import remember
 from swarmgrad.node.compute.workers import RETRY_SECONDS
 from swarmgrad.node.setup.founding import Charter, found
 from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
@@ -34,6 +35,8 @@ from swarmgrad.tasks.registry import default_optimizer, prepare_task
 
 STATEMENTS_PER_HOST = 4
 """The size of the caches of statements that all hosts share."""
+LARGE_MODEL_PRECISION = Precision().for_floats(1 << 30)
+"""Simulated vectors are short, but stand for long ones."""
 
 
 class Simulation:
@@ -49,6 +52,7 @@ class Simulation:
         data: Sequence[Path] = (),
         scale: float = 1.0,
         archive: bool = False,
+        precision: Precision = LARGE_MODEL_PRECISION,
     ) -> None:
         """`scale` makes each blob take as long to send as one that many times larger."""
         self.random, self.seed, self.archive = random.Random(seed), seed, archive
@@ -69,7 +73,7 @@ class Simulation:
         shards = Path(self._shards.name, "all")
         spec = prepare_task(task, {"floats": 300} if options is None else options, data, shards, seed)
         charter = Charter(
-            "simulation", seed, steps, spec, default_optimizer(spec, steps), rules=rules or Rules()
+            "simulation", seed, steps, spec, default_optimizer(spec, steps), precision, rules or Rules()
         )
         self.run, _ = found(charter, shards, [member_of(host.identity, host.address) for host in self.hosts])
         self.run_id = digest(self.run.encode())

@@ -102,7 +102,8 @@ def found(
     blobs = checkpoints.initial(initial, *((inherited.origin.step, [inherited.moments]) if inherited else ()))
     run = Run(
         FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, charter.optimizer,
-        charter.precision, charter.rules, blobs[0].digest, inviter, tuple(founders), origin,
+        charter.precision.for_floats(len(initial)), charter.rules, blobs[0].digest, inviter,
+        tuple(founders), origin,
         {} if by_each_member else loaded_versions(),
     )  # fmt: skip
     return run, [] if task.portable_initial and not run.start else blobs

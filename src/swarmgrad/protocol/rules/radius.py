@@ -1,13 +1,12 @@
 """The clipping radius of each slice, and how it follows the inputs.
 
 A radius must let rare, large honest inputs through, so it follows a mean of squares and not a median. Liars
-could set such a mean. So it is taken over time for each member by itself, and the radius follows the median
-member. A column reports its own inputs' lengths, so its word can narrow its slice's radius, but can widen
-it only as far as other columns, or those of an earlier layout, have gone.
+could set such a mean. So it is taken over time for each member by itself, and the loudest third of the
+members count as no louder than the rest. A column reports its own inputs' lengths, so its word can narrow
+its slice's radius, but can widen it only as far as other columns, or those of an earlier layout, have gone.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import accumulate
 from math import frexp, fsum, ldexp, sqrt
 from statistics import median_low
 from struct import iter_unpack
@@ -21,11 +20,13 @@ from swarmgrad.protocol.types.run import Calibration, PeerId
 DRIFT = 1.25
 """A radius changes by at most this factor in a step. A column's own word adds at most this to its ceiling."""
 FEWEST_SPREADS, MOST_SPREADS = 2.0, 2.8
-"""Between these, the radius is just wide enough for the median member's farthest input."""
+"""Between these, the radius is just wide enough for the farthest input that counts."""
 MEDIANS_PER_RADIUS = 1.5
 """Lets the radius rise with the present step's inputs, before their mean over many steps has."""
 NORMS_PER_RADIUS = 2.5
 """Keeps the projection, at half the radius, from shrinking gradients that have little noise."""
+LONGEST_REACH = 8
+"""In radii. Where many members now and then send an input longer than the radius, it is not cut."""
 FIRST_PERIOD, LONGEST_PERIOD = 4, 128
 """A radius follows this period's steps and the last's. Early periods are short, and double."""
 SAMPLE = 48
@@ -52,9 +53,16 @@ class Gauge(NamedTuple):
     """As wide as this layout's column may make the radius, whatever the others report."""
     wanted: float = 0.0
     """What the column's latest report asked for, if that was refused."""
+    peak: float = 0.0
+    """The distance of the farthest recent input that counts."""
     earlier: Tally = Tally()
-    """The median member's last period."""
+    """A typical member's last period."""
     members: Mapping[PeerId, Tally] = {}
+
+    @property
+    def reach(self) -> float:
+        """Inputs are clipped at this distance. The slice is then shortened to half the radius regardless."""
+        return min(max(self.peak, self.radius), LONGEST_REACH * self.radius)
 
 
 class Radii(NamedTuple):
@@ -140,16 +148,17 @@ def _measure(
     squares, members = _squared_distances(sampled, result), dict(gauge.members)
     for peer, square in squares.items():
         members[peer] = members.get(peer, Tally()).join(Tally(1, square, square))
-    typical = _median_member(list(members.values()))
+    typical = _typical_member(list(members.values()), len(sampled))
     window = gauge.earlier.join(typical)
     spread = sqrt(max(window.total, 0) / max(window.steps, 1))
+    gauge = gauge._replace(peak=sqrt(window.peak))
     wanted = max(
-        min(max(sqrt(window.peak), FEWEST_SPREADS * spread), MOST_SPREADS * spread),
+        min(max(gauge.peak, FEWEST_SPREADS * spread), MOST_SPREADS * spread),
         MEDIANS_PER_RADIUS * sqrt(max(median_low(squares.values() or [0]), 0)),
         NORMS_PER_RADIUS * result.outcome.norm,
     )
     gauge = gauge._replace(earlier=typical, members={}) if closes else gauge._replace(members=members)
-    # Zeros fit any radius. If the median member has sent nothing else, rare inputs still need this one.
+    # Zeros fit any radius. If most members have sent nothing else, rare inputs still need this one.
     return gauge, wanted if window.peak else max(wanted, gauge.radius)
 
 
@@ -166,13 +175,16 @@ def _squared_distances(sampled: Sequence[PeerId], result: SliceResult) -> dict[P
     return {peer: square - signal for peer, square in zip(senders, squares, strict=True)}
 
 
-def _median_member(tallies: Sequence[Tally]) -> Tally:
-    """Each member counts as often as it contributed."""
+def _typical_member(tallies: Sequence[Tally], sampled: int) -> Tally:
+    """The members' mean, once the loudest have been brought down to the next one."""
     if not tallies:
         return Tally()
+    doubted = min(sampled // 3, len(tallies) // 2)
+    loudest = sorted(tally.total / tally.steps for tally in tallies)[-1 - doubted]
+    peak = sorted(tally.peak for tally in tallies)[-1 - doubted]
     counts = [tally.steps for tally in tallies]
-    mean = _weighted_median([tally.total / tally.steps for tally in tallies], counts)
-    return Tally(max(counts), mean * max(counts), _weighted_median([tally.peak for tally in tallies], counts))
+    mean = fsum(min(tally.total, loudest * tally.steps) for tally in tallies) / sum(counts)
+    return Tally(max(counts), mean * max(counts), peak)
 
 
 def pack_lengths(lengths: Iterable[float]) -> bytes:
@@ -184,11 +196,3 @@ def pack_lengths(lengths: Iterable[float]) -> bytes:
 
 def unpack_lengths(packed: bytes) -> list[float]:
     return [code and ldexp(256 + code % 256, code // 256 - 136) for (code,) in iter_unpack(">H", packed)]
-
-
-def _weighted_median(values: Sequence[float], weights: Sequence[int]) -> float:
-    """The smallest value that at least half of the weight does not exceed."""
-    ordered = sorted(zip(values, weights, strict=True))
-    below = accumulate(weight for _, weight in ordered)
-    half = sum(weights) / 2
-    return next(value for (value, _), weight in zip(ordered, below, strict=True) if weight >= half)

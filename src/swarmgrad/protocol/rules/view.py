@@ -140,8 +140,13 @@ class View:
 
     @cached_property
     def radii(self) -> tuple[float, ...]:
-        """The clipping radius of each slice."""
+        """The published radius of each slice, which bounds its shift."""
         return tuple(gauge.radius for gauge in self.gauges.gauges)
+
+    @cached_property
+    def reaches(self) -> tuple[float, ...]:
+        """The distance at which each slice's inputs are clipped. It is the radius, unless tails are heavy."""
+        return tuple(gauge.reach for gauge in self.gauges.gauges)
 
     @cached_property
     def sampled(self) -> list[PeerId]:
