@@ -23,7 +23,7 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.protocol.rules import carries, debts
 
 TARGET = 0.95
-FLOATS, SIMULATED_FLOATS = 10_000_000, 40_000
+FLOATS, SIMULATED_FLOATS = 10_000_000, 200_000
 RULES = {
     "neither": (False, False),
     "resending": (True, False),

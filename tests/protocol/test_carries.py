@@ -6,6 +6,8 @@ from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import carries
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.messages import Inspect, WantTile
+from swarmgrad.protocol.types.statements import Tile
 
 OWNER = 3
 
@@ -60,3 +62,13 @@ def test_a_thin_step_gives_its_inputs_no_more_weight():
         swarm.crash(host)
     swarm.advance(60)
     assert 8.5 < swarm.checker.view.divisor(9) < 9.6
+
+
+def test_an_attester_is_not_sent_the_large_tile_that_it_clips_itself():
+    swarm = WatchedSwarm(12, options={"floats": 200_000})
+    tiles, requests, wants = swarm.sent(Tile), swarm.sent(Inspect), swarm.sent(WantTile)
+    swarm.advance(4)
+    attesters = {request.tile: send.to[0] for _, send, request in requests}
+    pushed = [send for _, send, _ in tiles if send.blob]
+    assert pushed and all(attesters[send.message] not in send.to for send in pushed) and not wants
+    assert all(block.work.share_of(peer) == 1 for block in swarm.checker.blocks for peer in range(12))

@@ -9,11 +9,12 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Urgency
-from swarmgrad.protocol.jobs import Clipping, ClipSlice, SaveBlobs
+from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import carries, radius
 from swarmgrad.protocol.rules.evidence import recipe_for, split
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
+from swarmgrad.protocol.step.tiles import SMALL_TILE_BYTES
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Signed, SliceResult, require
 from swarmgrad.protocol.types.messages import Offer, Push, WantTile
@@ -118,12 +119,24 @@ class Column:
 
         def attest() -> None:
             # Auditors ask me as well, so an owner can neither hide these inputs nor lose them in a crash.
-            for given, part in zip(tile.inputs, split(bundle.data, tile.parts), strict=False):
-                ctx.hold(Blob(read_as(given, Input).digest, part), stage.height)
+            parts = split(bundle.data, tile.parts)
+            carry = parts.pop() if tile.carry else None
+            inputs = [
+                Blob(read_as(given, Input).digest, part)
+                for given, part in zip(tile.inputs, parts, strict=True)
+            ]
+            for blob in inputs:
+                ctx.hold(blob, stage.height)
             if tile.parts > 1:
                 ctx.hold(bundle, stage.height)
                 ctx.unhurried.add(bundle.digest)
             stage.post([signed.signer], ctx.sign(Attestation(stage.height, tile.row, signed.digest)))
+            if (
+                stage.codec.size("tile") > SMALL_TILE_BYTES
+                and signed.digest[:FINGERPRINT_BYTES] not in self.tiles
+            ):
+                job = ClipTile(stage.view, tile.row, tile.column, inputs, carry)
+                stage.scope.run(job, lambda made: ctx.send([ctx.me], signed, made.blob))
 
         if self._has_room("inspect", tile.row, b""):
             self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)

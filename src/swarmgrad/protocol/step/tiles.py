@@ -91,7 +91,9 @@ class TileOwner:
         stage, self._tile = self._stage, tile
         self._ask_auditor(tile, result.parts[0])
         if result.blob.size > SMALL_TILE_BYTES:
-            stage.post(stage.grid.column_members[stage.column], tile, result.blob)
+            # Its auditor clips it anyway, and what that saves pays for the carry in the bundle.
+            members = stage.grid.column_members[stage.column]
+            stage.post([peer for peer in members if peer not in self._asked], tile, result.blob)
         else:
             self._unsent = result.blob
 
