@@ -145,7 +145,7 @@ def _measure(
     gauge: Gauge, sampled: Sequence[PeerId], result: SliceResult, closes: bool
 ) -> tuple[Gauge, float]:
     """The gauge with this step's inputs, and the radius that it asks for."""
-    squares, members = _squared_distances(sampled, result), dict(gauge.members)
+    (signal, squares), members = _signal_and_noise(sampled, result), dict(gauge.members)
     for peer, square in squares.items():
         members[peer] = members.get(peer, Tally()).join(Tally(1, square, square))
     typical = _typical_member(list(members.values()), len(sampled))
@@ -155,24 +155,24 @@ def _measure(
     wanted = max(
         min(max(gauge.peak, FEWEST_SPREADS * spread), MOST_SPREADS * spread),
         MEDIANS_PER_RADIUS * sqrt(max(median_low(squares.values() or [0]), 0)),
-        NORMS_PER_RADIUS * result.outcome.norm,
+        NORMS_PER_RADIUS * sqrt(signal),
     )
     gauge = gauge._replace(earlier=typical, members={}) if closes else gauge._replace(members=members)
     # Zeros fit any radius. If most members have sent nothing else, rare inputs still need this one.
     return gauge, wanted if window.peak else max(wanted, gauge.radius)
 
 
-def _squared_distances(sampled: Sequence[PeerId], result: SliceResult) -> dict[PeerId, float]:
-    """Of the sampled inputs from the true gradient: on average, their squares less its square."""
+def _signal_and_noise(sampled: Sequence[PeerId], result: SliceResult) -> tuple[float, dict[PeerId, float]]:
+    """Estimates of the true gradient's square, and of each sampled input's squared distance from it."""
     senders = [peer for peer in sampled if bitmap.contains(result.contributors, peer)]
     require(len(result.lengths) == LENGTH_BYTES * len(senders), "lengths of other inputs than the sample's")
     count, norm = bitmap.count(result.contributors), min(result.outcome.norm, 1e100)
     squares = [length * length for length in unpack_lengths(result.lengths)]
     if count == 1:  # A lone input has no spread, but must fit within half the radius.
-        return {peer: 4 * square for peer, square in zip(senders, squares, strict=True)}
+        return 0.0, {peer: 4 * square for peer, square in zip(senders, squares, strict=True)}
     # The mean of a few inputs is longer than the true gradient, by its share of their noise.
     signal = max(count * norm * norm - fsum(squares) / max(len(squares), 1), 0) / (count - 1)
-    return {peer: square - signal for peer, square in zip(senders, squares, strict=True)}
+    return signal, {peer: square - signal for peer, square in zip(senders, squares, strict=True)}
 
 
 def _typical_member(tallies: Sequence[Tally], sampled: int) -> Tally:
