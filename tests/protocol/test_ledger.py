@@ -8,7 +8,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.node.compute.history import commits
-from swarmgrad.protocol.rules import ledger, membership
+from swarmgrad.protocol.rules import clock, ledger, membership
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import (
     Block,
@@ -21,7 +21,7 @@ from swarmgrad.protocol.types.blocks import (
     decode_block,
     encode,
 )
-from swarmgrad.protocol.types.statements import AuditNote, Certified, Presence, read
+from swarmgrad.protocol.types.statements import AuditNote, Certified, Invitations, Presence, read
 
 
 class Chain:
@@ -277,3 +277,48 @@ def test_leavers_keep_the_floor_of_seats_until_they_leave_for_good_and_a_dialabl
     chain.commit(*(chain.presence(peer, leaving=True, for_good=True) for peer in range(12)))
     chain.wait(3)
     assert chain.view.grid.voters == {0}
+
+
+def test_the_organizer_admits_no_more_than_the_cap_and_alone_withdraws():
+    chain = Chain(max_invitations=2)
+    taken_back = chain.application()
+    withdrawal = Invitations(1, 2, (taken_back.invitation.key,))
+    with pytest.raises(Invalid, match="only the organizer"):
+        chain.commit(chain.sign(1, withdrawal))
+    with pytest.raises(Invalid, match="bad signature"):
+        chain.commit(chain.sign(0, withdrawal, by=1))
+    chain.commit(chain.sign(0, withdrawal))
+    assert chain.state.unused_invitations == 1
+    for reason, entry in ("has been withdrawn", taken_back), ("nothing new", chain.sign(0, withdrawal)):
+        with pytest.raises(Invalid, match=reason):
+            ledger.check_entry(chain.view, entry)
+    first, second, third = (chain.application() for _ in range(3))
+    with pytest.raises(Invalid, match="not valid"):
+        chain.commit(replace(first, invitation=replace(first.invitation, issued=50)))
+    chain.commit(first, second)
+    with pytest.raises(Invalid, match="all the 2 members"):
+        chain.commit(third)
+
+
+def test_leaders_that_leave_out_every_vote_they_can_never_get_under_the_floor():
+    chain = Chain(40)
+    for _ in range(200):
+        voters = sorted(chain.view.grid.voters)
+        chain.commit(absent=voters[chain.view.quorum :])
+    assert len(chain.view.grid.voters) == 22 and (chain.view.hostile, chain.view.tolerated) == (6, 7)
+
+
+def test_a_layout_waits_for_a_quorum_of_its_own_voters_and_drops_those_who_never_answer():
+    chain = Chain(4)
+    chain.commit(chain.presence(2, leaving=True), absent=[3])
+    assert chain.wait(membership.ROLL_CALL_BLOCKS, absent=[3]) == []
+    assert chain.view.grid.voters == {0, 1, 2, 3}
+    assert chain.wait(3, absent=[3]) == [("evicted", 3)]
+    assert chain.view.grid.voters == {0, 1}
+
+
+@pytest.mark.parametrize("seconds", [1, clock.MIN_TICK_SECONDS - 1, clock.MAX_TICK_SECONDS + 1])
+def test_a_tick_has_bounds(second, seconds):
+    chain, _, block = second
+    with pytest.raises(Invalid, match="wrong length"):
+        ledger.extend(chain.view, encode(replace(block, seconds=seconds)))

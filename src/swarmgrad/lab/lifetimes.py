@@ -129,7 +129,9 @@ class Lifetime:
         simulation.feed(simulation.hosts[0], fx.Issued(self.checker.invited))
         for number in range(1, self.setting.peers):
             self._note("join", [simulation.join(self._profile(number))])
-            self._pass(12 if number == len(self.setting.hostile) else self._random.choice([0, 0, 2]))
+            # Once steps have begun, a short expiry would strike off invitations that are about to be used.
+            gap = self._random.choice([0, 0, 2]) * (self.setting.rules.expiry_days >= 1)
+            self._pass(12 if number == len(self.setting.hostile) else gap)
 
     def _night(self) -> None:
         """Honest peers switch off a few at a time, unannounced. The swarm may pause, and must stay safe."""

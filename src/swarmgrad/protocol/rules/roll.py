@@ -69,7 +69,10 @@ def expire(rules: Rules, state: State) -> list[News]:
     if not rules.expiry_days:
         return []
     oldest = state.clock - rules.expiry_days * DAY_SECONDS
-    if state.invited_at < oldest:
+    if not state.first_step:
+        # Whoever came first must not get the run by waiting out the others' invitations.
+        state.invited_at = state.clock
+    elif state.invited_at < oldest:
         state.unused_invitations = state.counted_invitations = 0
     expired = [peer for peer, since in state.away_since.items() if since < oldest]
     for peer in expired:
