@@ -7,6 +7,9 @@ import pytest
 from swarmgrad.lab.attacks import BUILT_IN
 from swarmgrad.lab.attacks.accusers import Purge
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.disputes.court import Court
+from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.rules import cases, evidence, juries
 from swarmgrad.protocol.types.blocks import Lapse
 
 PEERS, HOSTILE = 20, (17, 18, 19)
@@ -53,6 +56,33 @@ def test_a_purge_unseats_nobody_and_leads_no_more_than_its_share():
 def test_liars_are_banned_although_they_relay_nothing(lying, mesh_peers):
     running = swarm(lying, 1, rules={"mesh_peers": mesh_peers})
     assert running.run_until(lambda: running.checker.view.state.banned == set(HOSTILE), 30)
+
+
+def test_a_jury_behind_nat_gets_the_exhibits_of_an_accuser_behind_nat(monkeypatch):
+    draw, accusations = juries._draw, Court.accusations
+
+    def behind_nat(state, case, voters, *rest):
+        return draw(state, case, [peer for peer in voters if not state.members[peer].address], *rest)
+
+    monkeypatch.setattr(juries, "_draw", behind_nat)
+    monkeypatch.setattr(Court, "accusations", lambda court: accusations(court) if court._ctx.me else [])
+    # Only the accuser may hold the input: owners and attesters would hand it out as well.
+    monkeypatch.setattr(Server, "want", serving_evidence_only(Server.want))
+    running = swarm("sign-flip", 1)
+    assert running.run_until(lambda: running.checker.view.state.banned, 30)
+    assert not running.checker.view.state.suspended("accuser")
+
+
+def serving_evidence_only(want):
+    def choosy(server, sender, digest):
+        ctx = server._ctx
+        view = ctx.view
+        shown = (evidence.exhibits(view, cases.accusation_of(case)) for case in view.state.cases.values())
+        if ctx.me == 0 and any(digest == name for exhibits in shown for name, _ in exhibits):
+            ctx.release([digest])
+        want(server, sender, digest)
+
+    return choosy
 
 
 @pytest.mark.parametrize("honest_dialable", [1, 3])

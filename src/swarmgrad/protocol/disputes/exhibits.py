@@ -7,6 +7,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.jobs import ReadBlobs, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.net.routes import MIN_RELAYS, routes_of
 from swarmgrad.protocol.rules import cases, evidence, juries
 from swarmgrad.protocol.rules.state import Case, News
 from swarmgrad.protocol.types.run import PeerId
@@ -28,6 +29,7 @@ class Exhibits:
         self._recording: dict[Scope, Sequence[PeerId]] = {}
         """Each with the jurors to dial for it."""
         self._retrying: Scope | None = None
+        self._carried: dict[bytes, Scope] = {}
 
     @property
     def recording(self) -> bool:
@@ -44,12 +46,30 @@ class Exhibits:
                 if me == holder:
                     peers.update(juror for juror in jurors if hidden or not state.members[juror].address)
                 elif me in jurors:
-                    peers.update([holder, *(jurors[:SHARING_JURORS] if hidden else ())])
+                    peers.update(self._sharers(case) if hidden else (), [holder])
         return peers.union(*(jurors for scope, jurors in self._recording.items() if scope.open))
+
+    def _sharers(self, case: Case) -> list[PeerId]:
+        """Jurors that can pass on what a holder behind NAT has given them. One is likely to be honest."""
+        view = self._ctx.view
+        return self._dialable(case)[: max(SHARING_JURORS, 2 * routes_of(view, view.grid).width)]
+
+    def _carry(self) -> None:
+        """Where few peers take calls, no honest one may be on a jury. So all pass on a hung case's exhibits."""
+        ctx, view = self._ctx, self._ctx.view
+        for key in self._carried.keys() - view.state.cases.keys():
+            self._carried.pop(key).close()
+        for key, case in view.state.cases.items():
+            stuck = juries.is_hung(view.state, case) and _parties(case)[0] not in view.dialable
+            if stuck and key not in self._carried and ctx.me in view.dialable:
+                routes, self._carried[key] = routes_of(view, view.grid), ctx.forever.child()
+                if routes.star and routes.width > MIN_RELAYS:
+                    self.collect(case, self._carried[key], lambda _: None)
 
     def keep(self) -> None:
         """An accused owner has its inputs only in memory, and the case may wait in line."""
         ctx = self._ctx
+        self._carry()
         for case in ctx.view.state.cases.values():
             if ctx.me in (case.accuser, *case.accused):
                 for digest, _ in evidence.exhibits(ctx.view, cases.accusation_of(case)):
@@ -125,7 +145,10 @@ class Exhibits:
                 # A liar may name any blob, such as a slice that will be pruned.
                 fetched(blobs)
             else:
-                self._fetcher.get_all(wanted, scope, fetched, sources or _parties(case))
+                parties = _parties(case)
+                hidden = self._ctx.view.dialable.isdisjoint([self._ctx.me, parties[0]])
+                likely = parties + self._sharers(case) if hidden else parties
+                self._fetcher.get_all(wanted, scope, fetched, sources or likely)
 
         if wanted:
             scope.run(ReadBlobs([digest for digest, _ in wanted]), looked)
