@@ -7,7 +7,7 @@ import pytest
 from swarmgrad.protocol.net.routes import Routes, relays_needed
 from swarmgrad.protocol.rules.grid import Grid, draw_layout
 
-SHAPES = [(2, 1, 100), (7, 1, 100), (20, 4, 100), (40, 11, 8), (59, 59, 8), (70, 52, 8), (160, 45, 100)]
+SHAPES = [(2, 1, 100), (7, 1, 100), (20, 4, 100), (40, 11, 8), (59, 59, 8), (70, 52, 8), (160, 45, 100), (120, 50, 100)]
 
 
 def running(_peer):
@@ -43,7 +43,7 @@ def test_a_broadcast_reaches_everybody_in_two_hops(peers, dialable, mesh_peers):
 
 
 def test_a_member_without_a_seat_is_linked_to_the_relays_of_every_voter():
-    found, grid = routes(160, 45, 100)
+    found, grid = routes(1000, 280, 100)
     assert not found.star
     assert all(found.links(999).issuperset(found.relays(voter, 999, running)) for voter in grid.voters)
 

@@ -37,7 +37,9 @@ class Routes:
         self._ring = [peer for peer in grid.place if peer in dialable and peer in grid.voters]
         self.width = relays_needed(hostile, len(self._ring))
         """How many relays a message takes, while all are running."""
-        self.star = len(grid.place) <= mesh_peers or len(self._ring) <= self.width * grid.columns
+        # A column with few dialable voters may have no honest one, and a star then costs few more links.
+        few = len(self._ring) <= 2 * (self.width - 1) * grid.columns
+        self.star = few or len(grid.place) <= mesh_peers
         self._gateways = [] if self.star else [self._choose_gateways(c) for c in range(grid.columns)]
         self._rows_served: defaultdict[PeerId, list[int]] = defaultdict(list)
         for column in self._gateways:

@@ -17,7 +17,7 @@ QUOTA_BYTES = 16 << 10
 class Router:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
-        self._used: Counter[tuple[PeerId, bool, bool]] = Counter()
+        self._used: Counter[tuple[PeerId, bool, type | None]] = Counter()
         self._known = ctx.view, routes_of(ctx.view, ctx.view.grid)
 
     @property
@@ -38,8 +38,11 @@ class Router:
         ctx = self._ctx
         self._forward(Routed(peer, signed))
         if detour and peer != ctx.me and not (ctx.view.meshed and peer in ctx.links):
-            others = [other for other in ctx.some_links(self.routes.width) if other != peer]
-            ctx.send(others, Routed(peer, signed, detour=True))
+            self.scatter(peer, signed, self.routes.width)
+
+    def scatter(self, peer: PeerId, signed: Signed, copies: int) -> None:
+        others = [other for other in self._ctx.some_links(copies) if other != peer]
+        self._ctx.send(others, Routed(peer, signed, detour=True))
 
     def _forward(self, routed: Routed) -> None:
         ctx = self._ctx
@@ -56,10 +59,10 @@ class Router:
         ctx, own = self._ctx, routed.signed.signer == sender
         if not self._serves(sender):
             return
-        # Others decide how much a neighbour passes on, and how many polls it answers. Neither may use up
-        # the quota for its votes.
+        # Others decide how much a neighbour passes on, and how many polls it answers. Neither those nor
+        # its own polls may use up the quota for its votes.
         kind = type(read_sent(routed.signed))
-        account = sender, own, kind is Standing
+        account = sender, own, kind if kind in (Poll, Standing) else None
         self._used[account] += 1 + len(routed.signed.body) // QUOTA_BYTES
         if self._used[account] > RELAY_QUOTA:
             return
@@ -68,7 +71,7 @@ class Router:
             return
         if kind is Poll and routed.to in ctx.links:
             # The poller pays for the answer.
-            self._used[routed.to, True, True] -= 1
+            self._used[routed.to, True, Standing] -= 1
         # In a star, whoever takes calls has a link to everybody that can be reached at all.
         onward = routed.detour and own and not (self.routes.star and ctx.me in ctx.view.dialable)
         if routed.to == ctx.me or routed.to in ctx.links or onward:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from statistics import median
 
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.net.routes import MIN_RELAYS
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Poll, Routed, Standing, Status
@@ -31,7 +32,11 @@ class Census:
         ctx, distant = self._ctx, sorted(set(peers) - self._ctx.links)
         signed = ctx.sign(Poll(ctx.view.height))
         for peer in ctx.random.sample(distant, min(len(distant), POLLS_PER_LINK * len(ctx.links))):
-            self._router.to(peer, signed, detour=detour or ctx.view.meshed)
+            if self._router.routes.star:
+                # I need only most of the answers, and soon ask again.
+                self._router.scatter(peer, signed, MIN_RELAYS)
+            else:
+                self._router.to(peer, signed, detour=detour)
 
     def answer(self, sender: PeerId, poll: Signed) -> None:
         """The answer starts back the way that the poll came, which is known to work."""
