@@ -118,6 +118,7 @@ class Height:
                 self.dirty = True
             case Complaint():
                 self._leader.on_complaint(signed, statement)
+                self.dirty = True
             case AuditNote():
                 self._leader.on_note(signed, statement)
                 self.dirty = True

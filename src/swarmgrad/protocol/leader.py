@@ -1,5 +1,6 @@
 """Leading a round: plan the step, propose a block, and turn votes into certificates."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -20,6 +21,7 @@ from swarmgrad.protocol.types.blocks import (
     Certificate,
     Entry,
     Finding,
+    Lapse,
     Phase,
     Signed,
     Verdict,
@@ -78,7 +80,7 @@ class Leader:
         """The digest and size of each docket taken from a peer."""
         self._ballots: dict[tuple[bytes, Finding], Tally] = {}
         self._tallies: dict[tuple[int, Phase], Tally] = {}
-        self._planned = self._proposed = self._resigned = self._withdrawn = -1
+        self._planned = self._proposed = self._resigned = self._withdrawn = self._doubted = -1
         self._keys: list[bytes] = []
         self._audits_due: float | None = None
         self._carry, self._considered = carry, 0
@@ -242,6 +244,24 @@ class Leader:
             stage.ctx.send([stage.ctx.me], stage.ctx.sign(plan))
         elif self.planner.is_bare:
             self._abandon()
+        elif self._doubted < stage.round and self._has_lost_a_column:
+            # Complaints come just behind the reports, and the block should have those of every column.
+            self._doubted = stage.round
+            stage.scope.after(JITTER_SECONDS, partial(self._abandon_if_lost, stage.round))
+
+    def _abandon_if_lost(self, round: int) -> None:
+        self._doubted = -1
+        if self._planned < round == self._stage.round and self._has_lost_a_column:
+            self._doubted = round
+            self._abandon()
+
+    @property
+    def _has_lost_a_column(self) -> bool:
+        """Its majority has given up on so many owners that I need not wait for its other members' word."""
+        grid, lost = self._stage.grid, Counter[int]()
+        for lapse in (entry for entry in self._entries if isinstance(entry, Lapse)):
+            lost[grid.place[lapse.owner][1]] += len(grid.rows_owned(lapse.owner))
+        return self.planner.has_heard_each_column and any(3 * rows >= 2 * grid.rows for rows in lost.values())
 
     def _audits(self) -> tuple[Signed, ...]:
         """The notes that the block needs. I give more audits than that a moment, as one may stop the step."""

@@ -48,6 +48,10 @@ class Planner:
         self._holders[column].update(tiles)
 
     @property
+    def has_heard_each_column(self) -> bool:
+        return len(self._reported_at) == self._stage.grid.columns
+
+    @property
     def slow_columns(self) -> bytes:
         return bitmap.pack(stragglers(self._reported_at))
 
