@@ -12,6 +12,8 @@ scripts are too.
 | [Topology](topology.md) | A grid, or a flat butterfly? |
 | [Grid and agreement](grid-and-agreement.md) | Can one certificate prove both agreement and audit? |
 | [Tile duty](tile-duty.md) | Should an owner that keeps missing steps rest? |
+| [Behind NAT](behind-nat.md) | What power did being dialable give, and what takes it away? |
+| [Addresses and guests](addresses-and-guests.md) | When does an address count, where may it aim a peer, and who is served? |
 | [Waiting](waiting.md) | How long to wait, and for whom? |
 | [Silent peers](silent-peers.md) | Where did the time go when 15% said nothing? |
 | [Looking ahead](looking-ahead.md) | Can the next step start during the votes? |

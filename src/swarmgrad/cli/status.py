@@ -98,6 +98,9 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
         "Roll",
         f"{overview.roll:,} members, {safety}; {room}",
     )
+    needs = f"{overview.hostile + 1:,} needed against attackers, {overview.dialable_wanted:,} for speed"
+    advice = "" if overview.dialable >= overview.dialable_wanted else ": ask volunteers to open a port"
+    yield "Dialable", f"{overview.dialable:,} of the voters; {needs}{advice}"
 
 
 def _peer_table(overview: Overview) -> Iterator[str]:

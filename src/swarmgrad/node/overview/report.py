@@ -169,6 +169,10 @@ class Overview(Struct, frozen=True, kw_only=True):
     hostile: int
     """How many hostile members the voters are proof against."""
     fewest_voters: int
+    dialable: int
+    """The voters that take calls. More than `hostile` are sure to include an honest one."""
+    dialable_wanted: int
+    """So many give each column of a full grid an honest owner."""
     invitations_left: int
     """How many more members the organizer can admit."""
     peers: list[PeerRow]

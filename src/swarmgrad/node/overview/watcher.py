@@ -17,7 +17,7 @@ from swarmgrad.node.overview.timing import PHASES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules import roll
-from swarmgrad.protocol.rules.grid import fewest_voters
+from swarmgrad.protocol.rules.grid import column_count, fewest_voters
 from swarmgrad.protocol.types.run import TaskSpec
 
 AVERAGED_STEPS = 20
@@ -156,6 +156,7 @@ class Watcher:
         condition, reason = self._condition(process, me)
         steps = list(log.steps)[-AVERAGED_STEPS:]
         usual = median(step.seconds for step in steps) if steps else None
+        voters = len(view.grid.voters)
         return Overview(
             name=view.run.name,
             run_id=view.domain.run_id.hex(),
@@ -190,6 +191,8 @@ class Watcher:
             roll=roll.size(view.state),
             hostile=view.hostile,
             fewest_voters=fewest_voters(view.hostile),
+            dialable=len(view.dialable & view.grid.voters - view.state.away),
+            dialable_wanted=view.hostile + column_count(voters, voters, view.hostile),
             invitations_left=view.run.rules.max_invitations - len(view.state.invitations),
             peers=chain.peers(),
             cases=chain.cases(),

@@ -55,7 +55,7 @@ class Exhibits:
         return self._dialable(case)[: max(SHARING_JURORS, 2 * routes_of(view, view.grid).width)]
 
     def _carry(self) -> None:
-        """Where few peers take calls, no honest one may be on a jury. So all pass on a hung case's exhibits."""
+        """Where few take calls, no honest one may be on a jury. So all pass on a hung case's exhibits."""
         ctx, view = self._ctx, self._ctx.view
         for key in self._carried.keys() - view.state.cases.keys():
             self._carried.pop(key).close()
