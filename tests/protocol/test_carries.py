@@ -15,13 +15,13 @@ OWNER = 3
 def test_rounding_errors_do_not_add_up():
     swarm = WatchedSwarm(12, archive=True, options={"floats": 1000, "noise": 1000})
     swarm.advance(36, swarm.hosts)
-    errors = [
-        record.codec.take(0, record.aggregate)
-        - np.mean([given.values for given in record.slices[0].inputs], 0)
-        for record in simulated_records(swarm).steps()
-    ]
+    errors = []
+    for record in simulated_records(swarm).steps():
+        inputs = [given.values for given in record.slices[1].inputs]
+        assert np.linalg.norm(inputs, axis=1).max() < record.radii[1], "clipping is not carried"
+        errors.append(record.codec.take(1, record.aggregate) - np.mean(inputs, 0))
     # Independent errors would come to six times one step's.
-    assert np.linalg.norm(np.sum(errors, 0)) < 3.5 * np.mean(np.linalg.norm(errors, axis=1))
+    assert np.linalg.norm(np.sum(errors, 0)) < 2 * np.mean(np.linalg.norm(errors, axis=1))
 
 
 def test_an_owner_may_lose_one_residue_and_not_a_second():
