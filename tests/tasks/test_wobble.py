@@ -11,7 +11,7 @@ from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.sketch import signed_chunks
 from swarmgrad.tasks.wobble import nudged
 
-RELU = {"width": 16, "layers": 1, "context": 16, "batch": 8, "activation": "relu"}
+RELU = {"width": 16, "layers": 1, "context": 16, "batch": 8, "activation": "relu", "arithmetic": "plain"}
 
 
 @pytest.mark.parametrize(("distance", "expected"), [(1e-7, 1), (-1e-7, 1), (1e-3, 0)])

@@ -42,6 +42,7 @@ class Traits(Struct, frozen=True):
     delay_ms: float = 0.0
     nat: bool = False
     threads: int = 1
+    device: str = "cpu"
     env: dict[str, str] = {}
 
 
@@ -55,6 +56,7 @@ class PeerTable(Naming, frozen=True):
     delay_ms: Seconds | None = None
     nat: bool | None = None
     threads: Positive | None = None
+    device: str | None = None
     env: dict[Variable, Value] | None = None
 
 

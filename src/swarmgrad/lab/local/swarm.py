@@ -99,6 +99,7 @@ class Swarm:
             address=address,
             invitation=invitation,
             threads=self.plan.scenario.traits(number).threads,
+            device=self.plan.scenario.traits(number).device,
             evaluate=self.evaluates(number),
         )
         self.home(number).save_settings(settings)
