@@ -21,9 +21,7 @@ spec = importlib.util.spec_from_file_location("trainings", Path(__file__).with_n
 spec.loader.exec_module(trainings := importlib.util.module_from_spec(spec))
 
 CPU = torch.device("cpu")
-SETUPS = [(Kernels(), CPU, 2)] + [
-    (CpuKernels(build), CPU, 1 + number % 3) for number, build in enumerate(BUILDS)
-]
+SETUPS = [(Kernels(), CPU, 1), (CpuKernels(), CPU, 3)] + [(CpuKernels(build), CPU, 1) for build in BUILDS]
 if torch.cuda.is_available():
     GPU = torch.device("cuda", 0)
     SETUPS += [(Kernels(), GPU, 1), (fastest(GPU), GPU, 1)]

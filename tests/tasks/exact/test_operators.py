@@ -122,7 +122,9 @@ def test_every_build_matches_the_specification_at_odd_sizes_strides_and_scales(s
         with using(kernels), ExactMode():
             results = with_gradients(torch.mm, [left.requires_grad_(), right.requires_grad_()])
             results += with_gradients(mixed, [x.requires_grad_() for x in heads])
-            digests.add(fingerprint([*results, left.sum(0), left.sum(1), left.softmax(1), functional.gelu(left)]))
+            digests.add(
+                fingerprint([*results, left.sum(0), left.sum(1), left.softmax(1), functional.gelu(left)])
+            )
     assert len(digests) == 1
 
 

@@ -74,13 +74,13 @@ MODELS = {
 }
 PINNED_STEPS = 3
 PINNED = {
-    "text": "7c07847fefedd811",
-    "text-relu": "1bfed05d3f2895bc",
-    "gpt2": "f6903f9ee7da2f83",
-    "llama": "e7ea59ee4db7779a",
-    "qwen2": "f2a848f9b3ea1491",
-    "qwen3": "b2666bacdd89cadc",
-    "shapes": "a79d139d62a0b3d1",
+    "text": "ded4565bf021ff15",
+    "text-relu": "130d85d4155b4ba0",
+    "gpt2": "6d1a13e65d29fb9a",
+    "llama": "229dc038357b16f7",
+    "qwen2": "2b0e2675d5163cac",
+    "qwen3": "02953b433439f5fe",
+    "shapes": "d6b6c3f204ea49c6",
 }
 
 

@@ -85,23 +85,27 @@ def product(left: Tensor, right: Tensor, start: Tensor | None = None) -> Tensor:
     if inner == 1:
         return (left * right if start is None else left * right + start).contiguous()
     left, right = (x if 1 in x.stride() else x.contiguous() for x in (left, right.T))
-    out, kernels, terms = left.new_empty(rows, columns), kernels_for(left), _terms(rows, inner, columns)
+    out, kernels, parts = left.new_empty(rows, columns), kernels_for(left), _parts(left, columns)
     if start is not None:
         start = start.to(out.device).expand(rows, columns)
         start = start if start.stride(1) == 1 else start.contiguous()
     if inner <= LONGEST:
-        kernels.product(left, right, terms, out, start)
+        kernels.product(left, right, parts, out, start)
         return out
     for a, b in zip(torch.split(left, LONGEST, 1), torch.split(right, LONGEST, 1), strict=True):
-        kernels.product(a, b, terms, out, start)
+        kernels.product(a, b, parts, out, start)
         start = out
     return out
 
 
-def _terms(*sides: int) -> int:
-    """One int8 term is enough for a backward pass, except through the head. Narrow products are cheap anyway.
+def _parts(left: Tensor, columns: int) -> int:
+    """How many int8 products to spend. journal/exact-arithmetic.md has what each choice gains.
 
     Activation checkpointing repeats a forward pass within the backward one, but with gradients enabled.
     """
     backward = torch._C._current_graph_task_id() >= 0 and not torch.is_grad_enabled()
-    return 1 if backward and min(sides) >= ROTATED and max(sides) < VOCABULARY else 2
+    sides = *left.shape, columns
+    if not backward or min(sides) < ROTATED or max(sides) >= VOCABULARY:
+        return 3
+    # A weight's gradient, whose left operand is transposed, passes its error on to no other layer.
+    return 2 if left.stride(1) == 1 else 1

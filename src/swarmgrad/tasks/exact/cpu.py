@@ -55,11 +55,11 @@ class CpuKernels(Kernels):
         self._call(_Kernel.SCALED_EXP, *x.shape, x, top, factor, out)
         return out
 
-    def product(self, left: Tensor, right: Tensor, terms: int, out: Tensor, start: Tensor | None) -> None:
+    def product(self, left: Tensor, right: Tensor, parts: int, out: Tensor, start: Tensor | None) -> None:
         operands: list[Field] = [left, len(left), *left.stride(), right, len(right), *right.stride()]
         start_stride = 0 if start is None else start.stride(0)
         self._call(
-            _Kernel.PRODUCT, *operands, left.shape[1], terms, signs(left.device), start, start_stride, out
+            _Kernel.PRODUCT, *operands, left.shape[1], parts, signs(left.device), start, start_stride, out
         )
 
     def attend(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:

@@ -115,7 +115,7 @@ CASES: dict[str, tuple[Case, str]] = {
     "random numbers": (_random_numbers, "bc229428087d800c"),
     "elementary functions": (_functions, "ea221b56e024e03a"),
     "sums": (_sums, "20e517326fb3b1d6"),
-    "matrix products": (_products, "24c31d18617e1217"),
+    "matrix products": (_products, "57353e4611ba0bcc"),
     "attention": (_attention, "b1e5efae981bc403"),
     "losses": (_losses, "bdfde025eadfcbf6"),
     "norms and convolutions": (_layers, "8bea38ce4e4180af"),

@@ -38,13 +38,13 @@ class Kernels:
         """exp(x - top) * factor, with one `top` and `factor` for each row. All are contiguous."""
         return functions.exp(x - top[:, None]) * factor[:, None]
 
-    def product(self, left: Tensor, right: Tensor, terms: int, out: Tensor, start: Tensor | None) -> None:
+    def product(self, left: Tensor, right: Tensor, parts: int, out: Tensor, start: Tensor | None) -> None:
         """Write `left @ right.T + start` to the contiguous `out`.
 
         Each operand has one stride of 1, and at most `products.LONGEST` columns. `start` has the shape of
         `out` and adjacent columns, and may be `out`.
         """
-        y = products.int8_product(left, right, terms)
+        y = products.int8_product(left, right, parts)
         out.copy_(y if start is None else y + start)
 
     def attend(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:

@@ -53,14 +53,15 @@ def quantize(x: Tensor) -> tuple[Tensor, Tensor, Tensor]:
     return high.double(), ((x - high) * LOW_TERM).round().double(), unit
 
 
-def int8_product(left: Tensor, right: Tensor, terms: int) -> Tensor:
-    """`left @ right.T`, from one int8 product, or from three if each value keeps two terms."""
+def int8_product(left: Tensor, right: Tensor, parts: int) -> Tensor:
+    """`left @ right.T`, from 1, 2 or 3 int8 products. The second adds right's low term, the third left's."""
     left_scale, right_scale = balance(peak(left, 0)[0], peak(right, 0)[0])
     left_high, left_low, left_unit = quantize(left * left_scale)
     right_high, right_low, right_unit = quantize(right * right_scale)
     y = (left_high @ right_high.T).float()
-    if terms == 2:
-        y = y + (left_high @ right_low.T + left_low @ right_high.T).float() * (1 / LOW_TERM)
+    if parts > 1:
+        cross = left_high @ right_low.T + (left_low @ right_high.T if parts == 3 else 0)
+        y = y + cross.float() * (1 / LOW_TERM)
     return y * left_unit * right_unit.T
 
 

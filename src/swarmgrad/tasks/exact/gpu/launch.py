@@ -28,9 +28,9 @@ class Tiling(NamedTuple):
     stages: int
 
 
-LARGE_TILES = {1: Tiling(128, 256, 128, 8, 4), 2: Tiling(128, 128, 128, 8, 3)}
-SMALL_TILES = {1: Tiling(128, 128, 64, 4, 4), 2: Tiling(128, 64, 64, 4, 3)}
-"""By the number of terms, for the shared memory of data-centre GPUs since Hopper, and of all others."""
+LARGE_TILES = {1: Tiling(128, 256, 128, 8, 4), 2: Tiling(128, 128, 128, 8, 4), 3: Tiling(128, 128, 128, 8, 3)}
+SMALL_TILES = {1: Tiling(128, 128, 64, 4, 4), 2: Tiling(128, 64, 64, 4, 4), 3: Tiling(128, 64, 64, 4, 3)}
+"""By the number of int8 products, for the shared memory of data-centre GPUs since Hopper, and of all others."""
 QUANTIZE_WARPS = 4
 ATTENTION_STAGES = 2
 
@@ -75,9 +75,9 @@ class GpuKernels(Kernels):
         self._launch(pointwise.scaled_exp, grid, x, top, factor, out, x.shape[1], SPAN)
         return out
 
-    def product(self, left: Tensor, right: Tensor, terms: int, out: Tensor, start: Tensor | None) -> None:
+    def product(self, left: Tensor, right: Tensor, parts: int, out: Tensor, start: Tensor | None) -> None:
         (rows, inner), columns = left.shape, len(right)
-        groups, tile = cdiv(inner, ROTATED), (LARGE_TILES if self._roomy else SMALL_TILES)[terms]
+        groups, tile = cdiv(inner, ROTATED), (LARGE_TILES if self._roomy else SMALL_TILES)[parts]
         sizes = [groups * ROTATED] * 2 + [cdiv(rows, 4) * 4, columns]
         peaks = torch.split(left.new_zeros(sum(sizes), dtype=torch.int32), sizes)
         scales = left.new_empty(2, groups * ROTATED).unbind()
@@ -89,8 +89,8 @@ class GpuKernels(Kernels):
         self._launch(
             product.multiply,
             [cdiv(rows, tile.height) * cdiv(columns, tile.width)],
-            *self._quantize(left, scales[0], peaks[2], terms, [tile.height, tile.depth]),
-            *self._quantize(right, scales[1], peaks[3], terms, [tile.width, tile.depth]),
+            *self._quantize(left, scales[0], peaks[2], 1 + (parts > 2), [tile.height, tile.depth]),
+            *self._quantize(right, scales[1], peaks[3], 1 + (parts > 1), [tile.width, tile.depth]),
             *(
                 start,
                 0 if start is None else start.stride(0),

@@ -83,11 +83,12 @@ def multiply(
     for k in range(0, inner, depth):
         a, b = left_high.load([first_row, k]), right_high.load([first_column, k])
         sums = tl.dot(a, b.T, sums, out_dtype=tl.int32)
-        if left_low is not None:
+        if right_low is not None:
             cross = tl.dot(a, right_low.load([first_column, k]).T, cross, out_dtype=tl.int32)
+        if left_low is not None:
             cross = tl.dot(left_low.load([first_row, k]), b.T, cross, out_dtype=tl.int32)
     y = sums.to(tl.float32)
-    if left_low is not None:
+    if right_low is not None:
         y += cross.to(tl.float32) * (1 / LOW_TERM)
     row = first_row.to(tl.int64) + tl.arange(0, height)[:, None]
     column = first_column + tl.arange(0, width)[None, :]

@@ -34,7 +34,7 @@ typedef struct {
 
 typedef struct {
     Operand left, right;
-    int64_t inner, terms;
+    int64_t inner, parts;
     const float *signs, *start;
     int64_t start_stride;
     float *out;
@@ -161,7 +161,7 @@ static void pack_job(const void *arguments, int64_t item, void *scratch) {
         }
         EACH(q, together) {
             Ints *out = plan->packed[!left] + (first / WIDTH + p + q) * plan->panel_length;
-            if (plan->call.terms == 1) round_panel(band + q * spacing, tops[q], plan->words, left, 1, out);
+            if (plan->call.parts < (left ? 3 : 2)) round_panel(band + q * spacing, tops[q], plan->words, left, 1, out);
             else round_panel(band + q * spacing, tops[q], plan->words, left, 2, out);
         }
     }
@@ -180,7 +180,7 @@ INLINE void accumulate(Tile sums, const Plan *plan, const int32_t *left, int lef
     }
 }
 
-INLINE void multiply_tile(const Plan *plan, int64_t row, int64_t column, int terms, bool whole) {
+INLINE void multiply_tile(const Plan *plan, int64_t row, int64_t column, bool crossed, bool whole) {
     const Product *call = &plan->call;
     const Ints *left_panel = plan->packed[0] + row / WIDTH * plan->panel_length;
     const Ints *right = plan->packed[1] + column / WIDTH * plan->panel_length;
@@ -190,17 +190,17 @@ INLINE void multiply_tile(const Plan *plan, int64_t row, int64_t column, int ter
     float *out = call->out + row * columns + column;
     UNROLLED(r, TILE_ROWS) UNROLLED(p, TILE_PANELS) __builtin_prefetch(out + r * columns + p * WIDTH, 1);
     Floats cross[TILE_ROWS][TILE_PANELS];
-    if (terms == 2) {
+    if (crossed) {
         Tile sums = {0};
         accumulate(sums, plan, left, 0, right, 1);
-        accumulate(sums, plan, left, 1, right, 0);
+        if (call->parts == 3) accumulate(sums, plan, left, 1, right, 0);
         UNROLLED(r, TILE_ROWS) UNROLLED(p, TILE_PANELS) cross[r][p] = to_floats(sums[r][p]) * F(1. / 254);
     }
     Tile sums = {0};
     accumulate(sums, plan, left, 0, right, 0);
     UNROLLED(r, TILE_ROWS) UNROLLED(p, TILE_PANELS) {
         int64_t count = whole ? WIDTH : row + r < call->left.rows ? columns - column - p * WIDTH : 0;
-        Floats y = terms == 2 ? to_floats(sums[r][p]) + cross[r][p] : to_floats(sums[r][p]);
+        Floats y = crossed ? to_floats(sums[r][p]) + cross[r][p] : to_floats(sums[r][p]);
         y = y * ((const float *)left)[r] * (Floats)right[p * plan->panel_length + UNITS];
         if (start) y += load(start + (row + r) * start_stride + column + p * WIDTH, count);
         store(out + r * columns + p * WIDTH, y, count);
@@ -216,10 +216,10 @@ static void multiply_job(const void *arguments, int64_t item, void *unused) {
         for (int64_t column = first_column; column < last_column; column += TILE_PANELS * WIDTH) {
             /* Each case is compiled apart. */
             bool whole = row + TILE_ROWS <= rows && column + TILE_PANELS * WIDTH <= columns;
-            if (plan->call.terms == 1 && whole) multiply_tile(plan, row, column, 1, true);
-            else if (plan->call.terms == 1) multiply_tile(plan, row, column, 1, false);
-            else if (whole) multiply_tile(plan, row, column, 2, true);
-            else multiply_tile(plan, row, column, 2, false);
+            if (plan->call.parts == 1 && whole) multiply_tile(plan, row, column, false, true);
+            else if (plan->call.parts == 1) multiply_tile(plan, row, column, false, false);
+            else if (whole) multiply_tile(plan, row, column, true, true);
+            else multiply_tile(plan, row, column, true, false);
         }
     }
 }
@@ -228,7 +228,7 @@ static bool product(const void *arguments, int threads) {
     const Product *call = arguments;
     Plan plan = {*call, padded(call->inner, ROTATED)};
     plan.words = plan.inner / GROUP;
-    plan.panel_length = WORDS + call->terms * plan.words;
+    plan.panel_length = WORDS + least(call->parts, 2) * plan.words;
     plan.block_columns = pieces(CACHED_BYTES, plan.panel_length * sizeof(Ints) * TILE_PANELS) * TILE_PANELS * WIDTH;
     int64_t left_bands = pieces(call->left.rows, BAND), bands = left_bands + pieces(call->right.rows, BAND);
     int64_t band_length = BAND / WIDTH * plan.panel_length, blocks = pieces(call->right.rows, plan.block_columns);
