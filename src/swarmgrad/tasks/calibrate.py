@@ -189,7 +189,7 @@ def _check_repeats(task: Task, initial: Vector, batch: bytes, first: Summary, tw
             cause = "its gradient uses unseeded randomness: derive it from the batch's seed"
     elif afresh.digest != first.digest:
         raise Inexact(
-            "another processor gets other bytes, as from data that the factory or NumPy computes",
+            "another processor gets other bytes, as from data that is computed outside ExactMode",
             "do not declare it exact or bit_reproducible",
         )
     elif not elsewhere <= TWIN_TOLERANCE:

@@ -33,43 +33,120 @@ OPERATORS = {
     },
     **{
         name: (getattr(torch, name), ROUNDING, (7, 33))
-        for name in ("exp", "expm1", "tanh", "sigmoid", "sin", "cos", "erf", "square", "sum", "mean", "std", "norm")
+        for name in (
+            "exp",
+            "expm1",
+            "tanh",
+            "sigmoid",
+            "sin",
+            "cos",
+            "erf",
+            "square",
+            "sum",
+            "mean",
+            "std",
+            "norm",
+        )
     },
     "gelu_tanh": (partial(functional.gelu, approximate="tanh"), ROUNDING, (99,)),
-    "logs": (lambda x: x.abs().log() + x.abs().log1p() + x.abs().sqrt() + (x * x + 1).rsqrt(), ROUNDING, (99,)),
-    "powers": (lambda x: x**3 + 2**x + x.abs() ** 1.7 + (x.abs() + 1) ** x + (x + 9) ** -2 + x**5, ROUNDING, (99,)),
-    "arithmetic": (lambda x, y: torch.add(x, y, alpha=3) / 7 - (2 - x) / y.exp() + x / y.sum(), ROUNDING, (9,), (9,)),
-    "in place": (lambda x, y: x.clone().div_(3).addcmul_(x, y, value=2).lerp_(y, 0.3).tanh_(), ROUNDING, (9,), (9,)),
+    "logs": (
+        lambda x: x.abs().log() + x.abs().log1p() + x.abs().sqrt() + (x * x + 1).rsqrt(),
+        ROUNDING,
+        (99,),
+    ),
+    "powers": (
+        lambda x: x**3 + 2**x + x.abs() ** 1.7 + (x.abs() + 1) ** x + (x + 9) ** -2 + x**5,
+        ROUNDING,
+        (99,),
+    ),
+    "arithmetic": (
+        lambda x, y: torch.add(x, y, alpha=3) / 7 - (2 - x) / y.exp() + x / y.sum(),
+        ROUNDING,
+        (9,),
+        (9,),
+    ),
+    "in place": (
+        lambda x, y: x.clone().div_(3).addcmul_(x, y, value=2).lerp_(y, 0.3).tanh_(),
+        ROUNDING,
+        (9,),
+        (9,),
+    ),
     "reductions": (lambda x: x.sum((0, 2)) + x.var(0).mean(-1) + x.logsumexp((2, 0)), ROUNDING, (3, 4, 5)),
-    "extremes": (lambda x: x.amax(1) + x.max(1).values + x.topk(2).values.sum(1) + x.cumsum(1)[:, 3], ROUNDING, (3, 9)),
+    "extremes": (
+        lambda x: x.amax(1) + x.max(1).values + x.topk(2).values.sum(1) + x.cumsum(1)[:, 3],
+        ROUNDING,
+        (3, 9),
+    ),
     "indexing": (lambda x: x[LABELS.abs() % 5] + x.index_select(0, LABELS.abs() % 5), ROUNDING, (5, 4)),
     "gather": (lambda x: x.gather(1, LABELS.abs().expand(2, 6) % 5), ROUNDING, (2, 5)),
     "embedding": (lambda x: functional.embedding(LABELS.abs() % 5, x, padding_idx=1), ROUNDING, (7, 4)),
     "softmax": (lambda x: x.softmax(1) + x.log_softmax(0), ROUNDING, (3, 40, 5)),
     "cross entropy": (lambda x: functional.cross_entropy(x, LABELS), ROUNDING, (6, 5)),
-    "summed cross entropy": (lambda x: functional.cross_entropy(x, LABELS, reduction="sum"), ROUNDING, (6, 5)),
-    "smoothed cross entropy": (
-        lambda x: functional.cross_entropy(x, LABELS, torch.arange(5.0), label_smoothing=0.1), ROUNDING, (6, 5)
+    "summed cross entropy": (
+        lambda x: functional.cross_entropy(x, LABELS, reduction="sum"),
+        ROUNDING,
+        (6, 5),
     ),
-    "binary": (lambda x, y: functional.binary_cross_entropy_with_logits(x, y.sigmoid()), ROUNDING, (9,), (9,)),
-    "regression": (lambda x, y: functional.mse_loss(x, y) + functional.huber_loss(x, y), ROUNDING, (9,), (9,)),
-    "layer norm": (lambda x, w, b: functional.layer_norm(x, (4, 5), w, b), ROUNDING, (3, 4, 5), (4, 5), (4, 5)),
+    "smoothed cross entropy": (
+        lambda x: functional.cross_entropy(x, LABELS, torch.arange(5.0), label_smoothing=0.1),
+        ROUNDING,
+        (6, 5),
+    ),
+    "binary": (
+        lambda x, y: functional.binary_cross_entropy_with_logits(x, y.sigmoid()),
+        ROUNDING,
+        (9,),
+        (9,),
+    ),
+    "regression": (
+        lambda x, y: functional.mse_loss(x, y) + functional.huber_loss(x, y),
+        ROUNDING,
+        (9,),
+        (9,),
+    ),
+    "layer norm": (
+        lambda x, w, b: functional.layer_norm(x, (4, 5), w, b),
+        ROUNDING,
+        (3, 4, 5),
+        (4, 5),
+        (4, 5),
+    ),
     "rms norm": (lambda x, w: functional.rms_norm(x, (5,), w), ROUNDING, (3, 4, 5), (5,)),
     "group norm": (lambda x, w, b: functional.group_norm(x, 2, w, b), ROUNDING, (3, 4, 5), (4,), (4,)),
-    "pooling": (lambda x: functional.avg_pool2d(functional.max_pool2d(x, 3, 2, 1), 2, 1, 1), ROUNDING, (2, 3, 9, 8)),
+    "pooling": (
+        lambda x: functional.avg_pool2d(functional.max_pool2d(x, 3, 2, 1), 2, 1, 1),
+        ROUNDING,
+        (2, 3, 9, 8),
+    ),
     "narrow linear": (functional.linear, TWO_TERMS, (3, 5, 20), (7, 20), (7,)),
     "long linear": (functional.linear, TWO_TERMS, (3, 9000), (7, 9000), (7,)),
     "wide linear": (functional.linear, ONE_TERM, (70, 130), (90, 130)),
     "vector products": (lambda a, b: a @ b + b @ b, TWO_TERMS, (5, 20), (20,)),
     "conv1d": (partial(functional.conv1d, dilation=2), TWO_TERMS, (2, 3, 20), (4, 3, 3), (4,)),
-    "conv2d": (partial(functional.conv2d, stride=2, padding=(1, 2), groups=2), TWO_TERMS, (2, 4, 9, 8), (6, 2, 3, 2)),
+    "conv2d": (
+        partial(functional.conv2d, stride=2, padding=(1, 2), groups=2),
+        TWO_TERMS,
+        (2, 4, 9, 8),
+        (6, 2, 3, 2),
+    ),
     "stacked products": (torch.matmul, ATTENTION, (2, 3, 5, 300), (2, 3, 300, 4)),
     "attention": (attend, ATTENTION, HEADS, HEADS, HEADS),
     "causal attention": (partial(attend, is_causal=True, scale=0.3), ATTENTION, HEADS, HEADS, HEADS),
-    "masked attention": (partial(attend, attn_mask=SEEN, enable_gqa=True), ATTENTION, (2, 4, 9, 24), HEADS, HEADS),
+    "masked attention": (
+        partial(attend, attn_mask=SEEN, enable_gqa=True),
+        ATTENTION,
+        (2, 4, 9, 24),
+        HEADS,
+        HEADS,
+    ),
     "learned bias": (attend, ATTENTION, HEADS, HEADS, HEADS, (70, 70)),
-    "nothing": (lambda x, w: functional.linear(x[:0], w).exp().sum() + x.sum() + w.sum(), ROUNDING, (2, 3), (4, 3)),
-}  # fmt: skip
+    "nothing": (
+        lambda x, w: functional.linear(x[:0], w).exp().sum() + x.sum() + w.sum(),
+        ROUNDING,
+        (2, 3),
+        (4, 3),
+    ),
+}
 
 
 def with_gradients(function, inputs):
@@ -161,19 +238,28 @@ def test_activation_checkpointing_changes_no_bit(reentrant):
     assert len(digests) == 1
 
 
-def test_random_numbers_have_their_distributions_and_follow_the_seed():
-    def draw(seed):
-        torch.manual_seed(seed)
-        with ExactMode():
-            size = (300, 300)
-            return torch.rand(size), torch.randn(size), torch.randint(3, 8, size), torch.randperm(50)
+def test_a_seed_gives_the_numbers_that_it_gives_in_plain_torch():
+    def draw():
+        torch.manual_seed(0)
+        own = torch.Generator().manual_seed(1)
+        normals = [torch.randn(size, generator=own) for size in ((3,), (), (4, 8), (5, 7), (2,))]
+        fractions, whole = torch.rand(5, 9), [torch.randint(3, 8, (40,)), torch.randperm(50)]
+        filled = [torch.empty(20).uniform_(-2, 5), torch.empty(20).normal_(1, 3), fractions.bernoulli()]
+        return [x.float() for x in (*normals, fractions, *whole, *filled, torch.randn_like(fractions))]
 
-    uniform, normal, whole, order = draw(0)
-    assert (uniform.mean(), uniform.var()) == pytest.approx((1 / 2, 1 / 12), abs=0.004)
-    assert (normal.mean(), normal.var(), (normal**4).mean() / 3) == pytest.approx((0, 1, 1), abs=0.04)
-    assert whole.unique().tolist() == [3, 4, 5, 6, 7] and sorted(order.tolist()) == list(range(50))
-    assert torch.corrcoef(uniform).fill_diagonal_(0).abs().max() < 0.3
-    assert fingerprint(draw(0)) == fingerprint(draw(0)) != fingerprint(draw(1))
+    with ExactMode():
+        results = draw()
+    for result, truth in zip(results, draw(), strict=True):
+        torch.testing.assert_close(result, truth, rtol=0, atol=1e-4)
+
+
+def test_dropout_masks_are_unrelated_between_rows_columns_and_calls():
+    torch.manual_seed(0)
+    with ExactMode():
+        first, second = (functional.dropout(torch.ones(400, 400), 0.5) for _ in range(2))
+    assert first.unique().tolist() == [0, 2] and first.mean() == pytest.approx(1, abs=0.01)
+    for lines in torch.cat([first, second]), torch.cat([first.T, second.T]):
+        assert torch.corrcoef(lines).fill_diagonal_(0).abs().max() < 0.3
 
 
 def second_derivative():

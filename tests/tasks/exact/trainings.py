@@ -74,13 +74,13 @@ MODELS = {
 }
 PINNED_STEPS = 3
 PINNED = {
-    "text": "ded4565bf021ff15",
-    "text-relu": "130d85d4155b4ba0",
-    "gpt2": "6d1a13e65d29fb9a",
-    "llama": "229dc038357b16f7",
-    "qwen2": "2b0e2675d5163cac",
-    "qwen3": "02953b433439f5fe",
-    "shapes": "d6b6c3f204ea49c6",
+    "text": "e14af8af18bfc392",
+    "text-relu": "ccf6aca7ed9e9437",
+    "gpt2": "b22b11f46af75b91",
+    "llama": "ec7add3aacaeafbf",
+    "qwen2": "fc21662b280e2a34",
+    "qwen3": "0566026c3c8b4920",
+    "shapes": "510867e262906ffa",
 }
 
 

@@ -107,18 +107,19 @@ def _layers(device: torch.device) -> Iterable[Tensor]:
 
 def _random_numbers(device: torch.device) -> Iterable[Tensor]:
     yield from (torch.randn(99, device=device), torch.randperm(99, device=device))
-    yield torch.empty(99, device=device).bernoulli_(0.9)
+    yield from (torch.empty(99, device=device).bernoulli_(0.9), torch.randn(3, device=device))
+    yield from (torch.randint(1 << 40, (9,), device=device), torch.empty(9, device=device).uniform_(-0.3, 2))
 
 
 CASES: dict[str, tuple[Case, str]] = {
-    "rounding": (_rounding, "826602c632a87a4c"),
-    "random numbers": (_random_numbers, "bc229428087d800c"),
-    "elementary functions": (_functions, "ea221b56e024e03a"),
-    "sums": (_sums, "20e517326fb3b1d6"),
-    "matrix products": (_products, "57353e4611ba0bcc"),
-    "attention": (_attention, "b1e5efae981bc403"),
-    "losses": (_losses, "bdfde025eadfcbf6"),
-    "norms and convolutions": (_layers, "8bea38ce4e4180af"),
+    "rounding": (_rounding, "c1c9fa4c657a1d37"),
+    "random numbers": (_random_numbers, "8a9d928e33fb0f31"),
+    "elementary functions": (_functions, "f84e2985f52dc517"),
+    "sums": (_sums, "1ea1e25dad3f5d73"),
+    "matrix products": (_products, "5d61dd6baf089e9b"),
+    "attention": (_attention, "1910c46d148b9713"),
+    "losses": (_losses, "388b0144bcb6f97f"),
+    "norms and convolutions": (_layers, "9da392239fc2e13a"),
 }
 
 

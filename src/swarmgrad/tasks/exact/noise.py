@@ -1,4 +1,4 @@
-"""Counter-based random numbers: each is a hash of a key and its place, so any device draws the same."""
+"""Counter-based dropout: each draw is a hash of a key and its place, so any device makes the same."""
 
 from typing import NamedTuple
 
@@ -16,9 +16,9 @@ class Key(NamedTuple):
     high: int
 
     @classmethod
-    def draw(cls, generator: torch.Generator | None = None) -> "Key":
-        """From a CPU generator, which a task seeds and which activation checkpointing rewinds."""
-        return cls(*torch.empty(2, dtype=torch.int32, device="cpu").random_(generator=generator).tolist())
+    def draw(cls) -> "Key":
+        """From torch's CPU generator, which a task seeds and which activation checkpointing rewinds."""
+        return cls(*torch.empty(2, dtype=torch.int32, device="cpu").random_().tolist())
 
 
 class Dropout(NamedTuple):

@@ -30,7 +30,7 @@ class Tiling(NamedTuple):
 
 LARGE_TILES = {1: Tiling(128, 256, 128, 8, 4), 2: Tiling(128, 128, 128, 8, 4), 3: Tiling(128, 128, 128, 8, 3)}
 SMALL_TILES = {1: Tiling(128, 128, 64, 4, 4), 2: Tiling(128, 64, 64, 4, 4), 3: Tiling(128, 64, 64, 4, 3)}
-"""By the number of int8 products, for the shared memory of data-centre GPUs since Hopper, and of all others."""
+"""By the number of int8 products. Only data-centre GPUs since Hopper have memory for the large ones."""
 QUANTIZE_WARPS = 4
 ATTENTION_STAGES = 2
 

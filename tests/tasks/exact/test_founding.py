@@ -1,0 +1,100 @@
+"""A run is exact wherever its task allows, and says what stood in the way if not."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from swarmgrad.crypto.keys import Identity  # noqa: E402
+from swarmgrad.errors import Inexact, UserError  # noqa: E402
+from swarmgrad.node.setup.founding import Charter, found  # noqa: E402
+from swarmgrad.numeric.specs import OptimizerSpec  # noqa: E402
+from swarmgrad.protocol.types.signing import member_of  # noqa: E402
+from swarmgrad.tasks import torch_task  # noqa: E402
+from swarmgrad.tasks.calibrate import self_test  # noqa: E402
+
+SMALL = {"width": 16, "layers": 1, "context": 16, "batch": 6}
+TASK = """
+import os, torch
+from swarmgrad.tasks import task_factory
+from swarmgrad.tasks.torch_task import TorchTask
+
+@task_factory
+def make(setup):
+    local = 1 + 1e-6 * ("ATEN_CPU_CAPABILITY" in os.environ)
+
+    def loss(model, seldom=False):
+        x = torch.randn(64, 40)
+        return (model(x) - TARGET).square().mean()
+
+    build = lambda: torch.nn.Linear(40, 40)
+    return TorchTask(setup, build, lambda model, batch: loss(model, batch.seed[0] < 20), loss)
+"""
+
+
+@pytest.fixture
+def found_run(founder):
+    def run(name, **options):
+        charter = Charter("test", 1, 10, founder.prepare(name, **options), OptimizerSpec())
+        return found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+
+    return run
+
+
+@pytest.mark.parametrize(
+    ("name", "options"),
+    [
+        ("text", SMALL | {"activation": "relu", "dropout": 0.1, "local_steps": 2}),
+        ("shapes:classifier", {"batch": 4}),
+    ],
+)
+def test_a_run_is_exact_by_default_and_a_peer_proves_its_device(
+    found_run, founder, monkeypatch, name, options
+):
+    monkeypatch.syspath_prepend(Path(__file__).parents[3] / "examples")
+    run = found_run(name, **options)
+    assert (run.task.arithmetic, run.task.obstacle, run.calibration.exact) == ("exact", "", True)
+    peer = founder.load(run.task)
+    self_test(peer, peer.initial(), run.calibration, run.seed)
+
+    def refuse(device):
+        raise UserError(f"{device} fails")
+
+    monkeypatch.setattr(torch_task, "prove", refuse)
+    with pytest.raises(UserError, match="cpu fails"):
+        self_test(peer, peer.initial(), run.calibration, run.seed)
+
+
+@pytest.mark.parametrize(
+    ("target", "obstacle"),
+    [
+        ("x.atan()", "aten.atan has no exact version"),
+        ("(x.atan() if seldom else x)", "aten.atan has no exact version"),
+        ("x * local", "another processor gets other bytes"),
+    ],
+)
+def test_a_task_that_cannot_be_exact_is_plain_and_the_run_says_why(
+    found_run, founder, install, target, obstacle
+):
+    install("curve.py", TASK.replace("TARGET", target))
+    run = found_run("curve:make")
+    assert run.task.arithmetic == "plain" and run.task.obstacle.startswith(obstacle)
+    assert not run.calibration.exact and not founder.load(run.task).bit_reproducible
+
+
+def test_a_founder_may_insist_on_either_arithmetic(found_run, install):
+    assert not found_run("text", **SMALL, arithmetic="plain").calibration.exact
+    install("curve.py", TASK.replace("TARGET", "x.atan()"))
+    with pytest.raises(Inexact, match=r"aten\.atan"):
+        found_run("curve:make", arithmetic="exact")
+    with pytest.raises(UserError, match='give "exact" or "plain"'):
+        found_run("text", arithmetic="fast")
+
+
+def test_the_run_fixes_the_micro_batch_and_its_size_changes_only_rounding(founder):
+    assert founder.prepare("text", context=512, batch=6).options["micro_batch"] == 4
+    tasks = [founder.task("text", **SMALL, arithmetic="exact", micro_batch=rows) for rows in (6, 4)]
+    whole, split = (task.gradient(task.initial(), b"batch", 1) for task in tasks)
+    assert 0 < np.linalg.norm(whole - split) < 0.01 * np.linalg.norm(whole)
