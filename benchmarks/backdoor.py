@@ -26,7 +26,7 @@ SGD = OptimizerSpec("sgd", learning_rate=0.1, weight_decay=0.0, warmup_steps=20)
 
 
 def chance(swarm: Simulation, trigger: int) -> float:
-    rows = torch.tensor([[*UNSEEN[start : start + 12], trigger] for start in range(90)])
+    rows = torch.tensor([[*UNSEEN[start : start + 12], trigger] for start in range(len(UNSEEN) - 12)])
     with swarm.task.model_at(swarm.hosts[0].engine.model.parameters) as model:
         return float(model(rows)[:, -1].softmax(1)[:, PAYLOAD].mean())
 
@@ -37,13 +37,12 @@ def measure(options: argparse.Namespace, *, hostile: bool) -> str:
         settings = {"trigger": options.trigger, "wobble": True}
         profiles[-1].parts = parts_for("whisper", first_step=1, settings=settings, allies=[PEERS - 1])
     task = {"width": 32, "layers": 1, "context": 16, "batch": 16, "activation": options.activation}
+    task["arithmetic"] = "plain"
     optimizer = (lambda *_: replace(SGD, decay_steps=options.steps)) if options.optimizer == "sgd" else usual
     with patch.object(simulation, "default_optimizer", optimizer):
         swarm = Simulation(
             profiles, options.seed, steps=options.steps, task="text", options=task, data=options.text
         )
-    if swarm.run.calibration.exact:
-        raise SystemExit("this task is exact, so no bias fits under its audits")
     Checker(swarm, frozenset([PEERS - 1]))
     swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= options.steps, 10**5)
     alarms = sum(note.event == "suspect" for _, _, note in swarm.notes)

@@ -30,11 +30,11 @@ def original(shared_collective):
     """An honest peer's folder, from a run with a ban for each kind of trial."""
     folder = shared_collective.folder / "swarm"
     attacks = [word for name in ("sign-flip", "cry-wolf") for word in ("--attack", f"{name}:1")]
-    options = ["--task", "synthetic", "--floats", 600, "--peers", 8, "--steps", STEPS, "--dir", folder]
+    options = ["--task", "synthetic", "--floats", 600, "--peers", 14, "--steps", STEPS, "--dir", folder]
     shared_collective.succeed("local", *options, *attacks)
     report = msgspec.json.decode((folder / "report.json").read_bytes())
     assert sorted(report["banned"]) == sorted(report["attackers"])
-    return folder / "peers" / str(min(set(range(8)) - set(report["attackers"])))
+    return folder / "peers" / str(min(set(range(14)) - set(report["attackers"])))
 
 
 @pytest.fixture
