@@ -9,6 +9,7 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.protocol.rules import cases
 from swarmgrad.protocol.types.run import Rules
+from swarmgrad.tasks.synthetic import SyntheticTask
 
 PEERS = 14
 RELAYED = Rules(mesh_peers=8)
@@ -72,7 +73,14 @@ def test_a_liar_that_hides_its_inputs_is_given_away_by_an_honest_attester():
     assert skirmish.banned == {7: "wrong gradient"}
 
 
-def test_a_liar_that_hides_its_inputs_loses_its_tile():
+def test_hiding_its_inputs_does_not_save_a_liar_in_an_exact_task():
+    skirmish = Skirmish("hoard", 27, steps=200).run_until_caught()
+    assert_unharmed(skirmish)
+    assert skirmish.banned == dict.fromkeys(skirmish.attackers, "wrong gradient")
+
+
+def test_a_liar_that_hides_its_inputs_loses_its_tile(monkeypatch):
+    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     # Four allies in three columns: two share one, and can attest each other's tiles.
     skirmish = Skirmish("hoard", 27, steps=40).run()
     assert_unharmed(skirmish)
@@ -136,7 +144,7 @@ def test_crying_wolf_costs_under_a_tenth_of_goodput():
 @pytest.mark.parametrize("gross", [True, False])
 def test_crying_wolf_costs_under_a_tenth_where_gradients_are_slow(gross):
     calm, storm = (
-        Skirmish(attack, 34, steps=60, gradient_seconds=1, settings={"gross": gross}).run()
+        Skirmish(attack, 34, steps=60, gradient_seconds=1, settings={"gross": gross} if attack else {}).run()
         for attack in (None, "cry-wolf")
     )
     assert_unharmed(storm)

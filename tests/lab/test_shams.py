@@ -5,7 +5,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.disputes.exhibits import Exhibits
 from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.jobs import Recompute
-from swarmgrad.protocol.rules import juries
+from swarmgrad.protocol.rules import evidence, juries
 from swarmgrad.tasks.synthetic import SyntheticTask
 
 
@@ -27,9 +27,10 @@ def test_a_hung_jury_recomputes_nothing_until_it_has_the_exhibit(monkeypatch):
 
 
 def test_an_exhibit_that_comes_after_the_jury_has_hung_still_convicts(monkeypatch):
+    monkeypatch.setattr(evidence, "has_exhibits", lambda *_: True)  # As for a task that is not exact.
     collect, held_back = Exhibits.collect, []
     monkeypatch.setattr(Exhibits, "collect", lambda *arguments: held_back.append(arguments))
-    swarm = WatchedSwarm(20, hostile=[19], attack="bad-tile")
+    swarm = WatchedSwarm(20, hostile=[19], attack="sign-flip")
 
     def hung():
         return [case for case in swarm.checker.view.state.cases.values() if len(case.panels) > 1]

@@ -31,9 +31,7 @@ FAILING_PROPOSALS = Edit(
     "if candidate and not (candidate.block.work and stage.height % 8 == 0) and free and",
 )
 """Every eighth step fails after the peers have looked ahead. That costs time, and breaks no promise."""
-LENIENT_AUDITS = Edit(
-    "protocol/disputes/weighing.py", "finding_for(gap / margin, calibration)", "Finding.INNOCENT"
-)
+LENIENT_AUDITS = Edit("protocol/rules/claims.py", "INNOCENT if right else", "INNOCENT if True else")
 """Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
 GRADIENT = "self.own_gradient(job.view, spec, version.parameters)"
 FIRST = "vars(self).setdefault('first', {})"
@@ -65,7 +63,7 @@ MUTANTS = {
         {"gradient-audit"},
     ),
     "tiles_passed_unseen": Mutant(
-        [Edit("protocol/rules/evidence.py", "if _tile_is_right(", "if True or _tile_is_right(")],
+        [Edit("protocol/rules/evidence.py", "return _tile_is_right(", "return True or _tile_is_right(")],
         trials.wrong_tiles,
         {"tile-audit"},
     ),
@@ -75,7 +73,13 @@ MUTANTS = {
         {"no-free-lie"},
     ),
     "jurors_convict_unseen": Mutant(
-        [Edit("protocol/disputes/juror.py", "self._cast(trial, found)", "self._cast(trial, Finding.GUILTY)")],
+        [
+            Edit(
+                "protocol/disputes/juror.py",
+                "partial(self._cast, trial)",
+                "lambda _: self._cast(trial, Finding.GUILTY)",
+            )
+        ],
         trials.false_accusations,
         {"no-honest-ban", "ban-evidence", "verify"},
     ),

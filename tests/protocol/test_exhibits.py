@@ -168,9 +168,11 @@ def test_an_archive_that_was_cut_off_from_the_jurors_tries_again():
     assert archive.wanted.keys().isdisjoint(trial.jurors)
 
 
-def finished_mesh_with_two_bans():
+@pytest.fixture
+def finished_mesh_with_two_bans(monkeypatch):
     """Returns the swarm, its honest archives and the digest of each ban's exhibit."""
-    swarm = WatchedSwarm(14, hostile=[12, 13], attack="bad-tile", archive=True)
+    monkeypatch.setattr(evidence, "has_exhibits", lambda *_: True)  # As for a task that is not exact.
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="sign-flip", archive=True)
     assert swarm.run_until(lambda: len(swarm.checker.view.state.banned) == 2, 60)
     swarm.stop_at, honest = swarm.step + 4, swarm.hosts[:12]
     swarm.stop_running_peers_at(swarm.stop_at)
@@ -182,8 +184,8 @@ def finished_mesh_with_two_bans():
     return swarm, honest, [evidence.exhibits(view, cases.accusation_of(case))[0][0] for case in banning]
 
 
-def test_an_archive_that_lacks_nothing_asks_for_nothing_and_saves_nothing_again():
-    swarm, honest, _ = finished_mesh_with_two_bans()
+def test_an_archive_that_lacks_nothing_asks_for_nothing_and_saves_nothing_again(finished_mesh_with_two_bans):
+    swarm, honest, _ = finished_mesh_with_two_bans
     wants, jobs = swarm.sent(Want), set()
     swarm.observers.append(lambda _, effect: isinstance(effect, Perform) and jobs.add(type(effect.job)))
     swarm.restart(honest[:1])
@@ -192,8 +194,10 @@ def test_an_archive_that_lacks_nothing_asks_for_nothing_and_saves_nothing_again(
     assert FindBans in jobs and SaveBlobs not in jobs
 
 
-def test_an_exhibit_that_nobody_has_holds_up_nothing_and_is_asked_for_ever_more_rarely():
-    swarm, (archive, *others), (lost, kept) = finished_mesh_with_two_bans()
+def test_an_exhibit_that_nobody_has_holds_up_nothing_and_is_asked_for_ever_more_rarely(
+    finished_mesh_with_two_bans,
+):
+    swarm, (archive, *others), (lost, kept) = finished_mesh_with_two_bans
     blob = archive.store.read(kept)
     for host in swarm.hosts:
         host.store.delete_packs("evidence", swarm.checker.view.height)
@@ -213,9 +217,11 @@ def test_an_exhibit_that_nobody_has_holds_up_nothing_and_is_asked_for_ever_more_
     assert 0 < sum(asking[60:]) <= 5 < sum(asking[:60])
 
 
-def test_an_archive_finds_bans_on_separate_pages_and_saves_each_exhibit_once(monkeypatch):
+def test_an_archive_finds_bans_on_separate_pages_and_saves_each_exhibit_once(
+    monkeypatch, finished_mesh_with_two_bans
+):
     monkeypatch.setattr(arrears, "PAGE_BLOCKS", 1)
-    swarm, (archive, *_), digests = finished_mesh_with_two_bans()
+    swarm, (archive, *_), digests = finished_mesh_with_two_bans
     assert len({ban["height"] for ban in swarm.noted("banned")}) == 2
     archive.store.delete_packs("evidence", swarm.checker.view.height)
     jobs = []

@@ -110,7 +110,9 @@ class Launcher:
 
     def _notice(self, number: int, event: Event) -> None:
         name = event["event"]
-        if name in SIGNS_OF_CATCHING_UP:
+        # A halted swarm goes on making blocks without steps.
+        idling = name == "committed" and (number in self._pauses or number in self.swarm.attackers)
+        if name in SIGNS_OF_CATCHING_UP and not idling:
             self._stirred = max(self._stirred, event["time"])
         if number in self.swarm.attackers:
             return

@@ -23,6 +23,8 @@ class OwnWork:
         self._seconds: deque[float] = deque(maxlen=STEPS)
         self._excused: deque[int] = deque(maxlen=STEPS)
         self._since: int | None = None
+        self._obstacle = ""
+        """Why it has computed no gradient since its last one, if it has said."""
 
     def observe(self, event: Event) -> None:
         match event["event"]:
@@ -33,7 +35,10 @@ class OwnWork:
                 self._shares.clear()
             case "abstained":
                 self._excused.append(event["step"])
+            case "skipped" | "unfit":
+                self._obstacle = str(event["reason"])
             case "computed":
+                self._obstacle = ""
                 self._seconds.append(float(event["seconds"]))
             case "applied" | "replayed" if self._since is not None and event["step"] > self._since:
                 if event.get("share") is not None and event["step"] not in self._excused:
@@ -47,6 +52,8 @@ class OwnWork:
         used, seconds = fmean(self._shares), median(self._seconds) if self._seconds else None
         if used >= LOW_SHARE or len(self._shares) < LEAST_STEPS:
             advice = ""
+        elif self._obstacle:
+            advice = self._obstacle
         elif benched:
             advice = "an audit has set its gradients aside: if that recurs, test this machine's hardware"
         elif seconds is None or seconds > SLOW_SHARE * (step_seconds or 0):

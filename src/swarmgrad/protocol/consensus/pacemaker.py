@@ -12,6 +12,8 @@ from swarmgrad.protocol.types.statements import Vote
 MIN_PATIENCE_SECONDS = 0.12
 MAX_REPEAT_SECONDS = 1.5
 IDLE_SECONDS = 0.25
+HALTED_SECONDS = 5.0
+"""A halt lasts until people have acted, and its blocks only carry their peers' reports."""
 BACKOFF = 1.5
 GRACE = 0.5
 """After a reminder, the leader or its deputy has this share of my patience to answer it."""
@@ -27,6 +29,8 @@ OUTLIER = 4
 
 def idle_seconds(stage: Stage) -> float:
     """A leader's rest before a block without a step. Terms count blocks, and jurors need time to compute."""
+    if stage.view.state.halted_at:
+        return HALTED_SECONDS
     trying = stage.view.state.cases and not stage.view.handing_over
     return max(IDLE_SECONDS, stage.ctx.step_seconds / 2 if trying else 0)
 
