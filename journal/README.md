@@ -39,6 +39,8 @@ scripts are too.
 | [Independent check](independent-check.md) | Do real processes keep the promises under faults? |
 | **Arithmetic and learning** | |
 | [Precision](precision.md) | How few bits, and which rounding? |
+| [Rounding](rounding.md) | How can each value's error follow its own size, in about four bits? |
+| [Radius](radius.md) | How can a radius let rare gradients through, and not follow liars? |
 | [Native kernels](native-kernels.md) | What made the arithmetic fast, with the same bytes everywhere? |
 | [Data path](data-path.md) | Where do the CPU and the memory go at 10M floats? |
 | [Learning gap](learning-gap.md) | Why is a real swarm's loss a little higher? |

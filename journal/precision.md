@@ -1,5 +1,7 @@
 # How few bits
 
+[Rounding](rounding.md) has since replaced this format.
+
 ## The problem
 
 Upload per parameter is about two inputs, rows/columns tiles and one slice, and the slice is also what every peer
