@@ -74,9 +74,9 @@ class Courtroom:
         view, inputs = self.view, inputs or [self.input(peer) for peer in (3, 4)]
         parts = [blob.data for _, blob in inputs]
         bundle = Blob.of(b"".join(parts))
-        clipped = evidence.clip(view.codec(), (view.height, 0, 0), parts, view.radii[0], None)
+        clipped = evidence.clip(view.codec(), (view.height, 0, 0), parts, view.reaches[0], None)
         tile = Tile(
-            view.height, self.state.step + 1, 0, 0, view.grid.columns, view.radii[0], HASH,
+            view.height, self.state.step + 1, 0, 0, view.grid.columns, view.reaches[0], HASH,
             tuple(signed for signed, _ in inputs), bundle.digest, evidence.outcome_of(clipped),
         )  # fmt: skip
         return self.sign(owner, replace(tile, **changes)), bundle
@@ -85,10 +85,10 @@ class Courtroom:
         """A signed claim, its recipe and its tiles. `changes` apply to the recipe after the slice is made."""
         view, codec = self.view, self.view.codec()
         tiles = [
-            Blob.of(bytes(codec.tile(0, [self.input(p)[1].data], view.radii[0], b"").data)) for p in (3, 4)
+            Blob.of(bytes(codec.tile(0, [self.input(p)[1].data], view.reaches[0], b"").data)) for p in (3, 4)
         ]
         recipe = Recipe(
-            view.height, 0, view.grid.columns, view.radii[0], tuple(t.digest for t in tiles), (1, 2)
+            view.height, 0, view.grid.columns, view.reaches[0], tuple(t.digest for t in tiles), (1, 2)
         )
         outcome = evidence.outcome_of(evidence.cook(view, recipe, tiles))
         recipe = replace(recipe, **changes)

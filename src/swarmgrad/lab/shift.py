@@ -40,7 +40,7 @@ def _honest_slice(record: StepRecord, part: SliceRecord, hostile: Collection[int
         part.column,
         tiles,
         weights,
-        record.radii[part.column],
+        record.view.reaches[part.column],
         part.result.recipe,
         part.carry,
         divisor=divisor,

@@ -244,7 +244,7 @@ class Coalition:
         def error(peers: set[PeerId]) -> float:
             parts = [inputs[peer][1].data for peer in sorted(peers)]
             tile = evidence.clip(
-                stage.codec, (stage.height, owner._row, column), parts, stage.view.radii[column], carry
+                stage.codec, (stage.height, owner._row, column), parts, stage.view.reaches[column], carry
             )
             repaid = 0 if losing or sight.is_last else sight.along("input", column, tile.residue)
             total = len(peers) * sight.along("tile", column, tile.data) + repaid

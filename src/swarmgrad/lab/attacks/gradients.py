@@ -84,7 +84,7 @@ def _worst(scene: Scene, offset: Callable[[Vector], Vector]) -> Vector:
 
     def first_tile(*lies: Vector) -> Vector:
         inputs = [*packed, *(codec.encode(lie, seed)[0] for lie in lies)]
-        return codec.decode("tile", 0, codec.tile(0, inputs, scene.view.radii[0], seed).data)
+        return codec.decode("tile", 0, codec.tile(0, inputs, scene.view.reaches[0], seed).data)
 
     clean, aim = first_tile(), codec.take(0, away)
     lies = (mean + np.float32(strength) * away for strength in STRENGTHS)

@@ -165,7 +165,7 @@ class Engine:
         bundle = Blob.of(b"".join([*(blob.data for blob in job.inputs), *carried]))
         parts = evidence.split(bundle.data, len(job.inputs) + len(carried))[: len(job.inputs)]
         place = view.height, job.row, job.column
-        clipped = evidence.clip(view.codec(), place, parts, view.radii[job.column], job.carry)
+        clipped = evidence.clip(view.codec(), place, parts, view.reaches[job.column], job.carry)
         outcome = evidence.outcome_of(clipped)
         inputs = [Blob(blob.digest, part) for blob, part in zip(job.inputs, parts, strict=True)]
         return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [bundle, *inputs], clipped.residue)

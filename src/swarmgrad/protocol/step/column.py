@@ -90,7 +90,7 @@ class Column:
         wanted = stage.height, stage.step, grid.columns, stage.model.state_hash
         if (tile.height, tile.step, tile.columns, tile.state_hash) != wanted:
             return False
-        if stage.view.radii[tile.column : tile.column + 1] != (tile.radius,):
+        if stage.view.reaches[tile.column : tile.column + 1] != (tile.radius,):
             return False
         on_grid = tile.column < grid.columns and tile.row in grid.tiles[tile.column]
         if not on_grid or signed.signer != grid.owner(tile.row, tile.column):

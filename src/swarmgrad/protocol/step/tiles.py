@@ -69,7 +69,7 @@ class TileOwner:
                 # The ledger will know it by its fingerprint alone.
                 residue = Blob(result.outcome.residue[:FINGERPRINT_BYTES], result.residue)
                 ctx.hold(residue, stage.height + CHALLENGE_BLOCKS)
-            radius = stage.view.radii[stage.column]
+            radius = stage.view.reaches[stage.column]
             tile = Tile(
                 stage.height, stage.step, self._row, stage.column, stage.grid.columns, radius,
                 stage.model.state_hash, statements, bundle.digest, result.outcome,
