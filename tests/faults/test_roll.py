@@ -174,3 +174,15 @@ def test_with_slow_steps_the_absent_lose_their_seats_in_a_few_blocks_and_the_pre
     swarm.advance(8, seconds=8 * 3 * 600)
     assert swarm.checker.view.grid.voters == {0, 1, 2, 3}
     assert {news["peer"] for news in swarm.noted("evicted")} == {4}
+
+
+@pytest.mark.parametrize("step_seconds", [0.2, 5, 600])
+def test_an_applicant_that_leaves_before_it_is_admitted_takes_no_seat(step_seconds):
+    swarm = WatchedSwarm(1)
+    slow_down(swarm, step_seconds)
+    swarm.advance(1, seconds=2000)
+    applicant = swarm.join(Profile())
+    assert swarm.run_until(lambda: applicant.peer.ctx.applied_at, 2000)
+    assert leave(swarm, [applicant], 60) < 35
+    swarm.advance(8, seconds=30 * step_seconds)
+    assert len(swarm.checker.view.state.members) == 2 and swarm.checker.view.grid.voters == {0}

@@ -152,7 +152,7 @@ class Attendance:
         ctx = self._ctx
         self.shell.note("leaving")
         # The last voter keeps its seat, since only a voter can readmit the others.
-        if ctx.me != NOBODY and ctx.view.grid.voters != {ctx.me}:
+        if (ctx.me != NOBODY or ctx.applied_at) and ctx.view.grid.voters != {ctx.me}:
             self.shell.feed(fx.Leave(self._for_good))
             # Without links no block can come, but a peer that has only just started may get them yet.
             await self._until(lambda: self._departed or bool(ctx.links), QUIET_SECONDS)

@@ -73,6 +73,8 @@ class Context:
         self.stopwatch = Stopwatch()
         self.leaving = self.for_good = False
         self.issued = Issued()
+        self.applied_at: float | None = None
+        """When I last handed my application to a voter."""
         self.busy = 0.0
         """As the last `Load` gave it."""
         self.links: set[PeerId] = set()

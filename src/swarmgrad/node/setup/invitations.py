@@ -97,7 +97,7 @@ def check_admission(invite: Invite, run: Run) -> None:
 def terms(run: Run) -> str:
     """What the run file fixes about who can be a member."""
     rules = run.rules
-    who = f"The organizer can admit at most {rules.max_invitations:,} members, and cannot ban any."
+    who = f"The organizer can admit at most {rules.max_invitations:,} members, and has no other power."
     if rules.admission == "open":
         who = "Anybody can join this run, on probation."
     return f"{who} The run is safe while at most {rules.hostile_percent}% of its members are hostile."

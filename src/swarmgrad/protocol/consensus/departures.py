@@ -11,6 +11,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import ledger, membership
+from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.grid import quorum
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import PeerId
@@ -110,7 +111,10 @@ class Departures:
     def _is_free(self, *, paused: bool) -> bool:
         """The ledger has my notice or will get it, and either nobody needs my vote or it cannot help."""
         ctx, view = self._ctx, self._ctx.view
-        if ctx.me == NOBODY or ctx.me in view.state.banned:
+        if ctx.me == NOBODY:
+            # A block that admits me any sooner takes my application as a sign that I am there.
+            return ctx.applied_at is None or ctx.now >= ctx.applied_at + MIN_TICK_SECONDS
+        if ctx.me in view.state.banned:
             return True
         recorded = not membership.changes_standing(view.state, ctx.me, ctx.presence)
         counted = ctx.me in view.grid.voters or membership.is_due_a_seat(view.state, ctx.me)

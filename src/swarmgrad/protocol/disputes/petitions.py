@@ -93,5 +93,6 @@ class Petitions:
             self._refusal = refusal
             if ready and not refusal:
                 self._knocked = ctx.view.height, ctx.now
+                ctx.applied_at = ctx.now if ctx.me == NOBODY else None
                 voters = sorted(ctx.links & ctx.view.grid.voters)
                 ctx.send(ctx.random.sample(voters, min(3, len(voters))), Submit(entry))

@@ -8,6 +8,8 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Invitations
 
 MAX_MEMBERS = 100_000
+SPARE_WITHDRAWALS = 1000
+"""Every peer keeps the withdrawn keys for good, so there may be only so many more than the cap."""
 
 
 def admit(view: View, state: State, application: Application) -> list[News]:
@@ -69,7 +71,8 @@ def declare(view: View, state: State, signed: Signed, invitations: Invitations) 
     organizer = signer < len(state.members) and state.members[signer].key == view.run.inviter
     require(organizer, "only the organizer issues invitations")
     require(withdrawn or invitations.issued > state.issued_invitations, "nothing new about invitations")
-    require(len(state.withdrawn) + len(withdrawn) <= MAX_MEMBERS, "too many withdrawals")
+    room = view.run.rules.max_invitations + SPARE_WITHDRAWALS - len(state.withdrawn)
+    require(len(withdrawn) <= room, "too many withdrawals")
     view.check_signed(signed)
 
     _count_issued(view, state, invitations.issued)

@@ -4,7 +4,7 @@ It decides when absent members lose their seats and expire. No rule that keeps t
 """
 
 from swarmgrad.protocol.rules.state import State
-from swarmgrad.protocol.types.blocks import require
+from swarmgrad.protocol.types.blocks import Block, require
 from swarmgrad.protocol.types.run import Rules
 
 MIN_TICK_SECONDS, MAX_TICK_SECONDS = 30, 3600
@@ -17,22 +17,28 @@ MIN_ABSENCE_BLOCKS = 4
 PRESENCES_PER_BLOCK = 128
 
 
-def advance(state: State, seconds: int) -> None:
+def advance(state: State, block: Block) -> None:
+    seconds = block.seconds
     require(seconds == 0 or MIN_TICK_SECONDS <= seconds <= MAX_TICK_SECONDS, "a tick of a wrong length")
     state.clock += seconds
-    state.recent_ticks = [*state.recent_ticks[1 - PACE_BLOCKS :], seconds]
+    if seconds or block.work:
+        state.recent_ticks = [*state.recent_ticks[1 - PACE_BLOCKS :], seconds]
+
+
+def pace(state: State) -> int:
+    """The seconds that a step takes, or 0 if steps are quicker than a tick.
+
+    It is the second longest of the last ticks, which neither one pause nor a leader's zero can move.
+    """
+    return sorted([0, 0, *state.recent_ticks])[-2]
 
 
 def absence_blocks(rules: Rules, state: State) -> int:
-    """A member loses its seat after so many blocks unheard: fewer where they would take over half an hour.
-
-    The pace is the second longest of the last ticks, which neither one pause nor a leader's zero can move.
-    """
-    pace = sorted([0, 0, *state.recent_ticks])[-2]
-    if not pace:
+    """A member loses its seat after so many blocks unheard: fewer where they would take over half an hour."""
+    if not (seconds := pace(state)):
         return rules.absence_blocks
     fewest = MIN_ABSENCE_BLOCKS + len(state.layout.seats) // PRESENCES_PER_BLOCK
-    return min(rules.absence_blocks, max(fewest, ABSENCE_SECONDS // pace))
+    return min(rules.absence_blocks, max(fewest, ABSENCE_SECONDS // seconds))
 
 
 class Stopwatch:

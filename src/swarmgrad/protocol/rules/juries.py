@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.rules import roll
 from swarmgrad.protocol.rules.grid import hostile_odds, most_hostile, tolerated
 from swarmgrad.protocol.rules.state import Case, State, Threshold
 from swarmgrad.protocol.types.run import PeerId
@@ -120,6 +121,8 @@ def with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
         size = JURY_SIZE << len(case.panels) if _is_thinned(len(voters), faulty) else JURY_SIZE
         panel = _draw(state, case, voters, size, "jury")
         needs = _threshold(len(voters), faulty, panel, state.newcomers)
+        if roll.seniors_are_displaced(state, voters):
+            needs = replace(needs, votes=len(panel) + 1, bench_votes=len(panel) + 1)
     # A small swarm's first jurors have the same share to spare as a large one's.
     first = needs.votes * BENCH_SIZE // BENCH_VOTES + 1
     first = min(first, BENCH_SIZE) if needs.bench_votes == BENCH_VOTES else first

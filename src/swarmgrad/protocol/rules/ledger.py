@@ -239,7 +239,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
         state.step,
         view.quorum,
     )
-    clock.advance(state, block.seconds)
+    clock.advance(state, block)
     if block.checkpoint:
         state.checkpoint = state.step, block.checkpoint
     if block.parent_certificate:

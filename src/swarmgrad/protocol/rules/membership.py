@@ -28,6 +28,7 @@ ROLL_CALL_BLOCKS = 12
 """A coming layout is given up after so many blocks in which none of its voters has newly answered."""
 HANDOVER_BLOCKS = 48
 """The most blocks without a step that one handover takes. That is room for two tries."""
+GATHERING_SECONDS = 600
 PROBATION_AUDITS = 3
 
 
@@ -109,19 +110,10 @@ def reseat(view: View, state: State, block: Block) -> list[News]:
     rules = view.run.rules
     news = roll.expire(rules, state) if block.seconds else []
     roll.enrol(rules, state)
-    absent = _absentees(rules, state)
-    if layout := state.next_layout:
-        if len(state.unanswered) < len(view.state.unanswered):
-            state.answered_at = state.height
-        # The parent's certificate is the only answer that counts at once, so `coming_voters` knows the rest.
-        unanswered = state.unanswered | (view.state.unanswered - view.grid.voters)
-        if not _has_quorum(view.state, layout, unanswered):
-            if state.height >= state.answered_at + ROLL_CALL_BLOCKS:
-                absent = sorted({*absent, *(state.unanswered - state.away - state.banned)})
-                state.next_layout, state.unanswered = None, set()
-        elif block.redraw or state.height >= state.next_layout_at:
-            state.layout, state.layout_since = layout, state.height
-            state.next_layout, state.unanswered = None, set()
+    # A handover's blocks come too fast to tell who is absent. Its roll call does that.
+    absent = [] if view.handing_over else _absentees(rules, state)
+    if state.next_layout:
+        absent = sorted({*absent, *_call_roll(view, state, state.next_layout, block)})
     for peer in absent:
         roll.mark_away(state, peer)
 
@@ -138,6 +130,24 @@ def reseat(view: View, state: State, block: Block) -> list[News]:
     return [*news, *(News("evicted", peer) for peer in absent)]
 
 
+def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[PeerId]:
+    """Begin the coming layout, give it up, or wait. Returns those whose silence has made it fail."""
+    if len(state.unanswered) < len(view.state.unanswered):
+        state.answered_at = state.height
+    voters, due = view.grid.voters, block.redraw or state.height >= state.next_layout_at
+    # A voter that is leaving stays until its seat goes, but nobody else that is away will come.
+    gone = {peer for peer in state.away if peer not in voters or peer in state.unanswered}
+    # Only voters' answers count at once, so that `coming_voters` knows the others' in advance.
+    ready = _has_quorum(view.state, layout, gone | state.unanswered | (view.state.unanswered - voters))
+    overdue = not ready and state.height >= state.answered_at + ROLL_CALL_BLOCKS
+    silent = state.unanswered - state.away - state.banned if overdue else set()
+    if due and ready:
+        state.layout, state.layout_since = layout, state.height
+    if due and (ready or overdue or not _has_quorum(state, layout, gone)):
+        state.next_layout, state.unanswered = None, set()
+    return silent
+
+
 def _absentees(rules: Rules, state: State) -> list[PeerId]:
     limit = state.height - clock.absence_blocks(rules, state)
     return [peer for peer in _active(state) if state.seen[peer] < limit] if min(state.seen) < limit else []
@@ -150,9 +160,9 @@ def _prepare_layout(view: View, state: State, block: Block) -> None:
         state.next_layout = layout = _draw(state, state.roster, 0)
         state.roster, state.answered_at = None, state.height
         state.next_layout_at = state.height + NOTICE_BLOCKS
-        # A member without a vote is heard by its entries, so one in this very block is an answer.
-        voters = view.grid.voters
-        state.unanswered = {p for p in layout.seats if p in voters or state.seen[p] < state.height}
+        # An entry in this very block is an answer, unless it may have waited long for the block.
+        heard = {peer for peer in layout.seats if state.seen[peer] == state.height and not block.seconds}
+        state.unanswered = set(layout.seats) - (heard - view.grid.voters)
 
 
 def _has_quorum(state: State, layout: Layout, unanswered: set[PeerId]) -> bool:
@@ -199,7 +209,7 @@ def _layout_is_due(view: View, state: State, block: Block) -> bool:
     if age + NOTICE_BLOCKS >= rules.layout_blocks:
         return True
     # New links cost more in a large swarm, so it gathers changes for longer.
-    gathered = age >= min(len(state.layout.seats) // 32, clock.absence_blocks(rules, state))
+    gathered = age >= len(state.layout.seats) // 32 or age * clock.pace(state) >= GATHERING_SECONDS
     urgent = block.redraw or block.handover or view.handing_over
     return (gathered or urgent) and (seating_is_outdated(rules, state) or lacks_owners(state, state.layout))
 

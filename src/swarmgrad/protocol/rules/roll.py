@@ -4,6 +4,8 @@ The roll holds every admitted member that has not left for good, expired or been
 The hostile are a share of the roll, so no bound shrinks when members sleep or are kept out of blocks.
 """
 
+from collections.abc import Collection
+
 from swarmgrad.protocol.rules.grid import fewest_voters, most_hostile
 from swarmgrad.protocol.rules.state import News, State
 from swarmgrad.protocol.types.run import PeerId, Rules
@@ -13,9 +15,20 @@ NEWCOMER_SECONDS = DAY_SECONDS
 """For so long after their admission, members cannot convict without some of those who were there before."""
 
 
-def size(state: State) -> int:
+def _outsiders(state: State) -> set[PeerId]:
     former = state.away - state.away_since.keys()
-    return len(state.members) - len(state.banned.union(former, state.waiting, state.probation))
+    return state.banned.union(former, state.waiting, state.probation)
+
+
+def size(state: State) -> int:
+    return len(state.members) - len(_outsiders(state))
+
+
+def seniors_are_displaced(state: State, voters: Collection[PeerId]) -> bool:
+    """Newcomers sit while so few of the other members do that the hostile may be a third of those."""
+    seniors = len(state.members) - len(_outsiders(state).union(state.newcomers))
+    seated = len(set(voters).difference(state.newcomers))
+    return seated < len(voters) and seniors > 0 and seated <= 3 * most_hostile(seniors)
 
 
 def hostile(rules: Rules, state: State) -> int:
