@@ -72,7 +72,7 @@ class Column:
         self.gather = Gather(
             stage.ctx, stage.scope, "tile", sorted(owners), TILE_SLACK, self._report_if_useful
         )
-        if carry := stage.view.state.carries.of_slice(stage.column):
+        if stage.training and (carry := stage.view.state.carries.of_slice(stage.column)):
             members, size = grid.column_members[stage.column], stage.codec.size("remainder")
             fetcher.get(carry, size, stage.scope, self._on_carry, members, exclusive=True)
 
