@@ -5,15 +5,14 @@ import pytest
 from swarmgrad.lab.simulator import Host, Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.consensus.pacemaker import Pacemaker
 from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.types.blocks import Application, Certificate, Phase, decode_block
+from swarmgrad.protocol.types.blocks import Application, Certificate, Phase
 from swarmgrad.protocol.types.messages import Status
-from swarmgrad.protocol.types.statements import Certified, Presence, Proposal
+from swarmgrad.protocol.types.statements import Certified, Presence
 
 
 def arrive(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> list[Application]:
@@ -159,11 +158,11 @@ def test_a_forged_lock_makes_nobody_wait_for_newcomers():
     assert swarm.noted("resumed", founders[0])[-1]["height"] == view.state.height
 
 
-def test_a_redraw_that_would_seat_unforeseen_voters_gets_no_votes(monkeypatch):
+def test_a_redraw_seats_no_unforeseen_voters(monkeypatch):
     """Those that lost it could not know whom to ask."""
     swarm = WatchedSwarm(4)
     swarm.advance(2)
-    applications, proposals = tuple(arrive(swarm, 7)), swarm.sent(Proposal)
+    applications = tuple(arrive(swarm, 7))
     height, give_up = swarm.checker.view.height + 1, Leader.give_up
     monkeypatch.setattr(Petitions, "knock", lambda *_, **__: None)
     force_redraws(monkeypatch, range(height, height + 1))
@@ -175,9 +174,10 @@ def test_a_redraw_that_would_seat_unforeseen_voters_gets_no_votes(monkeypatch):
         give_up(self)
 
     monkeypatch.setattr(Leader, "give_up", smuggle)
+    assert swarm.run_until(lambda: len(swarm.checker.blocks) == height, 120)
+    assert swarm.checker.blocks[-1].redraw and swarm.checker.blocks[-1].entries == applications
+    assert swarm.checker.view.grid.voters == {0, 1, 2, 3}
     swarm.advance(3)
-    assert any(decode_block(proposal.block).entries == applications for _, _, proposal in proposals)
-    assert swarm.checker.blocks[height - 1].redraw and len(swarm.checker.view.state.members) == 4
 
 
 def test_a_swarm_that_can_only_redraw_still_seats_newcomers_and_frees_leavers(monkeypatch):
@@ -229,27 +229,11 @@ def test_a_member_that_comes_and_goes_does_not_hold_up_a_run_of_redraws():
             if toggling:
                 come_and_go(patch, 7)
             taken = swarm.advance(2)
-        assert any(not (block.work or block.redraw) for block in swarm.checker.blocks) == toggling
+        assert all(block.work or block.redraw for block in swarm.checker.blocks)
+        assert any(block.redraw and block.entries for block in swarm.checker.blocks) or not toggling
         return taken
 
     assert seconds(toggling=True) < 1.2 * seconds(toggling=False)
-
-
-@pytest.mark.parametrize("rounds_end_early", [True, False])
-def test_no_step_follows_the_block_between_two_redraws(monkeypatch, rounds_end_early):
-    """The ledger takes that block for a time without training, so nobody could veto a lie in the step."""
-    swarm = WatchedSwarm(8)
-    swarm.advance(2)
-    height, proposals = swarm.checker.view.height + 1, swarm.sent(Proposal)
-    force_redraws(monkeypatch, range(height, height + 2))
-    come_and_go(monkeypatch, 7)
-    if not rounds_end_early:
-        monkeypatch.setattr(Pacemaker, "check_round", lambda *_, **__: None)
-    swarm.advance(3)
-    first, between, second = swarm.checker.blocks[height - 1 : height + 2]
-    assert first.redraw and not (between.work or between.redraw) and second.redraw
-    tried = any(decode_block(p.block).work for _, _, p in proposals if p.height == second.height)
-    assert tried or rounds_end_early
 
 
 @pytest.mark.parametrize("founders", [2, 3])

@@ -10,7 +10,7 @@ from swarmgrad.protocol.consensus.pacemaker import AUDITS, EMPTY_PREPARE, SLICES
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.leader import Leader
-from swarmgrad.protocol.rules import cases, ledger, membership
+from swarmgrad.protocol.rules import cases, ledger
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.foresight import Foresight
@@ -220,18 +220,10 @@ class Height:
         if block.handover:
             return repeated or self._services.departures.allows_handover
         if block.work is None:
-            changes = any(membership.changes_members(stage.view.state, entry) for entry in block.entries)
-            if block.redraw:
-                # It seats its voters at once, and a peer that has lost it must know whom to ask.
-                return repeated or not changes
-            return (
-                repeated
-                or (changes and stage.view.redrawn and block.round >= ledger.REDRAW_ROUND)
-                or not stage.training
-                or cases.justifies_veto(stage.view, candidate.after.news)
-            )
+            vetoes = cases.justifies_veto(stage.view, candidate.after.news)
+            return repeated or block.redraw or vetoes or not stage.training
         return vault.saved(block.step, block.work) and (
-            repeated or (not stage.owes_redraw and self._column.confirms(block.work.slices[stage.column]))
+            repeated or self._column.confirms(block.work.slices[stage.column])
         )
 
     def _awaited(self) -> str | None:

@@ -319,8 +319,7 @@ class Leader:
         stage = self._stage
         leading = stage.leader == stage.ctx.me and self._proposed < stage.round and not self._agreement.lock
         if leading and stage.round >= ledger.REDRAW_ROUND and stage.training:
-            entries, redraw = ledger.select_for_redraw(stage.view, self._entries)
-            self._propose(None, entries, redraw=redraw)
+            self._propose(None, ledger.select_entries(stage.view, self._entries)[0], redraw=True)
 
     def hand_over(self) -> None:
         """Interrupt the step, so that leavers need not wait for its end."""

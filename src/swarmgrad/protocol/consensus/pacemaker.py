@@ -125,7 +125,7 @@ class Pacemaker:
         if self._collector is not None:
             if self._lost(self._collector) and not self._lost(self._collectors()[0]):
                 self._wish()
-        elif forfeit or self._leaderless() or (stage.owes_redraw and stage.round < REDRAW_ROUND):
+        elif forfeit or self._leaderless():
             self._wish()
         elif absent := ctx.down | sitting_out:
             # Only a certain failure counts, since liars may be most of my links. A redraw needs no column.

@@ -49,8 +49,6 @@ class Stage:
         few = len(self.grid.voters) < view.voters_to_begin or self._has_yet_to_declare_invitations()
         finished = view.state.step >= ctx.options.stop_at
         self.training = not (few or view.handing_over or view.state.halted_at or finished)
-        self.owes_redraw = self.training and view.state.redraws > 0 and view.state.idle_blocks > 0
-        """The last block stood in for a redraw. This layout has failed, and no lie here could be vetoed."""
         resting = view.state.resting.keys() | view.state.lapsed()
         rests = [view.leader(round) in resting for round in range(2)]
         self.skips_leader = self.training and rests[0] and not rests[1]
@@ -95,8 +93,8 @@ class Stage:
 
     @property
     def doomed(self) -> bool:
-        """Only a new layout can help: one is owed, or too much of a column is known to be gone."""
-        return self.owes_redraw or (bool(self.ctx.down) and self.lacks_a_column(self.ctx.down))
+        """Only a new layout can help: too much of a column is known to be gone."""
+        return bool(self.ctx.down) and self.lacks_a_column(self.ctx.down)
 
     def lacks_a_column(self, absent: set[PeerId]) -> bool:
         """Whether some column has no majority left without these peers, so that no step can be audited."""

@@ -154,20 +154,6 @@ def select_entries(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry
     return tuple(chosen), news
 
 
-def select_for_redraw(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry, ...], bool]:
-    """The entries for a block that gives up on a step, and whether it is to redraw the grid.
-
-    Members cannot change in a redraw, yet steps may be waiting for them. So they get a block between two.
-    """
-    entries, _ = select_entries(view, candidates)
-    others = [entry for entry in entries if not membership.changes_members(view.state, entry)]
-    if len(others) == len(entries):
-        return entries, True
-    if view.redrawn:
-        return entries, False
-    return select_entries(view, others)[0], True
-
-
 def _check_parent(view: View, block: Block, *, vouched: bool) -> None:
     """The parent's certificate tells who was alive. Its quorum is that of its own height."""
     certificate, state = block.parent_certificate, view.state

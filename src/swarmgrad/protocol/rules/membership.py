@@ -15,9 +15,9 @@ from swarmgrad.protocol.rules.resting import lacks_owners, narrowed, preferred_o
 from swarmgrad.protocol.rules.state import News, Roster, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Application, Block, Entry, Signed, Work, require
+from swarmgrad.protocol.types.blocks import Block, Signed, Work, require
 from swarmgrad.protocol.types.run import Member, PeerId, Rules
-from swarmgrad.protocol.types.statements import Presence, read
+from swarmgrad.protocol.types.statements import Presence
 
 NOTICE_BLOCKS = 2
 """A layout is announced this far ahead, so that peers can dial their new neighbours."""
@@ -177,13 +177,6 @@ def owes_answer(view: View, peer: PeerId) -> bool:
         return False
     due = peer not in view.grid.voters or view.height >= state.next_layout_at
     return due and not _has_quorum(state, state.next_layout, state.unanswered)
-
-
-def changes_members(state: State, entry: Entry) -> bool:
-    """Whether a peer joins, leaves or returns by it. Honest voters keep such entries out of a redraw."""
-    if isinstance(entry, Signed) and isinstance(presence := read(entry), Presence):
-        return presence.leaving != (entry.signer in state.away)
-    return isinstance(entry, Application)
 
 
 def coming_voters(view: View, *, redraw: bool) -> list[frozenset[PeerId]]:

@@ -33,7 +33,7 @@ MAX_STEP_GAIN = 1.25
 FAVOURED_ROUNDS = 4
 LIVELY_BLOCKS = 12
 """Peers seen this lately lead first. To bar honest ones, the hostile must lead as many blocks in a row."""
-BRIEF_BENCH_BLOCKS = 3
+BRIEF_BENCH_BLOCKS = 4
 """Even a wary swarm does without the accused for as long as a sound case takes."""
 
 
@@ -125,11 +125,6 @@ class View:
         state = self.state
         member = 0 <= peer < len(state.members) and peer not in state.away and peer not in state.banned
         return member and peer not in self.grid.place
-
-    @property
-    def redrawn(self) -> bool:
-        """No step has followed a redraw, and the last block began a layout."""
-        return self.state.redraws > 0 and self.state.layout_since == self.state.height
 
     def codec(self, columns: int | None = None) -> Codec:
         return Codec(self.run.calibration.floats, columns or self.grid.columns, self.run.precision)
