@@ -1,0 +1,47 @@
+"""Real peers on loopback: a closed port, a spent invitation and a copied key."""
+
+import json
+import shutil
+import socket
+
+
+def test_a_volunteer_with_a_closed_port_is_told_and_takes_part(collective):
+    collective.found()
+    organizer = collective.join("organizer")
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{closed.getsockname()[1]}"
+        options = "--address", address, "--listen", collective.address()
+        volunteer = collective.join("a", *collective.invite(), *options).takes_part()
+        volunteer.until(lambda: f"Nobody can reach this peer at {address}" in volunteer.output)
+        volunteer.advances()
+    seen = json.loads(collective.succeed("status", organizer.home, "--json"))
+    assert seen["dialable"] == 1 and [row["address"] for row in seen["peers"]][1:] == [""]
+    assert "Dialable  1 of the voters" in collective.succeed("status", organizer.home)
+
+
+def test_a_spent_invitation_gets_no_block_no_model_and_no_address(collective):
+    collective.found()
+    organizer, (invitation,), address = (
+        collective.join("organizer"),
+        collective.invite(),
+        collective.address(),
+    )
+    collective.join("member", invitation, "--address", address).takes_part()
+    organizer.until(lambda: address in collective.succeed("status", organizer.home))
+    stranger = collective.join("stranger", invitation)
+    assert stranger.wait() == 2 and "has been used" in stranger.output
+    seen = json.loads(collective.succeed("status", stranger.home, "--json"))
+    assert seen["height"] == 0 and not stranger.events("downloading") + stranger.events("applied")
+    assert not any(address.encode() in path.read_bytes() for path in stranger.home.rglob("*.*"))
+
+
+def test_a_copied_folder_that_runs_beside_its_original_draws_a_warning(collective):
+    collective.found()
+    collective.join("organizer")
+    original = collective.join("a", *collective.invite()).takes_part()
+    original.process.kill()
+    original.wait()
+    shutil.copytree(original.home, collective.folder / "copy")
+    twins = collective.join("a"), collective.join("copy")
+    twins[0].until(lambda: any("is using this peer's key" in twin.output for twin in twins))
