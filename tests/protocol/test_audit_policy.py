@@ -36,3 +36,12 @@ def test_failed_rounds_draw_everybody_in_the_end(court):
 
 def test_a_trial_excuses_a_volunteer_and_nobody_on_duty(court):
     assert auditors(court.view, IDLE, lot=0.25, judging=True) == court.view.on_duty
+
+
+def test_a_holder_hears_early_of_no_audit_by_a_volunteer_or_a_secret_auditor(court):
+    view = court.view
+    volunteers = plans(view, IDLE, lot=0.29, fetches_batches=True)
+    assert {peer for peer, plan in volunteers.items() if plan.starts_early} == view.on_duty
+    for plan in plans(view, COMPUTING, lot=0.01, fetches_batches=True).values():
+        assert plan.audits and plan.replaces_next_gradient
+        assert not (plan.starts_early or plan.replaces_gradient)

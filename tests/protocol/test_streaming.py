@@ -136,8 +136,10 @@ def test_some_audits_ask_for_their_batch_only_after_the_target_has_signed(stream
         if isinstance(effect, fx.Send) and isinstance(effect.message, Want):
             part, height = merkle.part_named(effect.message.digest), host.peer._height
             if part and part.level == 0 and height and height.stage.step > 3:
-                asked["after" if "gradient" in height.stage.marks else "before"] += 1
+                signed = any(audit.found for audit in height.auditor._audits)
+                asked[height.auditor.plan.starts_early, signed] += 1
 
     swarm.observers.append(watch)
     assert reaches(swarm, 20)
-    assert asked["after"] > 20 < asked["before"]
+    assert asked[True, False] and asked[False, True]
+    assert not asked[False, False]

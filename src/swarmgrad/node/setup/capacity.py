@@ -13,7 +13,6 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.protocol.rules.batches import hand_bytes
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.types.run import Run
-from swarmgrad.tasks.shards import MAX_SHARD_BYTES
 
 WORKING_BYTES_PER_FLOAT = 16
 """Beside the state: the next parameters, a gradient, an audit's, and the quantized slices in flight."""
@@ -50,8 +49,8 @@ def data_needed(run: Run) -> int:
     total, dataset = run.task.disk_bytes, run.task.dataset
     if dataset is None:
         return min(total, (2 + run.task.fixed_shards) * total // max(len(run.task.shards), 1))
-    plain = min(total - dataset.batches * dataset.batch_bytes, len(run.task.shards) * MAX_SHARD_BYTES)
-    return min(total, plain + 2 * total // dataset.shards)
+    plain = run.task.plain_bytes
+    return min(total, plain + 2 * (total - plain) // dataset.shards)
 
 
 def data_wanted(run: Run) -> int:

@@ -50,6 +50,7 @@ class Loader:
         self._unlisted: list[Perform] = []
         """Jobs that came before I knew what I hold."""
         self._orders: dict[bytes, _Order] = {}
+        self._quiet_until = 0.0
         self._own: dict[int, bytes] = {}
         """The shards of my hand, by number, as far as I keep them."""
         self._seen: set[int] = set()
@@ -176,18 +177,25 @@ class Loader:
             order.late = True
             self._relink()
 
-        def report() -> None:
-            if order.awaited:
-                ctx.note("awaiting_data", holders=order.holders, online=len(ctx.links & set(order.holders)))
-            order.scope.after(6 * REPORT_SECONDS, report)
-
         order.scope.after(DIAL_SECONDS, dial)
-        order.scope.after(REPORT_SECONDS, report)
+        order.scope.after(REPORT_SECONDS, partial(self._report, name))
         if not ctx.links.issuperset(ctx.view.run.rules.sources):
             order.scope.after(0, self._relink)
         arrived = partial(self._arrived, order)
         self._fetcher.get(name, range(most + 1), order.scope, arrived, order.holders, bulk=bulk, ranked=True)
         return order
+
+    def _report(self, name: bytes) -> None:
+        """Tell the volunteer of a long wait, once for all the orders that share it."""
+        ctx, order = self._ctx, self._orders[name]
+        order.scope.after(REPORT_SECONDS, partial(self._report, name))
+        if ctx.now >= self._quiet_until and (name in self._places or order.awaited):
+            self._quiet_until = ctx.now + REPORT_SECONDS
+            if name in self._places:
+                held = len(self._places.keys() & (self._held or set()))
+                ctx.note("stocking", held=held, shards=len(self._places))
+            else:
+                ctx.note("awaiting_data", holders=order.holders, online=len(ctx.links & set(order.holders)))
 
     def _holders(self, name: bytes, owner: PeerId | None) -> list[PeerId]:
         """In the order of asking. Those who probably have a copy go first, to spare the sources."""

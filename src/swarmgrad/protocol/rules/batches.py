@@ -17,7 +17,7 @@ from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, Dataset, PeerId, Ru
 
 FIRST_BATCHES = 32
 """The size of a shuffle buffer at a run's start. It grows by a batch in two steps, so no burst fills it."""
-NOTICE_BATCHES = 12
+NOTICE_BATCHES = 16
 """A hand is this much longer than its shuffle buffer, which gives its member time to fetch a new shard."""
 BUFFER_BYTES = 1 << 28
 """Large batches make for a shorter buffer than the run's rules ask for."""

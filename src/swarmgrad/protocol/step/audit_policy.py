@@ -49,6 +49,8 @@ class AuditPlan:
     """It audits instead of contributing."""
     starts_early: bool
     """It recomputes before its target has sent anything."""
+    replaces_next_gradient: bool
+    """Its audit begins too late to end within this step."""
     one_gradient_fits: bool
     """The step has time for only one gradient of its own or of another's."""
     may_overrun: bool
@@ -81,7 +83,8 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     idle = me.machine_load < BUSY_SHARE and not (slow or me.gradient_outlasts_exchange)
     # A hostile holder could tell its allies which of them are audited. So some audits must begin unannounced.
     starts_early = not me.fetches_batches or (is_drawn(me.failed_rounds) and me.lot >= COVERT_SHARE)
-    replaces_gradient = keeps_to_one and counted_on and starts_early and len(voters) > 3
+    costs_gradient = keeps_to_one and counted_on and len(voters) > 3
+    replaces_gradient = costs_gradient and starts_early
 
     # Whether it audits.
     duty_is_safe = len(view.on_duty) >= SAFE_DUTY
@@ -92,7 +95,7 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     busy_judging = me.judging and not me.failed_rounds and (short_step or not on_duty)
 
     # How much it checks.
-    has_memory = replaces_gradient or view.watching or view.run.calibration.floats <= SMALL_MODEL_FLOATS
+    has_memory = costs_gradient or view.watching or view.run.calibration.floats <= SMALL_MODEL_FLOATS
     if view.meshed:
         # With hardly any volunteers, a column without an auditor on duty would be known to be safe.
         few_volunteers = (duty_is_safe and not idle) or len(voters) >= LARGE_VOTERS
@@ -105,6 +108,7 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
         drawn=is_drawn(me.failed_rounds),
         replaces_gradient=replaces_gradient,
         starts_early=starts_early,
+        replaces_next_gradient=costs_gradient and not starts_early,
         one_gradient_fits=one_gradient_fits,
         may_overrun=may_overrun,
         may_retarget=may_overrun and bool(me.failed_rounds or not short_step),

@@ -57,6 +57,9 @@ class Cell:
         self._health.begin()
         plan = self.auditor.plan
         auditing, one_gradient_fits = plan.replaces_gradient, stage.training and plan.one_gradient_fits
+        auditing |= contributor.auditing_at == stage.height
+        if plan.replaces_next_gradient and stage.training:
+            contributor.auditing_at = stage.height + 1
         judging = juror.plan(one_gradient_fits=one_gradient_fits, auditing=auditing)
         if stage.training:
             self.column.write_off()

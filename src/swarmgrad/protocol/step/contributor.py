@@ -37,6 +37,8 @@ class Contributor:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._misses = 0
+        self.auditing_at = 0
+        """A height into which an audit from the one before will run."""
         self._prepared: dict[int, float] = {}
         """The task's seconds for a gradient that I have computed ahead, under its step."""
         self._sent: dict[tuple[GradientSpec, int], Blob] = {}

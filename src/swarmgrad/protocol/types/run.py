@@ -92,6 +92,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     dataset: Dataset | None = None
     data_bytes: Annotated[int, Meta(ge=0)] = 0
     """The disk that all the shards take, those of the dataset included. Zero if that is not known."""
+    plain_bytes: Annotated[int, Meta(ge=0)] = 0
+    """The part of that which is not the dataset's."""
 
     @property
     def disk_bytes(self) -> int:
