@@ -58,6 +58,7 @@ scripts are too.
 | [Ledger growth](ledger-growth.md) | Why is the ledger not pruned? |
 | [Pack files](pack-files.md) | How are tensors saved? |
 | **Commands** | |
+| [The roll](roll.md) | Of whom are the hostile 15%, and why did 10,000 schedules miss that? |
 | [Joining and leaving](joining-and-leaving.md) | What is in an invitation, and when may a peer go? |
 | [Offline verification](offline-verification.md) | What may `verify` call missing? |
 | [Monitoring](monitoring.md) | How to watch a peer without slowing it? |
