@@ -8,7 +8,7 @@ included, has 170 ms.
 
 ## What was tried
 
-`benchmarks/kernels.py`, in CPU ms, on a shared AMD EPYC (Zen 4) virtual machine. Its speed drifts by 1.6 times
+`benchmarks/native_kernels.py`, in CPU ms, on a shared AMD EPYC (Zen 4) virtual machine. Its speed drifts by 1.6 times
 with other load, so each row gives the time of the BLAKE3 hash, which never changed, as a yardstick.
 
 | Version | Encode | Tile | Slice | Apply | Of which hash | Step |

@@ -1,6 +1,6 @@
 """The CPU time of one peer's arithmetic in one step: an encode, two tiles, a slice and a preview.
 
-    python benchmarks/kernels.py --floats 10000000 --rows 21 --columns 6 --processes 32
+    python benchmarks/native_kernels.py --floats 10000000 --rows 21 --columns 6 --processes 32
 
 With several processes, all run at once and compete for the memory bus.
 """
