@@ -44,6 +44,7 @@ scripts are too.
 | [Native kernels](native-kernels.md) | What made the arithmetic fast, with the same bytes everywhere? |
 | [Data path](data-path.md) | Where do the CPU and the memory go at 10M floats? |
 | [Learning gap](learning-gap.md) | Why is a real swarm's loss a little higher? |
+| [Streaming data](streaming-data.md) | Who gets which data, and how does an auditor get it? |
 | [Tasks](tasks.md) | How can a stranger repeat a gradient? |
 | [Hidden state](hidden-state.md) | What else does a task remember or draw on, and how would we know? |
 | [Divergence](divergence.md) | When has a run failed, and which step is still good? |
