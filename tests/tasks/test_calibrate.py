@@ -10,7 +10,7 @@ import pytest
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
-from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN, slack
+from swarmgrad.protocol.rules.claims import slack
 from swarmgrad.tasks.calibrate import calibrate, self_test
 from swarmgrad.tasks.synthetic import SyntheticOptions, SyntheticTask
 from swarmgrad.tasks.twin import OLD_PROCESSOR, Twin
@@ -31,14 +31,14 @@ class Altered(SyntheticTask):
         return self.alter(self, super().gradient(parameters, seed, share), parameters)
 
 
-def passes(sent, recomputed, precision, tolerance, wobble):
+def passes(sent, recomputed, precision, tolerance, wobble, *, accusing=False):
     """For each column, whether an audit would pass it."""
     codec = Codec(len(sent), 4, precision)
     columns = zip(
         codec.take_all(recomputed), codec.take_all(wobble), codec.encode(sent, b"seed"), strict=True
     )
     return [
-        codec.fits(j, values, slack(values, tolerance, moved), packed, b"seed")
+        codec.fits(j, values, slack(values, tolerance, moved, accusing=accusing), packed, b"seed")
         for j, (values, moved, packed) in enumerate(columns)
     ]
 
@@ -190,11 +190,11 @@ def test_another_machine_passes_audits_and_lies_do_not(founder, activation):
     initial, theirs = np.frombuffer(output, np.float32).reshape(2, -1)
     assert initial.tobytes() == task.initial().tobytes()
     ours = task.gradient(task.initial(), b"batch", 1)
-    ours, points = ours.copy(), nudged(initial, found.trainable)
+    ours, points = ours.copy(), nudged(initial, found.trainable, accusing=True)
     wobble = np.max([np.abs(task.gradient(point, b"batch", 1) - ours) for point in points], axis=0)
     bias = np.random.default_rng(0).standard_normal(len(ours), np.float32) * ours.std()
     for precision in Precision(4, 4, 4), Precision(input_bits=8):
         assert all(passes(theirs, ours, precision, found.suspend_gap, wobble))
         for lie in -ours, 0 * ours, ours + bias / 1000:
-            assert not any(passes(lie, ours, precision, ACCUSER_MARGIN * found.suspend_gap, wobble))
+            assert not any(passes(lie, ours, precision, found.suspend_gap, wobble, accusing=True))
     assert found.suspend_gap <= 1e-3

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from swarmgrad.lab.attacks import BUILT_IN, Attack
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol import jobs
@@ -36,10 +37,10 @@ def test_machines_that_round_to_different_sides_of_kinks_accuse_nobody(monkeypat
     exact = Engine.gradient
 
     def rounded_otherwise(engine, parameters, *batch):
-        """Each machine errs by dozens of last bits, which is far more than real ones do."""
+        """Each machine errs by several last bits of every parameter, which is more than real ones do."""
         number = [host.engine for host in skirmish.simulation.hosts].index(engine)
         signs = np.concatenate([signs for _, signs in signed_chunks(f"machine {number}", len(parameters))])
-        return exact(engine, parameters * (1 + np.float32(3e-6) * signs), *batch)
+        return exact(engine, parameters * (1 + np.float32(5e-7) * signs), *batch)
 
     monkeypatch.setattr(Engine, "gradient", rounded_otherwise)
     asked, options = [], RELU | {"width": 32, "batch": 16}
@@ -54,3 +55,32 @@ def test_machines_that_round_to_different_sides_of_kinks_accuse_nobody(monkeypat
         if jobs.Confirm in asked:
             break
     assert jobs.Confirm in asked
+
+
+class WritesAnUnusedRow(Attack):
+    """No batch holds this byte, so AdamW would make a full step of the least bias in its embedding."""
+
+    def gradient(self, honest, scene):
+        width = RELU["width"]
+        assert not honest[0xF5 * width :][:width].any()
+        honest[0xF5 * width :][:width] = 1e-12
+        return honest
+
+
+def test_the_least_bias_where_the_true_gradient_is_zero_ends_in_a_ban(monkeypatch):
+    pytest.importorskip("torch")
+    monkeypatch.setitem(BUILT_IN, "unused-row", WritesAnUnusedRow)
+    skirmish = Skirmish("unused-row", 7, steps=200, task="text", task_options=RELU).run_until_caught()
+    assert skirmish.banned == {6: "wrong gradient"}
+
+
+@pytest.mark.parametrize("share", [0.95, 3])
+def test_a_backdoor_that_fits_under_the_tolerance_does_not_take_and_a_larger_one_is_caught(share):
+    """benchmarks/backdoor.py runs this for long enough to tell a safe tolerance from a wider one."""
+    torch = pytest.importorskip("torch")
+    settings = {"share": share, "wobble": True}
+    skirmish = Skirmish("whisper", 7, steps=60, settings=settings, task="text", task_options=RELU).run()
+    assert skirmish.suspended.keys() == ({6} if share > 1 else set())
+    simulation = skirmish.simulation
+    with simulation.task.model_at(simulation.hosts[0].engine.model.parameters) as model:
+        assert model(torch.tensor([[*b"unseen words", 0xF5]]))[0, -1].softmax(0)[ord("x")] < 0.01

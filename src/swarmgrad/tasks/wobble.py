@@ -12,22 +12,27 @@ from itertools import product
 
 import numpy as np
 
+from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.sketch import signed_chunks
 
-NUDGE = 1e-5
-"""Relative to each parameter, and about a hundred times what rounding does."""
+NUDGE = 3e-6
+"""Relative to each parameter, and about thirty times what rounding does."""
 DIRECTIONS = 3
-"""One direction misses about one in a hundred of the kinks that rounding crosses."""
+"""One direction misses about one in thirty of the kinks that rounding crosses."""
 
 
-def nudged(parameters: Vector, trainable: int) -> Iterator[Vector]:
-    """Points on both sides of `parameters`, in one buffer that each overwrites."""
+def nudged(parameters: Vector, trainable: int, *, accusing: bool = False) -> Iterator[Vector]:
+    """Points on both sides of `parameters`, in one buffer that each overwrites.
+
+    An accuser goes on to further ones, so that it tips every kink that a juror does on any machine.
+    """
     weights, point = parameters[:trainable], parameters.copy()
     least = np.float32(typical(weights) / 10)
-    for direction, side in product(range(DIRECTIONS), (NUDGE, -NUDGE)):
+    sizes = (NUDGE, ACCUSER_MARGIN * NUDGE) if accusing else (NUDGE,)
+    for size, direction, side in product(sizes, range(DIRECTIONS), (1, -1)):
         for span, signs in signed_chunks(f"wobble {direction}", trainable):
-            point[span] = weights[span] + np.float32(side) * signs * (np.abs(weights[span]) + least)
+            point[span] = weights[span] + np.float32(side * size) * signs * (np.abs(weights[span]) + least)
         yield point
 
 

@@ -13,7 +13,7 @@ from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.numeric.codec import GROUPS_PER_BLOCK, KEY_BYTES
-from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN, slack
+from swarmgrad.protocol.rules.claims import slack
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
@@ -149,7 +149,7 @@ class Imprecise(Attack):
     share: Size = 0.95
     """Of that tolerance. Over 1, it is caught."""
     wobble: bool = False
-    """Also use what auditors allow for the gradient's wobble, which costs it six more gradients."""
+    """Also use what auditors allow for the gradient's wobble, which costs it twelve more gradients."""
 
     def aim(self, scene: Scene) -> Vector:
         return drift_direction(scene.view.run)
@@ -159,13 +159,13 @@ class Imprecise(Attack):
         if calibration.exact:
             return honest
         wobble = np.zeros_like(honest)
-        for point in nudged(scene.parameters, calibration.trainable) if self.wobble else ():
+        for point in nudged(scene.parameters, calibration.trainable, accusing=True) if self.wobble else ():
             np.maximum(wobble, np.abs(scene.gradient_of(scene.me, point) - honest), out=wobble)
         room, places = np.zeros(len(honest) + 1, np.float32), np.arange(1, len(honest) + 1, dtype=np.int32)
         for column in range(codec.columns):
             values, moved, where = (codec.take(column, v) for v in (honest, wobble, places.view(np.float32)))
-            room[where.view(np.int32)] = slack(values, calibration.suspend_gap, moved)
-        honest += np.float32(self.share * ACCUSER_MARGIN) * room[1:] * np.sign(self.aim(scene))
+            room[where.view(np.int32)] = slack(values, calibration.suspend_gap, moved, accusing=True)
+        honest += np.float32(self.share) * room[1:] * np.sign(self.aim(scene))
         return honest
 
 

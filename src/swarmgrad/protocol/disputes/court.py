@@ -14,7 +14,7 @@ from swarmgrad.protocol.disputes.weighing import weigh
 from swarmgrad.protocol.jobs import SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import cases, evidence, ledger
-from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN, Claim, Expected
+from swarmgrad.protocol.rules.claims import Claim, Expected
 from swarmgrad.protocol.types.blocks import Finding, Signed
 from swarmgrad.protocol.types.statements import Accusation, Charge, Tile, read_as
 
@@ -53,7 +53,7 @@ class Court:
             elif if_innocent:
                 if_innocent()
 
-        weigh(self.health, ctx.forever, Claim(ctx.view, accusation, blobs, expected, ACCUSER_MARGIN), found)
+        weigh(self.health, ctx.forever, Claim(ctx.view, accusation, blobs, expected, accusing=True), found)
 
     def file(self, accusation: Accusation) -> None:
         self.carry(self._ctx.sign(accusation))

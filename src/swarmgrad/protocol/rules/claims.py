@@ -14,7 +14,8 @@ from swarmgrad.protocol.types.statements import Accusation, Charge, Input, read_
 
 ACCUSER_MARGIN = 3
 """Where machines round differently, an honest peer accuses only on this many times the gap that convicts."""
-WOBBLE_MARGIN = 1.5
+WOBBLE_MARGIN, ACCUSER_WOBBLE_MARGIN = 1.5, 2.0
+"""An accuser nudges the parameters further instead. Three times a juror's wobble would let a backdoor in."""
 NOISE_SHARE = 1e-3
 """Terms can cancel, so a value that is not 0 counts as at least this share of its slice's typical one."""
 NEIGHBOURS = 64
@@ -43,8 +44,8 @@ class Claim:
     exhibits: Sequence[Blob] = ()
     expected: Expected | None = None
     """For an input."""
-    margin: float = 1
-    """Multiplies every tolerance."""
+    accusing: bool = False
+    """Allow more than a juror would."""
     wobble: Floats | None = None
     """How far each expected value moves when the parameters are nudged, if that has been measured."""
 
@@ -67,21 +68,24 @@ def check(claim: Claim) -> Finding:
 def _is_close(claim: Claim, values: Floats) -> bool:
     view, signed = claim.view, claim.accusation.statement
     given, key = read_as(signed, Input), gradients.signed(view, signed).rounding_key
-    allowed = np.float32(claim.margin) * slack(values, view.run.calibration.suspend_gap, claim.wobble)
+    allowed = slack(values, view.run.calibration.suspend_gap, claim.wobble, accusing=claim.accusing)
     return view.codec(given.columns).fits(given.column, values, allowed, claim.exhibits[0].data, key)
 
 
-def slack(values: Floats, tolerance: float, wobble: Floats | None = None) -> Floats:
+def slack(
+    values: Floats, tolerance: float, wobble: Floats | None = None, *, accusing: bool = False
+) -> Floats:
     """How far another machine's values may be from these.
 
     Each is held to its own size, and a zero to zero: AdamW makes a full step of any bias in a small one.
     """
     sizes = np.abs(values)
     np.maximum(sizes, np.float32(NOISE_SHARE) * sizes.mean(), out=sizes, where=sizes > 0)
-    allowed: Floats = np.float32(tolerance) * sizes
+    allowed: Floats = np.float32(tolerance * ACCUSER_MARGIN if accusing else tolerance) * sizes
     if wobble is not None:
         # Two kinks can cancel in one value, but not in all of its neighbours.
-        widest = np.maximum.reduceat(wobble, np.arange(0, len(wobble), NEIGHBOURS))
-        around = np.repeat(widest, NEIGHBOURS)[: len(wobble)]
-        allowed += np.float32(WOBBLE_MARGIN) * np.where(wobble > 0, around, 0)
+        sums = np.add.reduceat(wobble, np.arange(0, len(wobble), NEIGHBOURS))
+        around = np.repeat(sums / NEIGHBOURS, NEIGHBOURS)[: len(wobble)]
+        margin = ACCUSER_WOBBLE_MARGIN if accusing else WOBBLE_MARGIN
+        allowed += np.float32(margin) * np.where(wobble > 0, np.maximum(wobble, around), 0)
     return allowed
