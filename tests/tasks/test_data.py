@@ -172,6 +172,7 @@ def test_no_key_becomes_a_shard_by_any_road(tmp_path):
     for name, content in ("notes", "words"), ("peer/key", KEY), ("peer/ledger", "x"), ("new/shards/00", "x"):
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(content)
+    (tmp_path / "run.toml").write_text('[task]\ndata = "."')
     assert find_files([tmp_path], output=tmp_path / "new/shards").files == [tmp_path / "notes"]
     for named in "peer", "peer/key":
         with pytest.raises(UserError, match="secret"):

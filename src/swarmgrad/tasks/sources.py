@@ -139,6 +139,8 @@ class _Search:
             return "hidden"
         if entry.is_dir() and (entry.resolve() == self._output or _is_peers_folder(entry, self._output)):
             return "a peer's folder"
+        if entry.suffix == ".toml" and entry.is_file() and b"[task]" in _head(entry):
+            return "a run file"
         if _MARKER.fullmatch(entry.name) or (self._text and _ABOUT_THE_DATA.fullmatch(entry.name)):
             return "not data"
         if self._text and entry.suffix in COMPRESSED and entry.stem in neighbours:
