@@ -4,6 +4,7 @@ import functools
 import math
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from importlib import import_module
 from importlib.util import find_spec
 
 import torch
@@ -15,6 +16,9 @@ from swarmgrad.tasks.exact.products import LONGEST, ROTATED
 
 VOCABULARY = 30_000
 """A product with a side this long is taken for a language model's head."""
+
+AMPERE, OLDEST_TRITON = (8, 0), (3, 6)
+"""With an older GPU or Triton, the specification runs."""
 
 Dims = int | Sequence[int] | None
 
@@ -39,13 +43,16 @@ def kernels_for(x: Tensor) -> Kernels:
 def fastest(device: torch.device) -> Kernels:
     if device.type == "cpu":
         return CpuKernels()
-    # Triton multiplies int8 on tensor cores from Ampere on.
     nvidia = device.type == "cuda" and torch.version.cuda
-    if nvidia and torch.cuda.get_device_capability(device) >= (8, 0) and find_spec("triton"):
+    if nvidia and torch.cuda.get_device_capability(device) >= AMPERE and _triton_release() >= OLDEST_TRITON:
         from swarmgrad.tasks.exact.gpu import GpuKernels
 
         return GpuKernels(device)
     return Kernels()
+
+
+def _triton_release() -> tuple[int, ...]:
+    return tuple(map(int, import_module("triton").__version__.split(".")[:2])) if find_spec("triton") else ()
 
 
 def curve(name: str, x: Tensor, factor: Tensor | None = None) -> Tensor:

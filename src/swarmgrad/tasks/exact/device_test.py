@@ -32,12 +32,12 @@ def _wild(device: torch.device, *shape: int) -> Tensor:
 
 def _with_gradients(function: Callable[..., Tensor], *inputs: Tensor) -> list[Tensor]:
     y = function(*(x.requires_grad_() for x in inputs))
-    return [y, *torch.autograd.grad(y, inputs, torch.rand(y.shape, device=y.device) - 0.5)]
+    return [y, *torch.autograd.grad((y * (torch.rand(y.shape, device=y.device) - 0.5)).sum(), inputs)]
 
 
 def _rounding(device: torch.device) -> Iterable[Tensor]:
     x, y = _wild(device, 2, 1001)
-    yield from (x / y, x / 3, x / y[0], 7 / x, torch.add(x, y, alpha=0.3), x * 0.1, (x * 8).round())
+    yield from (x / y, x / 3, x / y[0], 7 / x, torch.add(x, y, alpha=0.3), x * 0.1, (x * 8).round(), x % 0.3)
     yield from (x * 1e-30 * 1e-10, x * 1e-30 * 1e-10 * 1e30)  # Subnormal numbers must not be flushed.
     yield from (torch.linspace(-1, 2, 77, device=device), torch.arange(0, 3, 0.1, device=device))
     yield from ((x * 4).round().add(0).topk(20).indices, x.round().argmax(), (x * 1e9).long().float())
@@ -112,13 +112,13 @@ def _random_numbers(device: torch.device) -> Iterable[Tensor]:
 
 
 CASES: dict[str, tuple[Case, str]] = {
-    "rounding": (_rounding, "c1c9fa4c657a1d37"),
+    "rounding": (_rounding, "16baae52a481f56b"),
     "random numbers": (_random_numbers, "8a9d928e33fb0f31"),
     "elementary functions": (_functions, "f84e2985f52dc517"),
     "sums": (_sums, "1ea1e25dad3f5d73"),
     "matrix products": (_products, "5d61dd6baf089e9b"),
     "attention": (_attention, "1910c46d148b9713"),
-    "losses": (_losses, "388b0144bcb6f97f"),
+    "losses": (_losses, "60a598f6ed9e7453"),
     "norms and convolutions": (_layers, "9da392239fc2e13a"),
 }
 

@@ -13,6 +13,7 @@ from torch import Tensor
 
 from swarmgrad.tasks.exact import functions, layers
 from swarmgrad.tasks.exact.compute import Dims, curve, mean, product, reduced_dims, total
+from swarmgrad.tasks.exact.fused import MEAN, NO_REDUCTION
 from swarmgrad.tasks.exact.products import batched_product
 from swarmgrad.tasks.exact.sampling import SAMPLERS
 
@@ -185,6 +186,11 @@ def _add_product(start: Tensor, a: Tensor, b: Tensor, *, beta: float = 1, alpha:
     return y + _scaled(start, beta) if beta else y
 
 
+def _squared_error(x: Tensor, y: Tensor, reduction: int = MEAN) -> Tensor:
+    squares = (x - y) * (x - y)
+    return squares if reduction == NO_REDUCTION else mean(squares) if reduction == MEAN else total(squares)
+
+
 def _gelu(approximate: str) -> str:
     return "gelu_tanh" if approximate == "tanh" else "gelu"
 
@@ -203,6 +209,8 @@ ANY_TYPE: dict[str, Operator] = {
     "rsub": lambda x, y, alpha=1: _once_rounded(torch.rsub)(_scaled(x, alpha), y),
     "mul": _once_rounded(torch.mul),
     "mul_": _once_rounded(Tensor.mul_),
+    "fmod": _once_rounded(torch.fmod),
+    "remainder": _once_rounded(torch.remainder),
     "reciprocal": _once_rounded(torch.reciprocal),
     "div": _divide,
     "round": _round,
@@ -248,6 +256,10 @@ FLOAT32: dict[str, Operator] = {
     "addcmul": lambda x, a, b, value=1: x + _scaled(a * b, value),
     "addcdiv": lambda x, a, b, value=1: x + _scaled(_divide(a, b), value),
     "lerp": lambda x, end, weight: x + (end - x) * weight,
+    "mse_loss": _squared_error,
+    "mse_loss_backward": lambda slope, x, y, reduction: (
+        (x - y) * (slope * (2 / x.numel() if reduction == MEAN else 2))
+    ),
     "_softmax": layers.softmax,
     "_safe_softmax": layers.softmax,
     "_softmax_backward_data": lambda slope, y, dim, _: y * (slope - total(slope * y, dim, True)),

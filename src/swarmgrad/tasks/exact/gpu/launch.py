@@ -6,7 +6,6 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 from triton import cdiv, next_power_of_2
-from triton.tools.tensor_descriptor import TensorDescriptor
 
 from swarmgrad.tasks.exact.attention import BLOCK, Attention
 from swarmgrad.tasks.exact.gpu import attention, pointwise, product
@@ -29,7 +28,7 @@ class Tiling(NamedTuple):
 
 
 LARGE_TILES = {1: Tiling(128, 256, 128, 8, 4), 2: Tiling(128, 128, 128, 8, 4), 3: Tiling(128, 128, 128, 8, 3)}
-SMALL_TILES = {1: Tiling(128, 128, 64, 4, 4), 2: Tiling(128, 64, 64, 4, 4), 3: Tiling(128, 64, 64, 4, 3)}
+SMALL_TILES = {1: Tiling(128, 128, 64, 8, 4), 2: Tiling(128, 64, 64, 8, 4), 3: Tiling(128, 64, 64, 8, 3)}
 """By the number of int8 products. Only data-centre GPUs since Hopper have memory for the large ones."""
 QUANTIZE_WARPS = 4
 ATTENTION_STAGES = 2
@@ -77,7 +76,8 @@ class GpuKernels(Kernels):
 
     def product(self, left: Tensor, right: Tensor, parts: int, out: Tensor, start: Tensor | None) -> None:
         (rows, inner), columns = left.shape, len(right)
-        groups, tile = cdiv(inner, ROTATED), (LARGE_TILES if self._roomy else SMALL_TILES)[parts]
+        tile = (LARGE_TILES if self._roomy else SMALL_TILES)[parts]
+        groups = cdiv(inner, tile.depth) * tile.depth // ROTATED
         sizes = [groups * ROTATED] * 2 + [cdiv(rows, 4) * 4, columns]
         peaks = torch.split(left.new_zeros(sum(sizes), dtype=torch.int32), sizes)
         scales = left.new_empty(2, groups * ROTATED).unbind()
@@ -89,8 +89,8 @@ class GpuKernels(Kernels):
         self._launch(
             product.multiply,
             [cdiv(rows, tile.height) * cdiv(columns, tile.width)],
-            *self._quantize(left, scales[0], peaks[2], 1 + (parts > 2), [tile.height, tile.depth]),
-            *self._quantize(right, scales[1], peaks[3], 1 + (parts > 1), [tile.width, tile.depth]),
+            *self._quantize(left, scales[0], peaks[2], 1 + (parts > 2)),
+            *self._quantize(right, scales[1], peaks[3], 1 + (parts > 1)),
             *(
                 start,
                 0 if start is None else start.stride(0),
@@ -121,14 +121,14 @@ class GpuKernels(Kernels):
             tensors = [*rows, mixed[1], _strided(result), top, shares, drift]
             self._attend(attention.backward, call, result, tensors, of=of)
 
-    def _quantize(self, x: Tensor, scales: Tensor, tops: Tensor, terms: int, tile: list[int]) -> list[Any]:
+    def _quantize(self, x: Tensor, scales: Tensor, tops: Tensor, terms: int) -> list[Tensor | None]:
         high, *rest = (x.new_empty(len(x), len(scales), dtype=torch.int8) for _ in range(terms))
         low, height = rest[0] if rest else None, 32 * QUANTIZE_WARPS
         grid = [cdiv(len(x), height), len(scales) // ROTATED]
         for outputs in (None, None), (high, low):
             arguments = x, scales, tops, *outputs, *x.shape, *x.stride(), height
             self._launch(product.quantize, grid, *arguments, num_warps=QUANTIZE_WARPS)
-        return [*(y if y is None else TensorDescriptor.from_tensor(y, tile) for y in (high, low)), tops]
+        return [high, low, tops]
 
     def _snap(self, x: Tensor, *, rows: bool = False, columns: bool = False) -> list[Snapped | None]:
         batch, heads, length, features = x.shape

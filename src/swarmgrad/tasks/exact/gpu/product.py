@@ -64,7 +64,7 @@ def quantize(x, scales, tops, high, low, rows, inner, row_stride, column_stride,
         tl.atomic_max(tops + row, tl.max(size_bits(y), 1, keep_dims=True), row < rows, sem="relaxed")
     else:
         y *= inverse(unit_of(tl.load(tops + row, row < rows)))
-        at, raised = row * (tl.cdiv(inner, ROTATED) * ROTATED) + column, y + ROUNDER
+        at, raised = row * (tl.num_programs(1) * ROTATED) + column, y + ROUNDER
         tl.store(high + at, bits(raised).to(tl.int8), row < rows)
         if low is not None:
             tl.store(low + at, bits((y - (raised - ROUNDER)) * LOW_TERM + ROUNDER).to(tl.int8), row < rows)
@@ -79,19 +79,22 @@ def multiply(
     band, place = tl.program_id(0) // in_band * BAND, tl.program_id(0) % in_band
     tall = tl.minimum(tl.cdiv(rows, height) - band, BAND)
     first_row, first_column = (band + place % tall) * height, place // tall * width
+    row, column = first_row + tl.arange(0, height)[:, None], first_column + tl.arange(0, width)[None, :]
+    # A tile that hangs over the edge reads other rows again, which is cheaper than masking them.
+    left_at = (row % rows).to(tl.int64) * inner + tl.arange(0, depth)[None, :]
+    right_at = (column % columns).to(tl.int64) * inner + tl.arange(0, depth)[:, None]
     sums, cross = tl.zeros((height, width), tl.int32), tl.zeros((height, width), tl.int32)
     for k in range(0, inner, depth):
-        a, b = left_high.load([first_row, k]), right_high.load([first_column, k])
-        sums = tl.dot(a, b.T, sums, out_dtype=tl.int32)
+        a, b = tl.load(left_high + k + left_at), tl.load(right_high + k + right_at)
+        sums = tl.dot(a, b, sums, out_dtype=tl.int32)
         if right_low is not None:
-            cross = tl.dot(a, right_low.load([first_column, k]).T, cross, out_dtype=tl.int32)
+            cross = tl.dot(a, tl.load(right_low + k + right_at), cross, out_dtype=tl.int32)
         if left_low is not None:
-            cross = tl.dot(left_low.load([first_row, k]), b.T, cross, out_dtype=tl.int32)
+            cross = tl.dot(tl.load(left_low + k + left_at), b, cross, out_dtype=tl.int32)
     y = sums.to(tl.float32)
     if right_low is not None:
         y += cross.to(tl.float32) * (1 / LOW_TERM)
-    row = first_row.to(tl.int64) + tl.arange(0, height)[:, None]
-    column = first_column + tl.arange(0, width)[None, :]
+    row = row.to(tl.int64)
     y *= unit_of(tl.load(left_tops + row, row < rows))
     y *= unit_of(tl.load(right_tops + column, column < columns))
     inside = (row < rows) & (column < columns)

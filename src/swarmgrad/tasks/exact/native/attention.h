@@ -20,7 +20,8 @@ typedef struct {
     Dropout dropout;
     float *top, *mass;
     const float *drift; /* NULL in the forward pass. */
-    Heads query, key, value, bias, output, query_slope, key_slope, value_slope; /* Backward, `output` is its slope. */
+    Heads query, key, value, bias, output, query_slope, key_slope,
+        value_slope; /* Backward, `output` is its slope. */
 } Attention;
 
 /* One head's matrix, snapped for dot products along its rows or for weighted sums of them. */
@@ -47,7 +48,8 @@ INLINE Floats snap(Floats *x, int64_t count, float length, float *out, int64_t s
 }
 
 /* Laid out as [block][feature][position], with a unit for each position. */
-static Snapped snap_rows(const Attention *call, const Heads *tensor, int64_t head, int64_t rows, float **scratch) {
+static Snapped snap_rows(const Attention *call, const Heads *tensor, int64_t head, int64_t rows,
+                         float **scratch) {
     int64_t features = padded(call->features, 16), length = padded(rows, BLOCK);
     Snapped result = {take(scratch, length * features), NULL};
     result.units = take(scratch, length);
@@ -62,7 +64,8 @@ static Snapped snap_rows(const Attention *call, const Heads *tensor, int64_t hea
 }
 
 /* Laid out as [position][feature], with a unit for each block and feature. */
-static Snapped snap_columns(const Attention *call, const Heads *tensor, int64_t head, int64_t rows, float **scratch) {
+static Snapped snap_columns(const Attention *call, const Heads *tensor, int64_t head, int64_t rows,
+                            float **scratch) {
     int64_t features = padded(call->features, 16), length = padded(rows, BLOCK);
     Snapped result = {take(scratch, length * features), NULL};
     result.units = take(scratch, length / BLOCK * features);
@@ -70,7 +73,8 @@ static Snapped snap_columns(const Attention *call, const Heads *tensor, int64_t 
     for (int64_t row = 0; row < length; row += BLOCK) {
         for (int64_t c = 0; c < features; c += WIDTH) {
             Floats block[BLOCK];
-            EACH(i, BLOCK) block[i] = load(x + (row + i) * tensor->stride + c, row + i < rows ? call->features - c : 0);
+            EACH(i, BLOCK)
+                block[i] = load(x + (row + i) * tensor->stride + c, row + i < rows ? call->features - c : 0);
             Floats units = snap(block, BLOCK, 2040, result.wholes + row * features + c, features);
             store(result.units + row / BLOCK * features + c, units, WIDTH);
         }
@@ -82,12 +86,13 @@ static Snapped snap_columns(const Attention *call, const Heads *tensor, int64_t 
 INLINE void weighted_sums(Floats sums[SUMS], const Floats *vectors, int64_t spacing, const float *numbers,
                           int64_t stride, int64_t count) {
     UNROLLED(s, SUMS) sums[s] = all(0);
-    EACH(i, count) UNROLLED(s, SUMS) sums[s] = multiply_add(vectors[i * spacing], all(numbers[i * stride + s]), sums[s]);
+    EACH(i, count)
+        UNROLLED(s, SUMS) sums[s] = multiply_add(vectors[i * spacing], all(numbers[i * stride + s]), sums[s]);
 }
 
 /* attention._dots, of a panel of rows with a block of columns. */
-static void dots(Floats out[BLOCK], int64_t features, Snapped rows, int64_t row, Snapped columns, int64_t column,
-                 float scale) {
+static void dots(Floats out[BLOCK], int64_t features, Snapped rows, int64_t row, Snapped columns,
+                 int64_t column, float scale) {
     const Floats *panel = (const Floats *)(rows.wholes + row / BLOCK * BLOCK * features + row % BLOCK);
     Floats sums[SUMS], unit = load(rows.units + row, WIDTH) * scale;
     for (int64_t j = 0; j < BLOCK; j += SUMS) {
@@ -118,7 +123,8 @@ static void scores(Floats out[BLOCK], const Attention *call, int64_t head, Snapp
         load_panel(bias, BLOCK, from, call->bias.stride, call->queries - row, call->keys - column);
         EACH(j, BLOCK) out[j] += bias[j];
     }
-    if (row + WIDTH > call->queries || column + BLOCK > (call->causal ? least(row, call->keys) : call->keys)) {
+    if (row + WIDTH > call->queries ||
+        column + BLOCK > (call->causal ? least(row, call->keys) : call->keys)) {
         Ints rows = lanes_from(row);
         EACH(j, BLOCK) {
             Ints seen = (rows < (int32_t)call->queries) & (rows >= (int32_t)(call->causal ? column + j : 0));
@@ -127,7 +133,8 @@ static void scores(Floats out[BLOCK], const Attention *call, int64_t head, Snapp
     }
 }
 
-static void dropout_factors(Floats out[BLOCK], const Attention *call, int64_t head, int64_t row, int64_t column) {
+static void dropout_factors(Floats out[BLOCK], const Attention *call, int64_t head, int64_t row,
+                            int64_t column) {
     const Dropout dropout = call->dropout;
     Words noise = row_noise(&dropout, lanes_from(head * call->queries + row));
     EACH(p, PANELS) {
@@ -166,7 +173,8 @@ static void forward_job(const void *arguments, int64_t head, void *memory) {
             Floats earlier = top;
             EACH(j, BLOCK) top = at_least(top, weights[j]);
             Ints counts = {0};
-            EACH(j, BLOCK) weights[j] = exponential(weights[j] - top), counts += truncated(weights[j] * 0x1p24f);
+            EACH(j, BLOCK)
+                weights[j] = exponential(weights[j] - top), counts += truncated(weights[j] * 0x1p24f);
             Floats fade = exponential(earlier - top);
             mass = mass * fade + to_floats(counts) * 0x1p-24f;
             if (call->dropout.threshold) {
@@ -188,7 +196,8 @@ static void mix_transposed(Floats *out, int64_t features, Floats weights[PANELS]
                            int64_t first) {
     EACH(p, PANELS) {
         Floats turned[BLOCK];
-        EACH(q, PANELS) load_panel(turned + q * WIDTH, WIDTH, (float *)&weights[q][p * WIDTH], WIDTH, WIDTH, WIDTH);
+        EACH(q, PANELS)
+            load_panel(turned + q * WIDTH, WIDTH, (float *)&weights[q][p * WIDTH], WIDTH, WIDTH, WIDTH);
         mix(out + p * features, features, turned, values, first);
     }
 }
@@ -196,10 +205,12 @@ static void mix_transposed(Floats *out, int64_t features, Floats weights[PANELS]
 static void backward_job(const void *arguments, int64_t head, void *memory) {
     const Attention *call = arguments;
     int64_t features = padded(call->features, 16);
-    int64_t query_floats = padded(call->queries, BLOCK) * features, key_floats = padded(call->keys, BLOCK) * features;
+    int64_t query_floats = padded(call->queries, BLOCK) * features,
+            key_floats = padded(call->keys, BLOCK) * features;
     float *scratch = memset(memory, 0, (query_floats + 2 * key_floats) * sizeof(float));
     Floats *query_slopes = (Floats *)take(&scratch, query_floats);
-    Floats *key_slopes = (Floats *)take(&scratch, key_floats), *value_slopes = (Floats *)take(&scratch, key_floats);
+    Floats *key_slopes = (Floats *)take(&scratch, key_floats),
+           *value_slopes = (Floats *)take(&scratch, key_floats);
     Snapped queries = snap_rows(call, &call->query, head, call->queries, &scratch);
     Snapped slopes = snap_rows(call, &call->output, head, call->queries, &scratch);
     Snapped keys = snap_rows(call, &call->key, head, call->keys, &scratch);
@@ -225,9 +236,11 @@ static void backward_job(const void *arguments, int64_t head, void *memory) {
                 }
             }
             mix_transposed(value_slopes + column / WIDTH * features, features, weights, slope_columns, first);
-            mix_transposed(key_slopes + column / WIDTH * features, features, score_slopes, query_columns, first);
+            mix_transposed(key_slopes + column / WIDTH * features, features, score_slopes, query_columns,
+                           first);
             EACH(p, PANELS)
-                mix(query_slopes + (first / WIDTH + p) * features, features, score_slopes[p], key_columns, column);
+                mix(query_slopes + (first / WIDTH + p) * features, features, score_slopes[p], key_columns,
+                    column);
         }
     }
     write_rows(call, &call->query_slope, head, 0, call->queries, query_slopes, all(call->scale));

@@ -1,4 +1,5 @@
-/* What the module and each build for a processor share. The Python files one folder up specify every result. */
+/* What the module and each build for a processor share. The Python files one folder up specify every result.
+ */
 #pragma once
 
 #include <math.h>
@@ -38,7 +39,8 @@ static inline void *allocate(size_t bytes) { return aligned_alloc(64, padded(byt
 /* Compile what lies between these two for more instructions than every processor has. */
 #define PRAGMA(text) _Pragma(#text)
 #ifdef __clang__
-#define BEGIN_TARGET(features) PRAGMA(clang attribute push(__attribute__((target(features))), apply_to = function))
+#define BEGIN_TARGET(features)                                                                               \
+    PRAGMA(clang attribute push(__attribute__((target(features))), apply_to = function))
 #define END_TARGET PRAGMA(clang attribute pop)
 #else
 #define BEGIN_TARGET(features) PRAGMA(GCC target(features))

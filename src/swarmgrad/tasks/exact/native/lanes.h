@@ -16,21 +16,28 @@ typedef long long Longs __attribute__((vector_size(4 * WIDTH)));
 #define EACH_VECTOR(i, n, count, ...)                                                                        \
     do {                                                                                                     \
         int64_t i = 0, end = (count);                                                                        \
-        for (const int64_t n = WIDTH; i + n <= end; i += n) { __VA_ARGS__; }                                 \
+        for (const int64_t n = WIDTH; i + n <= end; i += n) {                                                \
+            __VA_ARGS__;                                                                                     \
+        }                                                                                                    \
         const int64_t n = end - i;                                                                           \
-        if (n) { __VA_ARGS__; }                                                                              \
+        if (n) {                                                                                             \
+            __VA_ARGS__;                                                                                     \
+        }                                                                                                    \
     } while (0)
 
 #if WIDTH == 4
-#define LANES {0, 1, 2, 3}
+#define LANES                                                                                                \
+    { 0, 1, 2, 3 }
 #define ZIP_LOW 0, 4, 1, 5
 #define ZIP_HIGH 2, 6, 3, 7
 #elif WIDTH == 8
-#define LANES {0, 1, 2, 3, 4, 5, 6, 7}
+#define LANES                                                                                                \
+    { 0, 1, 2, 3, 4, 5, 6, 7 }
 #define ZIP_LOW 0, 8, 1, 9, 2, 10, 3, 11
 #define ZIP_HIGH 4, 12, 5, 13, 6, 14, 7, 15
 #else
-#define LANES {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+#define LANES                                                                                                \
+    { 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15 }
 #define ZIP_LOW 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23
 #define ZIP_HIGH 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31
 #endif
@@ -47,7 +54,9 @@ typedef long long Longs __attribute__((vector_size(4 * WIDTH)));
 
 INLINE Floats all(float x) { return x - (Floats){0}; }
 INLINE Ints lanes_from(int64_t first) { return (Ints)LANES + (int32_t)first; }
-INLINE Floats choose(Ints mask, Floats yes, Floats no) { return (Floats)((mask & (Ints)yes) | (~mask & (Ints)no)); }
+INLINE Floats choose(Ints mask, Floats yes, Floats no) {
+    return (Floats)((mask & (Ints)yes) | (~mask & (Ints)no));
+}
 INLINE Floats magnitude(Floats x) { return (Floats)((Ints)x & INT32_MAX); }
 INLINE Floats rounded(Floats x) { return x + ROUNDER - ROUNDER; }
 INLINE Floats to_floats(Ints x) { return __builtin_convertvector(x, Floats); }
@@ -102,8 +111,10 @@ INLINE Floats load(const float *from, int64_t count) {
 }
 
 INLINE void store(float *to, Floats x, int64_t count) {
-    if (count >= WIDTH) *(Unaligned *)to = x;
-    else store_part(to, x, count);
+    if (count >= WIDTH)
+        *(Unaligned *)to = x;
+    else
+        store_part(to, x, count);
 }
 
 /* a * b + sum, fused or not: it is only for whole numbers, whose sums are exact. */
@@ -175,7 +186,9 @@ INLINE Words mixed(Words x) {
     return x ^ x >> 16;
 }
 
-INLINE Words row_noise(const Dropout *dropout, Ints rows) { return mixed((Words)rows + (uint32_t)dropout->low); }
+INLINE Words row_noise(const Dropout *dropout, Ints rows) {
+    return mixed((Words)rows + (uint32_t)dropout->low);
+}
 INLINE Words column_noise(const Dropout *dropout, Ints columns) {
     return mixed((Words)columns + ((uint32_t)dropout->high + 0x80000000u));
 }

@@ -17,7 +17,8 @@ INLINE Floats gelu_tanh_gate(Floats x) { return sigmoid(x * (x * x * F(GELU_CUBI
 INLINE Floats gelu_tanh(Floats x) { return x * gelu_tanh_gate(x); }
 
 INLINE Floats hyperbolic_tangent(Floats x) {
-    Floats s = x * x, near = (((s * F(62. / 2835) + F(-17. / 315)) * s + F(2. / 15)) * s + F(-1. / 3)) * s + 1;
+    Floats s = x * x,
+           near = (((s * F(62. / 2835) + F(-17. / 315)) * s + F(2. / 15)) * s + F(-1. / 3)) * s + 1;
     return choose(magnitude(x) < 0.25f, x * near, sigmoid(x + x) * 2 - 1);
 }
 
@@ -111,7 +112,8 @@ static float row_total(const float *x, int64_t length) {
     for (int64_t first = 0; first < length; first += CARRY_EVERY) {
         Ints high = {0}, low = {0};
         int32_t highs = 0, lows = 0;
-        EACH_VECTOR(i, n, least(CARRY_EVERY, length - first), add_counts(&high, &low, load(x + first + i, n) * scale));
+        EACH_VECTOR(i, n, least(CARRY_EVERY, length - first),
+                    add_counts(&high, &low, load(x + first + i, n) * scale));
         EACH(l, WIDTH) highs += high[l], lows += low[l];
         sum += (int64_t)highs * 65536 + lows;
     }
@@ -147,15 +149,18 @@ static void column_totals_job(const void *arguments, int64_t item, void *unused)
     EACH(row, call->length) {
         EACH_VECTOR(i, n, width, Sums *sum = &sums[i / WIDTH];
                     add_counts(&sum->high, &sum->low, load(x + row * stride + i, n) * scale[i / WIDTH]));
-        if ((row + 1) % CARRY_EVERY == 0 || row + 1 == call->length) EACH(v, vectors) carry(&sums[v]);
+        if ((row + 1) % CARRY_EVERY == 0 || row + 1 == call->length)
+            EACH(v, vectors) carry(&sums[v]);
     }
     float *out = call->out + item / strips * stride + first;
-    EACH(i, width) out[i] = (float)sums[i / WIDTH].carried[i % WIDTH] * unit_of_counts(top[i / WIDTH])[i % WIDTH];
+    EACH(i, width)
+        out[i] = (float)sums[i / WIDTH].carried[i % WIDTH] * unit_of_counts(top[i / WIDTH])[i % WIDTH];
 }
 
 static bool total(const void *arguments, int threads) {
     const Total *call = arguments;
-    if (call->inner > 1) return share_out(column_totals_job, call, call->outer * pieces(call->inner, STRIP), 0, threads);
+    if (call->inner > 1)
+        return share_out(column_totals_job, call, call->outer * pieces(call->inner, STRIP), 0, threads);
     return share_out(row_totals_job, call, pieces(call->outer, pieces(SHARE, call->length)), 0, threads);
 }
 
@@ -175,7 +180,8 @@ static void drop_job(const void *arguments, int64_t item, void *unused) {
         const float *x = call->x + row * call->columns;
         float *out = call->out + row * call->columns;
         EACH_VECTOR(i, n, call->columns,
-                    store(out + i, load(x + i, n) * kept(&dropout, noise + column_noise(&dropout, lanes_from(i))), n));
+                    store(out + i,
+                          load(x + i, n) * kept(&dropout, noise + column_noise(&dropout, lanes_from(i))), n));
     }
 }
 
@@ -195,7 +201,8 @@ static void exp_sums_job(const void *arguments, int64_t row, void *scratch) {
     const Exponentials *call = arguments;
     const float *x = call->x + row * call->columns;
     Floats tops = all(LOWEST), *powers = scratch;
-    EACH_VECTOR(i, n, call->columns, tops = at_least(tops, choose(lanes_from(0) < (int32_t)n, load(x + i, n), tops)));
+    EACH_VECTOR(i, n, call->columns,
+                tops = at_least(tops, choose(lanes_from(0) < (int32_t)n, load(x + i, n), tops)));
     float top = LOWEST;
     EACH(l, WIDTH) top = tops[l] > top ? tops[l] : top;
     EACH_VECTOR(i, n, call->columns, powers[i / WIDTH] = exponential(load(x + i, n) - top));

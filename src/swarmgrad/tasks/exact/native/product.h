@@ -1,5 +1,6 @@
-/* products.int8_product. Both operands are packed into panels, where a lane's word holds GROUP adjacent values
- * of one row. A tile then multiplies single words of the left one by whole vectors of the right one. */
+/* products.int8_product. Both operands are packed into panels, where a lane's word holds GROUP adjacent
+ * values of one row. A tile then multiplies single words of the left one by whole vectors of the right one.
+ */
 #pragma once
 
 #include "lanes.h"
@@ -65,7 +66,8 @@ static void column_peaks(const Operand *operand, int64_t first, int64_t count, F
     }
     EACH(column, count) {
         Floats top = all(TINY);
-        EACH_VECTOR(i, n, operand->rows, top = raise_peak(top, load(x + column * operand->column_stride + i, n)));
+        EACH_VECTOR(i, n, operand->rows,
+                    top = raise_peak(top, load(x + column * operand->column_stride + i, n)));
         tops[column / WIDTH][column % WIDTH] = peak_of_lanes(top)[0];
     }
 }
@@ -87,11 +89,12 @@ static void balance_job(const void *arguments, int64_t item, void *unused) {
 }
 
 INLINE void butterflies(Floats x[8]) {
-    UNROLLED(stage, 3) UNROLLED(i, 8) {
-        if (i >> stage & 1) continue;
-        Floats a = x[i], b = x[i + (1 << stage)];
-        x[i] = a + b, x[i + (1 << stage)] = a - b;
-    }
+    UNROLLED(stage, 3)
+        UNROLLED(i, 8) {
+            if (i >> stage & 1) continue;
+            Floats a = x[i], b = x[i + (1 << stage)];
+            x[i] = a + b, x[i + (1 << stage)] = a - b;
+        }
 }
 
 /* Scale and rotate ROTATED columns in place, and raise the rows' peaks. */
@@ -151,18 +154,21 @@ static void pack_job(const void *arguments, int64_t item, void *scratch) {
             if (operand->column_stride == 1) {
                 load_panel(band + c, ROTATED, x + c, operand->row_stride, rows - p * WIDTH, columns - c);
             } else {
-                for (int64_t i = c; i < c + ROTATED; i++) EACH(q, together) {
-                    const float *from = x + i * operand->column_stride + q * WIDTH;
-                    __builtin_prefetch(from + 16 * operand->column_stride);
-                    band[q * spacing + i] = load(from, i < columns ? rows - q * WIDTH : 0);
-                }
+                for (int64_t i = c; i < c + ROTATED; i++)
+                    EACH(q, together) {
+                        const float *from = x + i * operand->column_stride + q * WIDTH;
+                        __builtin_prefetch(from + 16 * operand->column_stride);
+                        band[q * spacing + i] = load(from, i < columns ? rows - q * WIDTH : 0);
+                    }
             }
             EACH(q, together) tops[q] = rotate(band + q * spacing + c, plan->scales[!left] + c, tops[q]);
         }
         EACH(q, together) {
             Ints *out = plan->packed[!left] + (first / WIDTH + p + q) * plan->panel_length;
-            if (plan->call.parts < (left ? 3 : 2)) round_panel(band + q * spacing, tops[q], plan->words, left, 1, out);
-            else round_panel(band + q * spacing, tops[q], plan->words, left, 2, out);
+            if (plan->call.parts < (left ? 3 : 2))
+                round_panel(band + q * spacing, tops[q], plan->words, left, 1, out);
+            else
+                round_panel(band + q * spacing, tops[q], plan->words, left, 2, out);
         }
     }
 }
@@ -172,12 +178,14 @@ typedef Ints Tile[TILE_ROWS][TILE_PANELS];
 INLINE void accumulate(Tile sums, const Plan *plan, const int32_t *left, int left_term, const Ints *right,
                        int right_term) {
     int64_t words = plan->words, length = plan->panel_length;
-    UNROLLED(r, TILE_ROWS) UNROLLED(p, TILE_PANELS) sums[r][p] += right[p * length + STARTS + right_term];
+    UNROLLED(r, TILE_ROWS)
+        UNROLLED(p, TILE_PANELS) sums[r][p] += right[p * length + STARTS + right_term];
     left += (WORDS + left_term * words) * WIDTH, right += WORDS + right_term * words;
-    EACH(w, words) UNROLLED(r, TILE_ROWS) {
-        Ints word = left[w * WIDTH + r] + (Ints){0};
-        UNROLLED(p, TILE_PANELS) sums[r][p] = add_dots(sums[r][p], word, right[p * length + w]);
-    }
+    EACH(w, words)
+        UNROLLED(r, TILE_ROWS) {
+            Ints word = left[w * WIDTH + r] + (Ints){0};
+            UNROLLED(p, TILE_PANELS) sums[r][p] = add_dots(sums[r][p], word, right[p * length + w]);
+        }
 }
 
 INLINE void multiply_tile(const Plan *plan, int64_t row, int64_t column, bool crossed, bool whole) {
@@ -188,23 +196,26 @@ INLINE void multiply_tile(const Plan *plan, int64_t row, int64_t column, bool cr
     const float *start = call->start;
     int64_t columns = call->right.rows, start_stride = call->start_stride;
     float *out = call->out + row * columns + column;
-    UNROLLED(r, TILE_ROWS) UNROLLED(p, TILE_PANELS) __builtin_prefetch(out + r * columns + p * WIDTH, 1);
+    UNROLLED(r, TILE_ROWS)
+        UNROLLED(p, TILE_PANELS) __builtin_prefetch(out + r * columns + p * WIDTH, 1);
     Floats cross[TILE_ROWS][TILE_PANELS];
     if (crossed) {
         Tile sums = {0};
         accumulate(sums, plan, left, 0, right, 1);
         if (call->parts == 3) accumulate(sums, plan, left, 1, right, 0);
-        UNROLLED(r, TILE_ROWS) UNROLLED(p, TILE_PANELS) cross[r][p] = to_floats(sums[r][p]) * F(1. / 254);
+        UNROLLED(r, TILE_ROWS)
+            UNROLLED(p, TILE_PANELS) cross[r][p] = to_floats(sums[r][p]) * F(1. / 254);
     }
     Tile sums = {0};
     accumulate(sums, plan, left, 0, right, 0);
-    UNROLLED(r, TILE_ROWS) UNROLLED(p, TILE_PANELS) {
-        int64_t count = whole ? WIDTH : row + r < call->left.rows ? columns - column - p * WIDTH : 0;
-        Floats y = crossed ? to_floats(sums[r][p]) + cross[r][p] : to_floats(sums[r][p]);
-        y = y * ((const float *)left)[r] * (Floats)right[p * plan->panel_length + UNITS];
-        if (start) y += load(start + (row + r) * start_stride + column + p * WIDTH, count);
-        store(out + r * columns + p * WIDTH, y, count);
-    }
+    UNROLLED(r, TILE_ROWS)
+        UNROLLED(p, TILE_PANELS) {
+            int64_t count = whole ? WIDTH : row + r < call->left.rows ? columns - column - p * WIDTH : 0;
+            Floats y = crossed ? to_floats(sums[r][p]) + cross[r][p] : to_floats(sums[r][p]);
+            y = y * ((const float *)left)[r] * (Floats)right[p * plan->panel_length + UNITS];
+            if (start) y += load(start + (row + r) * start_stride + column + p * WIDTH, count);
+            store(out + r * columns + p * WIDTH, y, count);
+        }
 }
 
 static void multiply_job(const void *arguments, int64_t item, void *unused) {
@@ -216,10 +227,14 @@ static void multiply_job(const void *arguments, int64_t item, void *unused) {
         for (int64_t column = first_column; column < last_column; column += TILE_PANELS * WIDTH) {
             /* Each case is compiled apart. */
             bool whole = row + TILE_ROWS <= rows && column + TILE_PANELS * WIDTH <= columns;
-            if (plan->call.parts == 1 && whole) multiply_tile(plan, row, column, false, true);
-            else if (plan->call.parts == 1) multiply_tile(plan, row, column, false, false);
-            else if (whole) multiply_tile(plan, row, column, true, true);
-            else multiply_tile(plan, row, column, true, false);
+            if (plan->call.parts == 1 && whole)
+                multiply_tile(plan, row, column, false, true);
+            else if (plan->call.parts == 1)
+                multiply_tile(plan, row, column, false, false);
+            else if (whole)
+                multiply_tile(plan, row, column, true, true);
+            else
+                multiply_tile(plan, row, column, true, false);
         }
     }
 }
@@ -229,9 +244,11 @@ static bool product(const void *arguments, int threads) {
     Plan plan = {*call, padded(call->inner, ROTATED)};
     plan.words = plan.inner / GROUP;
     plan.panel_length = WORDS + least(call->parts, 2) * plan.words;
-    plan.block_columns = pieces(CACHED_BYTES, plan.panel_length * sizeof(Ints) * TILE_PANELS) * TILE_PANELS * WIDTH;
+    plan.block_columns =
+        pieces(CACHED_BYTES, plan.panel_length * sizeof(Ints) * TILE_PANELS) * TILE_PANELS * WIDTH;
     int64_t left_bands = pieces(call->left.rows, BAND), bands = left_bands + pieces(call->right.rows, BAND);
-    int64_t band_length = BAND / WIDTH * plan.panel_length, blocks = pieces(call->right.rows, plan.block_columns);
+    int64_t band_length = BAND / WIDTH * plan.panel_length,
+            blocks = pieces(call->right.rows, plan.block_columns);
     float *memory = allocate(2 * plan.inner * sizeof(float) + bands * band_length * sizeof(Ints));
     if (!memory) return false;
     plan.scales[0] = memory, plan.scales[1] = memory + plan.inner;

@@ -1,0 +1,32 @@
+"""Without a GPU, Triton's interpreter holds the GPU kernels' logic to the pinned hashes."""
+
+import os
+import subprocess
+import sys
+from importlib.util import find_spec
+
+import pytest
+
+PROGRAM = """
+import contextlib, sys, torch
+from swarmgrad.tasks.exact import compute, device_test
+from swarmgrad.tasks.exact.gpu import GpuKernels
+
+torch.set_num_threads(1)
+torch.cuda.get_device_capability = lambda device: (9, 0)
+torch.cuda.device = lambda device: contextlib.nullcontext()
+case, pinned = device_test.CASES[sys.argv[1]]
+with compute.using(GpuKernels(cpu := torch.device("cpu"))):
+    assert device_test.fingerprint(device_test.results(case, cpu)) == pinned
+"""
+
+
+@pytest.mark.skipif(not (find_spec("torch") and find_spec("triton")), reason="needs torch and triton")
+@pytest.mark.parametrize(
+    "case",
+    ["elementary functions", "sums", "matrix products", "attention", "losses", "norms and convolutions"],
+)
+def test_the_interpreted_kernels_give_the_pinned_hashes(case):
+    subprocess.run(
+        [sys.executable, "-c", PROGRAM, case], env=os.environ | {"TRITON_INTERPRET": "1"}, check=True
+    )
