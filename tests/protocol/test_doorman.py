@@ -65,3 +65,13 @@ def test_an_uninvited_peer_is_told_why_and_learns_no_block():
     host = swarm.join(Profile(), invited=False)
     swarm.wait(3)
     assert "invitation" in swarm.noted("refused", host)[0]["reason"] and host.peer.ctx.view.state.height == 0
+
+
+def test_an_open_run_serves_those_that_wait_for_room_on_probation():
+    swarm = WatchedSwarm(3, rules={"admission": "open"})
+    hosts = [swarm.join(Profile(), invited=False) for _ in range(3)]
+    refusals = swarm.sent(wire.Refusal)
+    swarm.advance(5)
+    hosts.append(swarm.join(Profile(), invited=False))
+    swarm.advance(5, hosts)
+    assert not refusals

@@ -17,6 +17,8 @@ HALTED_SECONDS = 5.0
 BACKOFF = 1.5
 GRACE = 0.5
 """After a reminder, the leader or its deputy has this share of my patience to answer it."""
+LEADERS_GRACE = 3
+"""A leader's own wish ends its round for everybody, and it may be the quickest of them."""
 SLICES = "slices"
 """The wait for a proposal's slices. It is rarely the leader's fault, and a new round would not shorten it."""
 AUDITS = "audits"
@@ -75,6 +77,8 @@ class Pacemaker:
         self._timer = stage.scope.child()
         if what:
             if self._own_seconds is None:
+                # Work that I had done ahead says nothing of how long the others need.
+                worked = max(worked, ctx.pace.typical("step", 0) / 2)
                 self._own_seconds = min(worked, OUTLIER * ctx.step_seconds)
             usual = ctx.pace.typical(what, max(0.5, self._own_seconds))
             least = self._own_seconds / (1.5 if what == SLICES else 4)
@@ -86,7 +90,8 @@ class Pacemaker:
     def _remind(self) -> None:
         self._timed_out, self._stage.overdue_round = True, self._round
         self._nudge()
-        self._timer.after(GRACE * self._patience, lambda: self._give_up(self._patience))
+        grace = LEADERS_GRACE if self._stage.leader == self._stage.ctx.me else GRACE
+        self._timer.after(grace * self._patience, lambda: self._give_up(self._patience))
 
     def _nudge(self) -> None:
         self._stage.retell_leader(detour=True)

@@ -56,8 +56,9 @@ class Doorman:
     def _check(self, guest: PeerId) -> None:
         ctx, application = self._ctx, self._shown[guest]
         try:
-            # One that has just joined is about to get its number.
-            if all(member.key != application.member.key for member in ctx.view.state.members):
+            # One that has just joined is about to get its number, and an open run has no secrets.
+            known = any(member.key == application.member.key for member in ctx.view.state.members)
+            if not known and ctx.view.run.rules.admission != "open":
                 ledger.check_entry(ctx.view, application)
             ctx.admitted.add(guest)
         except Invalid as error:
