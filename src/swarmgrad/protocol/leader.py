@@ -242,7 +242,7 @@ class Leader:
             plan = Plan(stage.height, stage.round, columns, self.planner.slow_columns, afresh)
             self._planned, self._keys = stage.round, [plan_digest(plan, c) for c in range(len(columns))]
             stage.ctx.send([stage.ctx.me], stage.ctx.sign(plan))
-        elif self.planner.is_bare:
+        elif self.planner.is_bare and not self._lapses():
             self._abandon()
         elif self._doubted < stage.round and self._has_lost_a_column:
             # Complaints come just behind the reports, and the block should have those of every column.
@@ -255,13 +255,17 @@ class Leader:
             self._doubted = round
             self._abandon()
 
+    def _lapses(self) -> list[Lapse]:
+        return [entry for entry in self._entries if isinstance(entry, Lapse)]
+
     @property
     def _has_lost_a_column(self) -> bool:
-        """Its majority has given up on so many owners that I need not wait for its other members' word."""
+        """Once its majority has given up on enough owners, I need not wait for its other members' word."""
         grid, lost = self._stage.grid, Counter[int]()
-        for lapse in (entry for entry in self._entries if isinstance(entry, Lapse)):
+        for lapse in self._lapses():
             lost[grid.place[lapse.owner][1]] += len(grid.rows_owned(lapse.owner))
-        return self.planner.has_heard_each_column and any(3 * rows >= 2 * grid.rows for rows in lost.values())
+        bare = self.planner.is_bare or any(3 * rows >= 2 * grid.rows for rows in lost.values())
+        return bare and self.planner.has_heard_each_column
 
     def _audits(self) -> tuple[Signed, ...]:
         """The notes that the block needs. I give more audits than that a moment, as one may stop the step."""
