@@ -74,6 +74,10 @@ that of the third in 60ca2c0. The 5% that 60ca2c0's message gives was measured a
 A second holder drawn for each dealt shard would double the traffic and protect nothing, since a liar knows when that holder is its ally. Spare
 copies of a part of the corpus do not let a run outlive its organizer either. So keepers stock their whole share if it fits, and otherwise nothing.
 
+The ledger does not say who keeps an archive. So a peer whose expected holders fail asks all its links, dials a few members at random, and stays linked to
+whoever had the data. With 36 simulated peers beyond a mesh, one archive and the source gone, goodput settled at 77.5 with this and 65.5 without, against 75.9
+before the loss. In a mesh, asking four random links in turn had been enough.
+
 ## Damage
 
 Checking at each read closes the hole for bytes. A task that is given a path may map the file and read it for ever, so each gradient is followed by

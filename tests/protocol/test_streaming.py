@@ -112,6 +112,21 @@ def test_without_any_holder_the_run_waits_says_so_and_goes_on_when_one_returns(s
     assert not events(swarm, "banned") and not events(swarm, "suspended")
 
 
+def test_an_archive_that_nobody_was_told_of_is_found_and_replaces_the_source(streaming):
+    swarm = streaming([Profile(dialable=number % 2 == 0) for number in range(20)], 8000, 100, mesh_peers=4)
+    swarm.crash(archive := swarm.hosts[6])
+    archive.profile = Profile()
+    swarm.start(archive)
+    assert reaches(swarm, 20)
+    early = swarm.now
+    swarm.crash(swarm.hosts[0])
+    assert reaches(swarm, 80, 300, swarm.hosts[1:])
+    settled = swarm.now
+    assert reaches(swarm, 100, 300, swarm.hosts[1:])
+    assert swarm.now - settled < 1.5 * early
+    assert all(6 in host.peer.ctx.links for host in swarm.hosts[1:] if host is not archive)
+
+
 def test_keepers_with_room_let_the_data_outlive_its_source(streaming):
     swarm = streaming([Profile() for _ in range(13)], 640, 70, room=1_400_000)
     assert swarm.run.task.data_bytes > 1_400_000

@@ -72,7 +72,8 @@ class Fetcher:
         """`delay` lets a blob that is probably on its way arrive. `exclusive` asks only `preferred`.
 
         `bulk` pulls may fill my link, so each is overdue only once there has been time for them all.
-        Whoever answers is added to `givers`. `ranked` asks `preferred` in order, the lately silent last.
+        Whoever answers is added to `givers`.
+        `ranked` asks `preferred` in order, the lately silent last, and then every other link.
         """
         sizes = size if isinstance(size, range) else range(size, size + 1)
         if (blob := self._ctx.held(digest)) and blob.size in sizes:
@@ -170,7 +171,7 @@ class Fetcher:
         picky = not pull.exclusive and pull.sweeps % PICKY_SWEEPS != PICKY_SWEEPS - 1
         if picky:
             choices = [peer for peer in choices if self._is_responsive(peer) or self._is_untried(peer)]
-        if not choices and not pull.exclusive and len(pull.tried) < len(pull.preferred) + 4:
+        if not choices and not pull.exclusive and (pull.ranked or len(pull.tried) < len(pull.preferred) + 4):
             choices = sorted((ctx.member_links if picky else ctx.links) - pull.tried)
             if picky and any(map(self._is_responsive, ctx.links)):
                 choices = [peer for peer in choices if self._is_responsive(peer)]

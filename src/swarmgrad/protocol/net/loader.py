@@ -18,6 +18,8 @@ from swarmgrad.protocol.types.statements import Charge
 
 DIAL_SECONDS = 1.0
 """Data that my links have not brought by then is worth dialling its other holders for."""
+GUESSES = 3
+"""I then also dial so many members at random, since the ledger does not say who keeps an archive."""
 REPORT_SECONDS = 5.0
 STOCK_PULLS, STOCK_SECONDS = 3, 120.0
 """How many shards I fetch ahead at once, and how long one may keep the others waiting."""
@@ -32,6 +34,7 @@ class _Order:
     needed: bool = False
     """The task is blocked on it, or my copy has gone bad."""
     late: bool = False
+    givers: set[PeerId] = field(default_factory=set)
 
     @property
     def awaited(self) -> bool:
@@ -50,6 +53,8 @@ class Loader:
         self._unlisted: list[Perform] = []
         """Jobs that came before I knew what I hold."""
         self._orders: dict[bytes, _Order] = {}
+        self._helpers: list[PeerId] = []
+        """The last few peers that gave me what I had not expected them to have."""
         self._quiet_until = 0.0
         self._own: dict[int, bytes] = {}
         """The shards of my hand, by number, as far as I keep them."""
@@ -77,7 +82,8 @@ class Loader:
     def links(self) -> set[PeerId]:
         """A peer that streams keeps its links to the sources, since a dial would delay each audit."""
         late = {peer for order in self._orders.values() if order.late for peer in order.holders}
-        return late.union(self._ctx.view.run.rules.sources if self._orders or self._room < 1 else ())
+        standing = *self._ctx.view.run.rules.sources, *self._helpers
+        return late.union(standing if self._orders or self._room < 1 else ())
 
     def submit(self, request: Perform) -> None:
         """Pass a job on to the host, but a gradient only once its batch is here, lest it block the model."""
@@ -173,16 +179,37 @@ class Loader:
         order = self._orders[name] = _Order(ctx.forever.child(), self._holders(name, owner))
         most = merkle.MAX_OVERHEAD + (dataset.batch_bytes << part.level) if dataset and part else CHUNK_BYTES
 
+        expected = order.holders.copy()
+
         def dial() -> None:
+            others = sorted(peer for peer in ctx.view.grid.voters if ctx.view.state.members[peer].address)
+            guesses = ctx.random.sample(others, min(len(others), GUESSES * order.late))
+            order.holders[:] = dict.fromkeys(
+                peer for peer in (*expected, *self._helpers, *guesses) if peer != ctx.me
+            )
             order.late = True
+            order.scope.after(REPORT_SECONDS, dial)
             self._relink()
+
+        def arrived(blob: Blob) -> None:
+            for peer in order.givers - set(expected).difference(self._helpers):
+                self._helpers = list(dict.fromkeys([peer, *self._helpers]))[:GUESSES]
+            self._arrived(order, blob)
 
         order.scope.after(DIAL_SECONDS, dial)
         order.scope.after(REPORT_SECONDS, partial(self._report, name))
         if not ctx.links.issuperset(ctx.view.run.rules.sources):
             order.scope.after(0, self._relink)
-        arrived = partial(self._arrived, order)
-        self._fetcher.get(name, range(most + 1), order.scope, arrived, order.holders, bulk=bulk, ranked=True)
+        self._fetcher.get(
+            name,
+            range(most + 1),
+            order.scope,
+            arrived,
+            order.holders,
+            bulk=bulk,
+            givers=order.givers,
+            ranked=True,
+        )
         return order
 
     def _report(self, name: bytes) -> None:
@@ -203,7 +230,9 @@ class Loader:
         sources = ctx.random.sample(ctx.view.run.rules.sources, len(ctx.view.run.rules.sources))
         keepers = holders.ring(ctx.view).keepers(number, self._shards) if number is not None else []
         likely = ctx.some_links(2) if self._room == 1 else keepers if self._keepers_hold else []
-        ranked = dict.fromkeys([*likely, *sources, *([] if owner is None else [owner]), *keepers])
+        ranked = dict.fromkeys(
+            [*likely, *sources, *self._helpers, *([] if owner is None else [owner]), *keepers]
+        )
         return [peer for peer in ranked if peer != ctx.me]
 
     def _arrived(self, order: _Order, blob: Blob) -> None:
