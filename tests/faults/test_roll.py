@@ -186,3 +186,30 @@ def test_an_applicant_that_leaves_before_it_is_admitted_takes_no_seat(step_secon
     assert leave(swarm, [applicant], 60) < 35
     swarm.advance(8, seconds=30 * step_seconds)
     assert len(swarm.checker.view.state.members) == 2 and swarm.checker.view.grid.voters == {0}
+
+
+@pytest.mark.parametrize("mesh_peers", [100, 4])
+def test_a_peer_behind_nat_names_the_missing_to_whom_it_has_no_link(mesh_peers):
+    swarm = WatchedSwarm(12, hidden=range(3, 12), rules={"mesh_peers": mesh_peers})
+    swarm.advance(3)
+    for host in swarm.hosts[7:]:
+        swarm.crash(host)
+    swarm.wait(20)
+    for host in swarm.hosts[:7]:
+        assert swarm.noted("paused", host)[-1]["reason"].endswith("missing: peers 7, 8, 9, 10, 11")
+    for host in swarm.hosts[7:9]:
+        swarm.start(host)
+    swarm.advance(3, swarm.hosts[:9])
+    swarm.wait(1)
+    assert all(swarm.noted("unpaused", host) for host in swarm.hosts[:7])
+
+
+def test_a_slow_step_is_no_pause_to_a_peer_that_has_lost_some_of_its_few_links():
+    swarm = WatchedSwarm(12, hidden=range(4, 12))
+    swarm.advance(3)
+    slow_down(swarm, 1200)
+    swarm.wait(5)
+    for host in swarm.hosts[:2]:
+        swarm.crash(host)
+    swarm.wait(100)
+    assert not swarm.noted("paused")

@@ -11,6 +11,7 @@ from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import Contribution
 from swarmgrad.node.settings import Settings
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.rules import roll
 from swarmgrad.terminal import inert
 
 TERMINAL_SECONDS, LOG_SECONDS = 0.2, 10.0
@@ -95,6 +96,9 @@ class Narrator:
         if name in ("resumed", "joined") and len(ctx.view.grid.voters) < ctx.view.voters_to_begin:
             members, needed = len(ctx.view.state.members), ctx.view.voters_to_begin
             return f"Training starts once {needed} peers have joined. So far {members} have."
+        if name == "joined" and ctx.me in ctx.view.state.waiting:
+            needed = roll.planned_voters(run.rules, ctx.view.state)
+            return f"Admitted. Newcomers get their seats once the run has {needed} members."
         if name in ("paused", "unpaused", "unreachable") and ctx.view.state.hashed_step >= run.steps:
             return ""
         if name == "lingering":

@@ -218,7 +218,7 @@ class Height:
         if not (repeated or stage.ctx.stopwatch.allows(block.seconds, stage.ctx.now)):
             return False
         if block.handover:
-            return repeated or self._services.departures.allows_handover
+            return repeated or self._services.departures.allows_handover(candidate.after)
         if block.work is None:
             vetoes = cases.justifies_veto(stage.view, candidate.after.news)
             return repeated or block.redraw or vetoes or not stage.training

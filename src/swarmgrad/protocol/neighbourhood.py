@@ -1,6 +1,7 @@
 """Which links I keep, and what to tell the volunteer when too few of them work."""
 
 from collections import Counter
+from collections.abc import Callable
 
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.disputes.court import Court
@@ -14,7 +15,7 @@ from swarmgrad.protocol.types.run import PeerId, name_peers
 
 GUEST_LINKS = 12
 REJECTS_PER_BEAT = 200
-PAUSE_SECONDS = 2
+PAUSE_SECONDS, STUCK_SECONDS = 2, 10
 
 
 class Neighbourhood:
@@ -29,6 +30,8 @@ class Neighbourhood:
         self._hosts: set[PeerId] = set()
         self._progress = (-1, 0.0)
         self._paused = ""
+        self._cut_off = False
+        """Too few of my own neighbours are linked."""
         self._rejects: Counter[PeerId] = Counter()
         self.ignored: set[PeerId] = set()
         """Peers that have made me check a forgery since the last heartbeat."""
@@ -71,7 +74,7 @@ class Neighbourhood:
             ctx.effects.append(request)
 
     def _in_place(self) -> bool:
-        return self._ctx.seated and not self._paused
+        return self._ctx.seated and not (self._paused or self._cut_off)
 
     def lost(self, peer: PeerId) -> None:
         ctx = self._ctx
@@ -86,8 +89,8 @@ class Neighbourhood:
         if self._rejects[peer] == REJECTS_PER_BEAT:
             self._ctx.effects.append(Disconnect(peer, reason))
 
-    def watch(self, complaint: str) -> None:
-        """Call on each heartbeat, with any other reason why I cannot go on."""
+    def watch(self, complaint: str, look_for: Callable[[set[PeerId]], set[PeerId]]) -> None:
+        """Call on each heartbeat, with any other reason why I cannot go on, and `Census.look_for`."""
         ctx = self._ctx
         for key in [key for key in ctx.strikes if key[1] < 0 and key[1] not in ctx.links]:
             del ctx.strikes[key]
@@ -96,15 +99,22 @@ class Neighbourhood:
         if self._progress[0] != ctx.view.height:
             self._progress = ctx.view.height, ctx.now
         still = ctx.now - self._progress[1]
-        voters = self.seated & ctx.view.grid.voters
-        reached, needed = len(voters & ctx.links) + 1, quorum(len(voters) + 1)
+        self.stalled = still > 1 + 1.5 * ctx.step_seconds
+        voters, needed = ctx.view.grid.voters - {ctx.me}, ctx.view.quorum
+        near = self.seated & voters
+        cut_off = still > PAUSE_SECONDS and len(near & ctx.links) + 1 < quorum(len(near) + 1)
+        # Behind NAT or on a large grid I have links to few of the voters, so I ask after the others.
+        stuck = ctx.seated and (cut_off or (self.stalled and still > STUCK_SECONDS))
+        missing = (near - ctx.links) | look_for(set(voters - near - ctx.links) if stuck else set())
         paused = (complaint if still > PAUSE_SECONDS else "") or cause_of_halt(ctx.view.state)
-        if still > PAUSE_SECONDS and reached < needed:
-            paused = f"{reached} of my {len(voters) + 1} voters are reachable, and {needed} are needed"
-            paused += f"; missing: {name_peers(voters - ctx.links)}"
-        if changed := paused != self._paused:
-            self._paused = paused
+        if stuck and (reached := len(ctx.view.grid.voters) - len(missing)) < needed:
+            paused = (
+                f"{reached} of my {len(ctx.view.grid.voters)} voters are reachable, and {needed} are needed"
+            )
+            paused += f"; missing: {name_peers(missing)}"
+        changed, self._cut_off = cut_off != self._cut_off, cut_off
+        if paused != self._paused:
+            self._paused, changed = paused, True
             ctx.note("paused" if paused else "unpaused", reason=paused)
         if changed or not self._in_place():
             self.update()
-        self.stalled = still > 1 + 1.5 * ctx.step_seconds

@@ -331,7 +331,7 @@ class Peer:
         self._sync.refill()
         self._doorman.review()
         self._reachability.review()
-        self._neighbourhood.watch(self._recovery.complaint)
+        self._neighbourhood.watch(self._recovery.complaint, self._census.look_for)
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))
             self.replica.advance()

@@ -13,6 +13,7 @@ from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import ledger, membership
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.grid import quorum
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Presence
@@ -25,6 +26,7 @@ GRACE_SECONDS = 1.0
 """Quick steps free the seats by themselves, so nobody calls for a handover sooner than this."""
 LEADER_SECONDS = 4.0
 """A leader that has not proposed a due handover in this time loses its round."""
+CALL_SECONDS = 60.0
 
 
 class Departures:
@@ -45,7 +47,14 @@ class Departures:
             self._ctx.view.check_signed(signed)
             if self._is_news(signed, presence):
                 self._notices[signed.signer] = signed, presence
+                if signed.signer != self._ctx.me and self._has_lapsed:
+                    self._due_since = None
                 self._router.spread(signed.signer, signed)
+
+    @property
+    def _has_lapsed(self) -> bool:
+        """I have called for a handover in vain, and will again only for a new leaver."""
+        return self._due_since is not None and self._ctx.now >= self._due_since + CALL_SECONDS
 
     def _is_news(self, signed: Signed, presence: Presence) -> bool:
         try:
@@ -63,35 +72,38 @@ class Departures:
         groups = view.grid.voters, coming.seats if coming else ()
         return max(len(gone.intersection(g)) / max(1, len(g) - quorum(len(g))) for g in groups)
 
-    @property
-    def allows_handover(self) -> bool:
-        """Less than I would call for one at, since voters do not all know of the same absences."""
-        return self._spare_votes_gone() > 1 / 3
+    def _frees_seats(self) -> bool:
+        view, leavers = self._ctx.view, {peer: presence for peer, (_, presence) in self._notices.items()}
+        return membership.sheds_seats(view.run.rules, view.state, leavers)
+
+    def allows_handover(self, after: View) -> bool:
+        """At less than I would call for one, since voters do not all know of the same absences."""
+        return self._spare_votes_gone() > 1 / 3 and (after.handing_over or self._frees_seats())
 
     @property
     def calls_for_handover(self) -> bool:
-        return self._due_since is not None and self._ctx.now >= self._due_since + GRACE_SECONDS
+        """Not for ever, so that a handover which cannot succeed does not keep the steps from going on."""
+        return (
+            self._due_since is not None
+            and self._ctx.now >= self._due_since + GRACE_SECONDS
+            and not self._has_lapsed
+        )
 
     def outlasted(self, round_began: float) -> bool:
         """Whether a round's leader has had its time to propose the handover."""
-        return (
-            self._due_since is not None
-            and self._ctx.now >= max(self._due_since, round_began) + LEADER_SECONDS
-        )
+        since = max(self._due_since or 0, round_began)
+        return self.calls_for_handover and self._ctx.now >= since + LEADER_SECONDS
 
     def review(self, *, paused: bool) -> None:
         """Call after each block and on each heartbeat."""
-        ctx, view = self._ctx, self._ctx.view
+        ctx = self._ctx
         self._notices = {peer: notice for peer, notice in self._notices.items() if self._is_news(*notice)}
-        leavers = {peer: presence for peer, (_, presence) in self._notices.items()}
         # Half of the spare votes is a sixth of the voters, which the hostile cannot reach alone.
-        if self._spare_votes_gone() <= 1 / 2 or not membership.sheds_seats(
-            view.run.rules, view.state, leavers
-        ):
+        if self._spare_votes_gone() <= 1 / 2 or not self._frees_seats():
             self._due_since = None
         elif self._due_since is None:
             self._due_since = ctx.now
-        else:
+        elif self.calls_for_handover:
             self._on_change()
         if ctx.leaving:
             self._give_notice()

@@ -1,6 +1,7 @@
 """Where the other voters stand. Neighbours say so on their links, and the rest are polled through relays."""
 
 from collections.abc import Callable, Iterable
+from math import inf
 from statistics import median
 
 from swarmgrad.protocol.context import Context
@@ -12,6 +13,9 @@ from swarmgrad.protocol.types.run import PeerId
 
 POLLS_PER_LINK = 10
 """Fits within what a relay passes on for me in one heartbeat."""
+SEARCH_SECONDS = 3.0
+"""While the ledger stands still, I ask this often after the distant voters that are silent."""
+ANSWER_LIFE_SECONDS = 60.0
 
 
 class Census:
@@ -21,10 +25,13 @@ class Census:
         self._ctx, self._router, self._status = ctx, router, status
         self.latest: dict[PeerId, Status] = {}
         self._muted: dict[PeerId, Status] = {}
+        self._heard_at: dict[PeerId, float] = {}
+        self._search: tuple[float, float] | None = None
+        """When I began to look for distant voters, and when I last asked."""
 
     def hear(self, peer: PeerId, status: Status) -> None:
         if peer >= 0:
-            self.latest[peer] = status
+            self.latest[peer], self._heard_at[peer] = status, self._ctx.now
             if status.muted_through >= 0:
                 self._muted[peer] = status
 
@@ -37,6 +44,23 @@ class Census:
                 self._router.scatter(peer, signed, MIN_RELAYS)
             else:
                 self._router.to(peer, signed, detour=detour)
+
+    def look_for(self, peers: set[PeerId]) -> set[PeerId]:
+        """Call on each heartbeat with the voters to keep asking. Returns those that have failed to answer."""
+        now = self._ctx.now
+        if not peers:
+            self._search = None
+            return set()
+        began, asked = self._search or (now, now - SEARCH_SECONDS)
+
+        def unheard(seconds: float) -> set[PeerId]:
+            return {peer for peer in peers if self._heard_at.get(peer, -inf) < max(began, now - seconds)}
+
+        if now >= asked + SEARCH_SECONDS:
+            self.poll(unheard(ANSWER_LIFE_SECONDS / 2), detour=True)
+            asked = now
+        self._search = began, asked
+        return unheard(ANSWER_LIFE_SECONDS) if now >= began + SEARCH_SECONDS or not self._ctx.links else set()
 
     def answer(self, sender: PeerId, poll: Signed) -> None:
         """The answer starts back the way that the poll came, which is known to work."""
