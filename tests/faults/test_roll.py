@@ -158,6 +158,12 @@ def test_a_leader_that_ignores_the_leavers_loses_its_round():
     assert len(swarm.checker.view.grid.voters) == 3
 
 
+def test_the_only_member_may_go_too():
+    swarm = WatchedSwarm(1)
+    swarm.advance(2)
+    assert leave(swarm, swarm.hosts, 60) < 8
+
+
 def test_members_that_leave_for_good_lower_the_floor():
     swarm = WatchedSwarm(10)
     swarm.advance(2)

@@ -113,7 +113,7 @@ class Departures:
 
     def _give_notice(self) -> None:
         ctx = self._ctx
-        if ctx.me != NOBODY and ctx.links:
+        if ctx.me != NOBODY and (ctx.links or ctx.view.grid.voters == {ctx.me}):
             self._told_at = ctx.now if self._told_at is None else self._told_at
             self._notices.pop(ctx.me, None)
             self.hear(signed := ctx.sign(ctx.presence), ctx.presence)
