@@ -82,3 +82,12 @@ now catches up in 1.5 s. A peer is rationed only once it has voted over its pres
 BLAKE3 4%, our kernels 3%. No Python function has over 4% of its own. With 31 processes a core, each of about
 180 messages finds cold caches. We expected arithmetic to matter here and it does not: 100K floats cost 95 ms.
 Getting under 70 ms needs fewer messages or a native message path, not tuning.
+
+## A quick leader's own timeout
+
+With uplinks of 5 to 100 Mbit/s, 5 of 20 seeds gave up a round while tiles were on their way. The quickest peer reports first, so as
+leader it timed out first, and a leader's wish ends the round for everybody. A gradient made ahead also counted as no work, which left
+waits of 0.12 s in steps of 3 s. A longer grace for the leader brought that to 4 of 30, and counting half a step as the least work
+to 1 of 30. The second change alone left 4 of 30.
+
+A deputy had half a patience to certify, which is exactly one round trip, so it could lose the race to the wishes. It now has three quarters.

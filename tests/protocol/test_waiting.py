@@ -50,11 +50,14 @@ def test_the_next_leader_certifies_the_votes_of_one_that_hangs_after_proposing()
 
 
 def test_two_proposals_end_a_round_without_a_timeout():
-    simulation, _ = swarm(21, "twin-blocks", [18, 19, 20], rules=Rules(mesh_peers=4))
+    simulation, checker = swarm(21, "twin-blocks", [18, 19, 20], rules=Rules(mesh_peers=4))
+    leaders = {}
+    simulation.observers.append(lambda *_: leaders.setdefault(checker.view.height, checker.view.leader(0)))
     advance(simulation, 60)
     blocks = commits(simulation)[4:]
     usual = sorted(block["marks"]["commit"] for block in blocks)[len(blocks) // 2]
-    divided = [block["marks"]["commit"] for block in blocks if block["round"] == 1]
+    # An honest leader's round fails too, now and then, when nobody is drawn to audit.
+    divided = [b["marks"]["commit"] for b in blocks if b["round"] == 1 and leaders[b["height"]] >= 18]
     assert divided
     assert max(divided) < 1.6 * usual
 

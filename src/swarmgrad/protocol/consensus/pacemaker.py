@@ -15,8 +15,8 @@ IDLE_SECONDS = 0.25
 HALTED_SECONDS = 5.0
 """A halt lasts until people have acted, and its blocks only carry their peers' reports."""
 BACKOFF = 1.5
-GRACE = 0.5
-"""After a reminder, the leader or its deputy has this share of my patience to answer it."""
+GRACE = 0.75
+"""After a reminder, the leader or its deputy has this share of my patience to answer: over a round trip."""
 LEADERS_GRACE = 3
 """A leader's own wish ends its round for everybody, and it may be the quickest of them."""
 SLICES = "slices"
