@@ -25,8 +25,9 @@ from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.records import Records, open_records, simulated_records
 from swarmgrad.lab.shift import Shift, shifts
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.rules import claims
 from swarmgrad.protocol.rules.grid import most_hostile
+from swarmgrad.protocol.types.blocks import Finding
 
 FLOATS = 20_000
 PLAIN = "sign-flip label-flip stale little-is-enough inner-product mimic backdoor not-finite garbage bad-tile"
@@ -70,7 +71,7 @@ def in_simulator(args: argparse.Namespace, peers: int, hostile: dict[int, str], 
         attack, settings = ATTACKS[kind]
         profiles[number].parts = parts_for(attack, first_step=1, settings=settings, allies=list(hostile))
     simulation = Simulation(profiles, seed, steps=args.steps, options={"floats": FLOATS}, archive=True)
-    with patch.object(evidence, "measure", lambda *_: 0.0) if args.blind else nullcontext():
+    with patch.object(claims, "check", lambda _: Finding.INNOCENT) if args.blind else nullcontext():
         if not simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) >= args.steps, 3600):
             raise RuntimeError("the swarm stalled")
     return measure(simulated_records(simulation), hostile)

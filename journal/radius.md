@@ -27,7 +27,7 @@ Excess loss over the unclipped mean, for logistic regression with batches of 16,
 |---|---|---|---|---|---|
 | the median member, clipped at the radius (527e9d9) | 0.2%, 0.1% | 2.2%, 1.8% | 4.2%, 6.6% | 75%, 106% | |
 | clipped at 1.25 times that member's farthest input | -0.1%, 0.0% | 0.1%, 0.0% | -0.2%, 0.0% | 71%, 87% | |
-| **the loudest third capped, clipped at the farthest input that counts** | 0.0%, 0.0% | 0.0%, 0.0% | -0.3%, 0.0% | 29%, 1.4% | 23%, 68% |
+| **the loudest third capped, clipped at the farthest input that counts** | 0.0%, 0.0% | 0.0%, 0.0% | -0.3%, 0.0% | 30%, 0.6% | 23%, 67% |
 
 A radius of at most 3 spreads must cut any class rarer than one batch in nine. But the promise is about the slice, and the final projection
 keeps it. So inputs are clipped at a *reach* of up to 8 radii where honest inputs have lately gone that far. There a lie moves a slice as far as one
@@ -48,6 +48,9 @@ limit was 1.5 median distances, and is now 2 spreads, or 1.5 gradients where tho
 Making the report provable would not help. It could ride in the tiles' bytes, but a captured column can name any tiles. So a column's word is taken
 freely only for narrowing. For widening it counts up to 1.25 times the median slice's demand, or 1.25 times the radius that the layout began with.
 A slice that was refused more gets it if the next layout's column, measuring afresh, asks for it too. Two captures in a row have odds under 10^-8.
+
+With audits off and 15% of peers sending gradients times -1,000, among 8 and 20 simulated peers, the radius was typically 2.0 and at most 2.24
+times the honest inputs' spread over its window. Without attackers those figures were 1.9 and 2.27.
 
 With a hostile majority in one column of a simulated swarm of 64, the radius rose to 1.2 times the first. With four loud floats among ten real
 peers, the quiet slices' radii were 2.1 spreads from step 11 on. The loud slice had 1.0 to 1.8, since it must wait a layout for its full radius.

@@ -59,6 +59,13 @@ Excess of held-out loss over fp32 on the same batches, with standard errors. `te
 The default is 4, 4, 4, which sends 26% more than the released 1.65 bytes. `text` would be content with 3, 3, 3. A model of up to 16,384
 floats gets 8 bits, since they cost it nothing, and a fair share of its groups span two unlike tensors.
 
+With 4 simulated peers at 4 bits, the whole pretrained ResNet-18 was tuned for 40 steps on a task with a fifth of its labels random. On two seeds its
+held-out loss was 0.78 and 0.75 for one process's 0.82 and 0.82, and its accuracy on true labels 94% and 97% for 96% and 94%. Its smallest variance, of
+about 10^-14, stayed positive. The BatchNorm model above ended at 0.0015.
+
+One cost is that a vector whose length lies in a few values now has a noisy length. On the synthetic task, two roundings of nearly the same slice
+differ by up to 0.34 of the radius, where they differed by 0.13.
+
 ## Speed
 
 `benchmarks/kernels.py`, in CPU ms, on a heavily loaded machine, with the two versions run in turn. The AVX-512 rows are means of two runs.

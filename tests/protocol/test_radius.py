@@ -67,7 +67,7 @@ def test_a_radius_is_nearly_three_spreads_where_large_inputs_are_rare(peers, rar
             for step in range(300, 500)
         ]
     )
-    assert spreads.min() > 1.8 and np.median(spreads) < 3 and spreads.max() < 3.3
+    assert 1.8 < spreads.min() <= spreads.max() < 3
 
 
 @pytest.mark.parametrize("peers", [4, 20, 200])

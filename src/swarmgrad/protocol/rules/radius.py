@@ -145,7 +145,7 @@ def _measure(
     gauge: Gauge, sampled: Sequence[PeerId], result: SliceResult, closes: bool
 ) -> tuple[Gauge, float]:
     """The gauge with this step's inputs, and the radius that it asks for."""
-    (signal, squares), members = _signal_and_noise(sampled, result), dict(gauge.members)
+    (signal, squares), members = _signal_and_noise(sampled, result, gauge.reach), dict(gauge.members)
     for peer, square in squares.items():
         members[peer] = members.get(peer, Tally()).join(Tally(1, square, square))
     typical = _typical_member(list(members.values()), len(sampled))
@@ -162,7 +162,9 @@ def _measure(
     return gauge, wanted if window.peak else max(wanted, gauge.radius)
 
 
-def _signal_and_noise(sampled: Sequence[PeerId], result: SliceResult) -> tuple[float, dict[PeerId, float]]:
+def _signal_and_noise(
+    sampled: Sequence[PeerId], result: SliceResult, reach: float
+) -> tuple[float, dict[PeerId, float]]:
     """Estimates of the true gradient's square, and of each sampled input's squared distance from it."""
     senders = [peer for peer in sampled if bitmap.contains(result.contributors, peer)]
     require(len(result.lengths) == LENGTH_BYTES * len(senders), "lengths of other inputs than the sample's")
@@ -170,8 +172,9 @@ def _signal_and_noise(sampled: Sequence[PeerId], result: SliceResult) -> tuple[f
     squares = [length * length for length in unpack_lengths(result.lengths)]
     if count == 1:  # A lone input has no spread, but must fit within half the radius.
         return 0.0, {peer: 4 * square for peer, square in zip(senders, squares, strict=True)}
-    # The mean of a few inputs is longer than the true gradient, by its share of their noise.
-    signal = max(count * norm * norm - fsum(squares) / max(len(squares), 1), 0) / (count - 1)
+    # The mean of a few inputs is longer than the true gradient, by its share of their noise as clipped.
+    usual = fsum(min(square, reach * reach) for square in squares) / max(len(squares), 1)
+    signal = max(count * norm * norm - usual, 0) / (count - 1)
     return signal, {peer: square - signal for peer, square in zip(senders, squares, strict=True)}
 
 
