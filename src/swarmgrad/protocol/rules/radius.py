@@ -7,7 +7,7 @@ its slice's radius, but can widen it only as far as other columns, or those of a
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from math import frexp, fsum, ldexp, sqrt
+from math import frexp, fsum, inf, ldexp, sqrt
 from statistics import median_low
 from struct import iter_unpack
 from typing import NamedTuple
@@ -55,6 +55,8 @@ class Gauge(NamedTuple):
     """What the column's latest report asked for, if that was refused."""
     peak: float = 0.0
     """The distance of the farthest recent input that counts."""
+    latest: float = inf
+    """What the last step alone called for. Among few peers that is often chance, so it takes two steps."""
     earlier: Tally = Tally()
     """A typical member's last period."""
     members: Mapping[PeerId, Tally] = {}
@@ -151,12 +153,10 @@ def _measure(
     typical = _typical_member(list(members.values()), len(sampled))
     window = gauge.earlier.join(typical)
     spread = sqrt(max(window.total, 0) / max(window.steps, 1))
-    gauge = gauge._replace(peak=sqrt(window.peak))
-    wanted = max(
-        min(max(gauge.peak, FEWEST_SPREADS * spread), MOST_SPREADS * spread),
-        MEDIANS_PER_RADIUS * sqrt(max(median_low(squares.values() or [0]), 0)),
-        NORMS_PER_RADIUS * sqrt(signal),
-    )
+    peak, median = sqrt(window.peak), sqrt(max(median_low(squares.values() or [0]), 0))
+    present = max(MEDIANS_PER_RADIUS * median, NORMS_PER_RADIUS * sqrt(signal))
+    wanted = max(min(max(peak, FEWEST_SPREADS * spread), MOST_SPREADS * spread), min(present, gauge.latest))
+    gauge = gauge._replace(peak=peak, latest=present)
     gauge = gauge._replace(earlier=typical, members={}) if closes else gauge._replace(members=members)
     # Zeros fit any radius. If most members have sent nothing else, rare inputs still need this one.
     return gauge, wanted if window.peak else max(wanted, gauge.radius)
