@@ -120,6 +120,19 @@ class RunningStatistics(Problem):
         return nn.Sequential(nn.BatchNorm1d(8), mlp(8))
 
 
+class StatisticsInALargerModel(Problem):
+    """Columns whose units span eight orders of magnitude, in a model too large to count as tiny."""
+
+    batch, steps, rate = 128, 120, 0.003
+
+    def data(self):
+        z = torch.randn(20_000, 8)
+        return z * torch.tensor([1e6, 1000, 0.01, 1, 1, 1, 1, 1]), noisy_sum(z)
+
+    def build(self):
+        return nn.Sequential(nn.BatchNorm1d(8, momentum=0.3), nn.Linear(8, 512), nn.GELU(), mlp(512))
+
+
 class TwoSources(Problem):
     """Each source has its own BatchNorm, and a training batch passes through only one."""
 

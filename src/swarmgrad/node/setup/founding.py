@@ -101,9 +101,10 @@ def found(
         spec = replace(spec, data_bytes=room_for(files), plain_bytes=room_for(plain))
     origin, inviter = (inherited.origin, inherited.inviter) if inherited else (None, founders[0].key)
     blobs = checkpoints.initial(initial, *((inherited.origin.step, [inherited.moments]) if inherited else ()))
+    precision = charter.precision.for_floats(len(initial), buffers=calibration.trainable < len(initial))
     run = Run(
         FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, charter.optimizer,
-        charter.precision.for_floats(len(initial)), charter.rules, blobs[0].digest, inviter,
+        precision, charter.rules, blobs[0].digest, inviter,
         tuple(founders), origin,
         {} if by_each_member else loaded_versions(),
     )  # fmt: skip
