@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import carries
@@ -72,3 +73,10 @@ def test_an_attester_is_not_sent_the_large_tile_that_it_clips_itself():
     pushed = [send for _, send, _ in tiles if send.blob]
     assert pushed and all(attesters[send.message] not in send.to for send in pushed) and not wants
     assert all(block.work.share_of(peer) == 1 for block in swarm.checker.blocks for peer in range(12))
+
+
+def test_a_wrong_tile_is_proved_where_its_carry_is_larger_than_an_input():
+    skirmish = Skirmish("bad-tile", 32, steps=12).run_until_caught()
+    codec = skirmish.checker.view.codec(4)
+    assert codec.size("carry") > codec.size("input") and len(skirmish.checker.blocks[0].work.slices) == 4
+    assert skirmish.banned.keys() == skirmish.attackers

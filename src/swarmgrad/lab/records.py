@@ -166,8 +166,7 @@ class Records:
             for signed in _headers(store, view.state.step + 1):
                 tile = read_as(signed, Tile)
                 if tile.height == view.height and (bundle := store.read(tile.bundle)):
-                    parts = evidence.split(bundle.data, tile.parts)
-                    carry = parts.pop() if tile.carry else None
+                    parts, carry = evidence.split(codec, bundle.data, len(tile.inputs))
                     inputs = [InputRecord(codec, *pair) for pair in zip(tile.inputs, parts, strict=True)]
                     found[tile.row, tile.column].append(TileRecord(codec, signed, tile, inputs, carry))
         return found

@@ -16,8 +16,12 @@ from swarmgrad.numeric.specs import Precision
 Floats = NDArray[np.float32]
 Radii = Sequence[float] | float
 """One for each slice, or one for all."""
-Stage = Literal["input", "tile", "slice", "remainder"]
-"""A remainder is the residue of a slice. It is rarely sent, so it can afford the most bits."""
+Stage = Literal["input", "tile", "slice", "carry", "remainder"]
+"""A carry is the residue of a tile, and a remainder that of a slice. Their own rounding is lost.
+
+A remainder is rarely sent, so it can afford the most bits. A carry goes to an attester with a row's inputs.
+The longer the row, the less its bytes matter, and the more subsets an owner could try against its rounding.
+"""
 
 _Stages = tuple[Stage, Stage, Stage]
 """Of a sum's parts, its result and its residue."""
@@ -40,7 +44,7 @@ class Clipped:
     norm: float
     """The length of the result."""
     residue: Buffer | None = None
-    """What rounding took from the sum, if it was to be kept. A tile's is packed like an input."""
+    """What rounding took from the sum, if it was to be kept. A carry, or a remainder."""
 
 
 class Aggregate(NamedTuple):
@@ -67,6 +71,7 @@ class Codec:
             "input": precision.input_bits,
             "tile": precision.tile_bits,
             "slice": precision.slice_bits,
+            "carry": max(precision.input_bits, min(columns + 1, 8) if columns > 3 else 0),
             "remainder": 8,
         }
         self._sizes: dict[Stage, int] = {}
@@ -96,7 +101,7 @@ class Codec:
         `carry` is the residue of an earlier tile, which joins the inputs' sum. `keep` asks for this one's.
         """
         weights = (1,) * len(inputs)
-        return self._clip(("input", "tile", "input"), column, inputs, weights, radius, seed, carry, keep)
+        return self._clip(("input", "tile", "carry"), column, inputs, weights, radius, seed, carry, keep)
 
     def slice(
         self,

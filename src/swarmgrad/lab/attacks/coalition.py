@@ -246,7 +246,7 @@ class Coalition:
             tile = evidence.clip(
                 stage.codec, (stage.height, owner._row, column), parts, stage.view.reaches[column], carry
             )
-            repaid = 0 if losing or sight.is_last else sight.along("input", column, tile.residue)
+            repaid = 0 if losing or sight.is_last else sight.along("carry", column, tile.residue)
             total = len(peers) * sight.along("tile", column, tile.data) + repaid
             return total - sum(map(values.__getitem__, peers))
 

@@ -119,14 +119,15 @@ class Decoy(_OwnTileLiar):
         bundle = ctx.held(tile.bundle)
         if ctx.me not in signers or not bundle or not self.true_input or tile.height != ctx.view.height:
             return None
-        parts: list[Buffer] = list(evidence.split(bundle.data, tile.parts))
+        given, carry = evidence.split(ctx.view.codec(), bundle.data, len(signers))
+        parts: list[Buffer] = list(given)
         inputs, mine, clean = list(tile.inputs), signers.index(ctx.me), Blob.of(self.true_input)
         parts[mine] = clean.data
         inputs[mine] = self.sign_as_twin(structs.replace(read_as(inputs[mine], Input), digest=clean.digest))
-        bundle = Blob.of(b"".join(parts))
+        bundle = Blob.of(b"".join([*parts, carry or b""]))
         for blob in bundle, clean:
             ctx.hold(blob, tile.height + 4)
-        place, carry = (tile.height, tile.row, tile.column), parts.pop() if tile.carry else None
+        place = tile.height, tile.row, tile.column
         clipped = evidence.clip(ctx.view.codec(), place, parts, tile.radius, carry)
         outcome = evidence.outcome_of(clipped)
         decoy = structs.replace(tile, inputs=tuple(inputs), bundle=bundle.digest, outcome=outcome)

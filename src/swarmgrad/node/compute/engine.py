@@ -163,7 +163,7 @@ class Engine:
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
         view, carried = job.view, [] if job.carry is None else [job.carry]
         bundle = Blob.of(b"".join([*(blob.data for blob in job.inputs), *carried]))
-        parts = evidence.split(bundle.data, len(job.inputs) + len(carried))[: len(job.inputs)]
+        parts, _ = evidence.split(view.codec(), bundle.data, len(job.inputs))
         place = view.height, job.row, job.column
         clipped = evidence.clip(view.codec(), place, parts, view.reaches[job.column], job.carry)
         outcome = evidence.outcome_of(clipped)

@@ -99,7 +99,7 @@ class Court:
 
         def check_gradient() -> None:
             if suspect is not None and self.health.fit:
-                part = evidence.split(bundle.data, tile.parts)[suspect]
+                part = evidence.split(ctx.view.codec(tile.columns), bundle.data, len(tile.inputs))[0][suspect]
                 accusation = Accusation(tile.height, Charge.GRADIENT, tile.inputs[suspect])
 
                 blobs = [Blob.of(part)] if evidence.exhibits(ctx.view, accusation) else []

@@ -100,12 +100,13 @@ class Dues:
     def guests(self) -> dict[tuple[PeerId, int], int]:
         """For a member and a column, the tile that takes its debt, if that is not its own row's."""
         grid, found = self._grid, {}
+        room = BUNDLE_GRADIENTS * grid.columns - (grid.columns + 1) // 2  # The rest is for the carry.
         sizes: dict[tuple[int, int], int] = {}
         for _, peer, column, row in sorted(self._moves()):
             tile = grid.tile_of(row, column)
             senders = grid.senders(tile, column)
             size = sizes.get((tile, column), len(senders))
-            if peer not in senders and size + 1 < BUNDLE_GRADIENTS * grid.columns:
+            if peer not in senders and size < room:
                 found[peer, column], sizes[tile, column] = tile, size + 1
         return found
 

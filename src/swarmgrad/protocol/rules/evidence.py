@@ -100,14 +100,21 @@ def exhibits(view: View, accusation: Accusation) -> list[tuple[bytes, int]]:
     if isinstance(subject, Input):
         return [(subject.digest, codec.size("input"))]
     if isinstance(subject, Tile):
-        return [(subject.bundle, subject.parts * codec.size("input"))]
+        return [(subject.bundle, bundle_size(codec, subject))]
     carried = [(subject.carry, codec.size("remainder"))] if subject.carry else []
     return [(tile, codec.size("tile")) for tile in subject.tiles] + carried
 
 
-def split(bundle: Buffer, count: int) -> list[memoryview]:
-    size = len(bundle) // count
-    return [memoryview(bundle)[index * size : (index + 1) * size] for index in range(count)]
+def bundle_size(codec: Codec, tile: Tile) -> int:
+    return len(tile.inputs) * codec.size("input") + (codec.size("carry") if tile.carry else 0)
+
+
+def split(codec: Codec, bundle: Buffer, inputs: int) -> tuple[list[memoryview], memoryview | None]:
+    """A bundle's inputs, and its carry if it has one."""
+    whole, size = memoryview(bundle), codec.size("input")
+    return [whole[index * size : (index + 1) * size] for index in range(inputs)], whole[
+        inputs * size :
+    ] or None
 
 
 def check_input(view: View, signed: Signed, tile: Tile) -> Input:
@@ -130,9 +137,8 @@ def clip(
 
 
 def _tile_is_right(view: View, tile: Tile, bundle: Blob) -> bool:
-    parts = split(bundle.data, tile.parts)
-    carry = parts.pop() if tile.carry else None
-    if carry is not None and digest(carry)[:FINGERPRINT_BYTES] != tile.carry:
+    parts, carry = split(view.codec(tile.columns), bundle.data, len(tile.inputs))
+    if (digest(carry)[:FINGERPRINT_BYTES] if carry else None) != tile.carry:
         return False
     try:
         inputs = [check_input(view, signed, tile) for signed in tile.inputs]

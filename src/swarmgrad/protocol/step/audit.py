@@ -80,17 +80,17 @@ class Audit:
 
         holders = [signed.signer for signed in (held.signed, attestation) if signed]
 
-        def demand(name: bytes, inputs: int, then: Callable[[Blob], None]) -> None:
+        def demand(name: bytes, size: int, then: Callable[[Blob], None]) -> None:
             def obtained(blob: Blob) -> None:
                 self._withheld.pop(name, None)
                 then(blob)
 
             self._withheld[name] = Accusation(stage.height, Charge.WITHHOLDING, held.signed, suspect=index)
-            size = inputs * stage.codec.size("input")
             self._fetcher.get(name, size, self._scope, obtained, holders, exclusive=True)
 
         def second_audit() -> None:
-            demand(tile.bundle, tile.parts, partial(self._court.reaudit, held.signed, attestation))
+            size = evidence.bundle_size(stage.codec, tile)
+            demand(tile.bundle, size, partial(self._court.reaudit, held.signed, attestation))
 
         def compare(*blobs: Blob) -> None:
             self._awaited.remove(tile.column)
@@ -112,7 +112,7 @@ class Audit:
         self._awaited.append(tile.column)
         if not evidence.has_exhibits(stage.view, Charge.GRADIENT):
             return compare()
-        return demand(given.digest, 1, compare)
+        return demand(given.digest, stage.codec.size("input"), compare)
 
     def _compare(self) -> None:
         while self._gradient is not None and self._inputs:

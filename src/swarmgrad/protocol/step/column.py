@@ -12,7 +12,7 @@ from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import carries, radius
-from swarmgrad.protocol.rules.evidence import recipe_for, split
+from swarmgrad.protocol.rules.evidence import bundle_size, recipe_for, split
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
 from swarmgrad.protocol.step.tiles import SMALL_TILE_BYTES
 from swarmgrad.protocol.types import bitmap
@@ -115,19 +115,18 @@ class Column:
             return
         stage.verify(signed, tile)
         require(bundle.digest == tile.bundle, "not the bundle of this tile")
-        require(bundle.size == tile.parts * stage.codec.size("input"), "a bundle of the wrong size")
+        require(bundle.size == bundle_size(stage.codec, tile), "a bundle of the wrong size")
 
         def attest() -> None:
             # Auditors ask me as well, so an owner can neither hide these inputs nor lose them in a crash.
-            parts = split(bundle.data, tile.parts)
-            carry = parts.pop() if tile.carry else None
+            parts, carry = split(stage.codec, bundle.data, len(tile.inputs))
             inputs = [
                 Blob(read_as(given, Input).digest, part)
                 for given, part in zip(tile.inputs, parts, strict=True)
             ]
             for blob in inputs:
                 ctx.hold(blob, stage.height)
-            if tile.parts > 1:
+            if len(inputs) > 1 or carry:
                 ctx.hold(bundle, stage.height)
                 ctx.unhurried.add(bundle.digest)
             stage.post([signed.signer], ctx.sign(Attestation(stage.height, tile.row, signed.digest)))

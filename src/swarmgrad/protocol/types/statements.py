@@ -128,11 +128,6 @@ class Tile(Statement, frozen=True):
     """The residue of my last tile, whose bytes follow the inputs' in the bundle."""
 
     @property
-    def parts(self) -> int:
-        """How many the bundle has. All are of one size."""
-        return len(self.inputs) + (self.carry is not None)
-
-    @property
     def slot(self) -> tuple[int, ...]:
         return self.row, self.column
 
