@@ -36,6 +36,7 @@ ARCHITECTURES = {
     "mamba2": {"num_heads": 4, "n_groups": 1, "state_size": 8, "chunk_size": 8},
     "bamba": {**MAMBA, "attn_layer_indices": [1], "z_loss_coefficient": 0.1},
     "jamba": {"attn_layer_period": 2, "attn_layer_offset": 1},
+    "qwen3_next": {"layer_types": ["linear_attention", "full_attention"]},
     "rwkv": {"rescale_every": 1},
 }
 if sweep := os.environ.get("HF_ARCHITECTURES"):  # To try others, as HF_ARCHITECTURES="lfm2 smollm3".
@@ -113,6 +114,15 @@ def check(founder, folder, story, out):
 @pytest.mark.parametrize("kind", ARCHITECTURES)
 def test_an_architecture_trains_and_exports_as_in_transformers(founder, story, tmp_path, kind):
     check(founder, save(tmp_path / "tiny", kind, ARCHITECTURES[kind]), story, tmp_path / "out")
+
+
+@pytest.mark.parametrize("kind", ARCHITECTURES)
+def test_an_architecture_has_an_exact_gradient_close_to_the_plain_one(founder, story, tmp_path, kind):
+    folder = save(tmp_path / "tiny", kind, ARCHITECTURES[kind])
+    task = founder.task("hf", story, model=str(folder), context=CONTEXT, batch=2)
+    plain = task.gradient(task.initial(), SEED, 1).copy()
+    task.set_arithmetic(exact=True)
+    assert 0 < np.linalg.norm(task.gradient(task.initial(), SEED, 1) - plain) < 3e-3 * np.linalg.norm(plain)
 
 
 def test_a_head_of_its_own_stays_apart_although_the_configuration_ties_it(founder, story, tmp_path):

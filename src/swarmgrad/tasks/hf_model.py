@@ -122,11 +122,14 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         first_data_shard = self._first_tensor_shard + _shard_count(sum(self._manifest.tensor_bytes.values()))
         corpus = Corpus(setup, options.context + 1, first_data_shard)
         super().__init__(setup, self._pretrained, corpus, options.batch, options.micro_batch)
+        self._usual_experts = self._model.config._experts_implementation
 
     def set_arithmetic(self, *, exact: bool) -> None:
         super().set_arithmetic(exact=exact)
         if self._model._supports_sdpa and self._model._can_set_attn_implementation():
             self._model.set_attn_implementation("sdpa" if exact else "eager")
+        # Grouped products take another path on each kind of device.
+        self._model.set_experts_implementation("eager" if exact else self._usual_experts)
 
     def logits(self, model: PreTrainedModel, tokens: Tensor) -> Tensor:
         scores: Tensor = forward(model, tokens).logits

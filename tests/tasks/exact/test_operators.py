@@ -78,6 +78,7 @@ OPERATORS = {
         (3, 9),
     ),
     "indexing": (lambda x: x[LABELS.abs() % 5] + x.index_select(0, LABELS.abs() % 5), ROUNDING, (5, 4)),
+    "histogram": (lambda x: x.detach().histc(7, -1, 2) * x.sum(), ROUNDING, (99,)),
     "gather": (lambda x: x.gather(1, LABELS.abs().expand(2, 6) % 5), ROUNDING, (2, 5)),
     "embedding": (lambda x: functional.embedding(LABELS.abs() % 5, x, padding_idx=1), ROUNDING, (7, 4)),
     "softmax": (lambda x: x.softmax(1) + x.log_softmax(0), ROUNDING, (3, 40, 5)),
@@ -122,6 +123,17 @@ OPERATORS = {
     "long linear": (functional.linear, TWO_TERMS, (3, 9000), (7, 9000), (7,)),
     "wide linear": (functional.linear, ONE_TERM, (70, 130), (90, 130)),
     "vector products": (lambda a, b: a @ b + b @ b, TWO_TERMS, (5, 20), (20,)),
+    **{
+        f"triangular, {upper=}, {left=}": (
+            lambda a, b, upper=upper, left=left: torch.linalg.solve_triangular(
+                a + 9 * torch.eye(5), b, upper=upper, left=left
+            ),
+            ATTENTION,
+            (2, 5, 5),
+            (2, 5, 5),
+        )
+        for upper, left in ((False, True), (True, True), (True, False))
+    },
     "conv1d": (partial(functional.conv1d, dilation=2), TWO_TERMS, (2, 3, 20), (4, 3, 3), (4,)),
     "conv2d": (
         partial(functional.conv2d, stride=2, padding=(1, 2), groups=2),

@@ -33,7 +33,7 @@ def hugging_face(kind, checkpointing=False, **sizes):
     from transformers import AutoConfig, AutoModelForCausalLM
 
     config = AutoConfig.for_model(kind, vocab_size=VOCABULARY, bos_token_id=0, eos_token_id=0, **sizes)
-    model = AutoModelForCausalLM.from_config(config)
+    model = AutoModelForCausalLM.from_config(config, experts_implementation="eager")
     if checkpointing:
         # Transformers has renamed this method.
         getattr(model, "activation_checkpointing_enable", model.gradient_checkpointing_enable)()
@@ -63,6 +63,12 @@ ROTARY = {
     "num_attention_heads": 4,
     "num_key_value_heads": 2,
 }
+EXPERTS = {
+    "num_experts": 4,
+    "num_experts_per_tok": 2,
+    "moe_intermediate_size": 32,
+    "output_router_logits": True,
+}
 MODELS = {
     "text": text,
     "text-relu": partial(text, activation="relu", dropout=0.1),
@@ -70,6 +76,7 @@ MODELS = {
     "llama": partial(hugging_face, "llama", checkpointing=True, attention_dropout=0.1, **ROTARY),
     "qwen2": partial(hugging_face, "qwen2", tie_word_embeddings=True, **ROTARY),
     "qwen3": partial(hugging_face, "qwen3", head_dim=128, **ROTARY),
+    "qwen3-moe": partial(hugging_face, "qwen3_moe", **EXPERTS, **ROTARY),
     "shapes": shapes,
 }
 PINNED_STEPS = 3
@@ -80,6 +87,7 @@ PINNED = {
     "llama": "ec7add3aacaeafbf",
     "qwen2": "fc21662b280e2a34",
     "qwen3": "0566026c3c8b4920",
+    "qwen3-moe": "54fa56b52e6a847c",
     "shapes": "510867e262906ffa",
 }
 

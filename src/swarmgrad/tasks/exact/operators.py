@@ -186,6 +186,32 @@ def _add_product(start: Tensor, a: Tensor, b: Tensor, *, beta: float = 1, alpha:
     return y + _scaled(start, beta) if beta else y
 
 
+def _solve_triangular(
+    a: Tensor, b: Tensor, *, upper: bool, left: bool = True, unitriangular: bool = False
+) -> Tensor:
+    """By substitution, one row at a time."""
+    if not left:
+        return _solve_triangular(a.mT, b.mT, upper=not upper, unitriangular=unitriangular).mT
+    if upper:
+        return _solve_triangular(a.flip(-2, -1), b.flip(-2), upper=False, unitriangular=unitriangular).flip(
+            -2
+        )
+    x = (b + torch.zeros_like(a[..., :1])).contiguous()
+    for i in range(a.shape[-1]):
+        row = x[..., i : i + 1, :]
+        if not unitriangular:
+            row.div_(a[..., i : i + 1, i : i + 1])
+        x[..., i + 1 :, :].sub_(a[..., i + 1 :, i : i + 1] * row)
+    return x
+
+
+def _histogram(x: Tensor, bins: int = 100, low: float = 0, high: float = 0) -> Tensor:
+    if low == high:
+        raise NotImplementedError
+    places = _divide((x[(x >= low) & (x <= high)] - low) * bins, high - low).long()
+    return places.clamp(max=bins - 1).bincount(minlength=bins).to(x.dtype)
+
+
 def _squared_error(x: Tensor, y: Tensor, reduction: int = MEAN) -> Tensor:
     squares = (x - y) * (x - y)
     return squares if reduction == NO_REDUCTION else mean(squares) if reduction == MEAN else total(squares)
@@ -230,6 +256,7 @@ FLOAT32: dict[str, Operator] = {
     "mv": lambda a, b: product(a, b[:, None])[:, 0],
     "dot": lambda a, b: total(a * b),
     "bmm": batched_product,
+    "linalg_solve_triangular": _solve_triangular,
     "addmm": _add_product,
     "baddbmm": _add_product,
     "sum": _reduction(total),
@@ -238,6 +265,7 @@ FLOAT32: dict[str, Operator] = {
     "var": lambda *args, **options: _variance_and_mean(*args, **options)[0],
     "std": lambda *args, **options: curve("sqrt", _variance_and_mean(*args, **options)[0]),
     "linalg_vector_norm": _norm,
+    "histc": _histogram,
     "cumsum": _running_sums,
     **{name: functools.partial(curve, name) for name in ("exp", "sigmoid", "tanh", "silu", "sqrt", "rsqrt")},
     "gelu": lambda x, approximate="none": curve(_gelu(approximate), x),
