@@ -2,29 +2,24 @@
 
     python benchmarks/drift.py curves --seeds 4 --plot docs/drift.png
     python benchmarks/drift.py lies --peers 100 --starts together alone sacrifice --trials 40
-    python benchmarks/drift.py inexact --text TEXT --steps 2000
 
-The first two run the real protocol and arithmetic in the simulator, on a bit-exact task. `inexact` runs real
-processes on a transformer, where audits must tolerate rounding. drift_policies.py compares other policies.
+Both run the real protocol and arithmetic in the simulator, on an exact task. backdoor.py attacks one that is
+not, and drift_policies.py compares other policies.
 """
 
 import argparse
 import json
 import math
 import statistics
-import tempfile
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import closing
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
 import numpy as np
-from launching import run_swarm, table
-from learning import SMALL_MODEL
 
 from swarmgrad.lab.attacks import Scene, drift_direction, parts_for
 from swarmgrad.lab.attacks.gradients import Drift
@@ -221,25 +216,12 @@ def summarize(found: list[dict[str, Any]]) -> str:
     )
 
 
-def inexact(text: Path, activation: str, steps: int) -> None:
-    """Four of 27 peers lie from the start, each with another bias."""
-    peers, attacks = 27, "".join(table("attack", {"share": bias}, name="drift") for bias in BIASES)
-    with tempfile.TemporaryDirectory() as name:
-        folder, scenario = Path(name, "run"), f'{attacks}{SMALL_MODEL}activation = "{activation}"\n'
-        report = run_swarm(folder, "--data", text, "--peers", peers, "--steps", steps, scenario=scenario)
-        with closing(Store(folder / "peers" / "0", readonly=True)) as store:
-            lies = lies_of(store, [NEVER] * (peers - len(BIASES)) + [1] * len(BIASES))
-    for peer, bias, count in zip(report["attackers"], BIASES, lies, strict=True):
-        fate = next((fate for fate in ("banned", "suspended") if peer in report[fate]), "not caught")
-        print(f"{activation}, bias {bias:.1%}: {count} lies in {steps} steps, {fate}", flush=True)
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("what", choices=["curves", "lies", "inexact"])
+    parser.add_argument("what", choices=["curves", "lies"])
     parser.add_argument("--peers", type=int, default=20)
     parser.add_argument("--jobs", type=int, default=4)
-    parser.add_argument("--steps", type=int, default=5000, help="curves, inexact: the length of each run")
+    parser.add_argument("--steps", type=int, default=5000, help="curves: the length of each run")
     parser.add_argument("--plot", type=Path, help="curves: the picture to write")
     starts = ["together", "alone", "in-turn", "sacrifice", "sacrifice-alone"]
     parser.add_argument(
@@ -251,12 +233,7 @@ def main() -> None:
     parser.add_argument("--gap", type=int, default=40, help="lies: steps between liars that start in turn")
     parser.add_argument("--slices", type=int, default=0, help="lies: lie in only this many slices")
     parser.add_argument("--busy", action="store_true", help="lies: gradients take most of each step")
-    parser.add_argument("--text", type=Path, help="inexact: the file to train on")
-    parser.add_argument("--activation", default="gelu", choices=["gelu", "relu"], help="inexact: the model's")
     args = parser.parse_args()
-    if args.what == "inexact":
-        inexact(args.text or parser.error("inexact needs --text"), args.activation, args.steps)
-        return
     with ProcessPoolExecutor(args.jobs) as pool:
         if args.what == "lies":
             for start in args.starts:

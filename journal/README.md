@@ -22,6 +22,7 @@ scripts are too.
 | **Catching liars** | |
 | [Audit policy](audit-policy.md) | Whom to audit, how often, and can lies be undone? |
 | [Audit thresholds](audit-thresholds.md) | How far apart are honest gradients? |
+| [Claims](claims.md) | What may an audit let pass, and what becomes of a bad batch or a flaky machine? |
 | [Gradient audit timing](gradient-audit-timing.md) | Audit after one's own gradient, or instead of it? |
 | [Batch size](batch-size.md) | Who chooses the size of a batch? |
 | [Tile audit](tile-audit.md) | One auditor for a tile, or secret chunks? |

@@ -19,7 +19,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.claims import slack
 from swarmgrad.tasks import Machine
-from swarmgrad.tasks.calibrate import LEAST_TOLERANCE
+from swarmgrad.tasks.calibrate import TOLERANCE
 from swarmgrad.tasks.registry import load_task, prepare_task
 from swarmgrad.tasks.wobble import DIRECTIONS, nudged
 
@@ -57,7 +57,7 @@ def audit(task, parameters, batch, own, theirs):
             moved = np.abs(codec.take_all(task.gradient(next(points), *batch)) - values)
             wobble = moved if wobble is None else np.maximum(wobble, moved)
         for j in [j for j in range(COLUMNS) if needed[j] == CONVICTED]:
-            allowed = slack(values[j], LEAST_TOLERANCE, None if wobble is None else wobble[j])
+            allowed = slack(values[j], TOLERANCE, None if wobble is None else wobble[j])
             if codec.fits(j, values[j], allowed, inputs[j], seed):
                 needed[j] = nudges
         if CONVICTED not in needed:

@@ -132,8 +132,10 @@ def test_a_second_process_tells_the_causes_apart(calibrate_flawed, flaw, exact, 
         calibrate_flawed(flaw, exact)
 
 
-def test_the_threshold_covers_a_steady_difference_between_processors(calibrate_flawed):
-    assert 5e-3 < calibrate_flawed("1 + old * 5e-4").suspend_gap < 0.02
+def test_a_steady_difference_between_processors_must_fit_the_tolerance(calibrate_flawed):
+    assert calibrate_flawed("1 + old * 1e-4").suspend_gap == 1e-3
+    with pytest.raises(UserError, match="another processor's gradient is"):
+        calibrate_flawed("1 + old * 1e-3")
 
 
 def test_the_self_test_allows_rounding_but_not_one_wrong_float():

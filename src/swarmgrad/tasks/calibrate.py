@@ -34,9 +34,8 @@ REPEAT_TOLERANCE = 1e-5
 TWIN_TOLERANCE = 0.05
 """Between machines, a kink can move a gradient this far."""
 REFERENCE_FLOATS = 512
-LEAST_TOLERANCE, MOST_TOLERANCE = 1e-3, 1e-2
-TOLERANCE_MARGIN = 20
-"""The tolerance is this many times the difference that calibration has seen between two processors."""
+TOLERANCE = 1e-3
+"""For each value of an inexact gradient. Ten times this would let a backdoor in (journal/claims.md)."""
 MOST_WOBBLE = 0.2
 """Audits allow for a gradient's wobble, so one that wobbles more than this would hide any lie."""
 CONTROL_BATCHES = 3
@@ -45,7 +44,7 @@ CONTROL_BATCHES = 3
 def calibrate(
     task: Task, seed: int, *, initial: Vector | None = None, twin: Twin | None = None
 ) -> Calibration:
-    """Measure the first radius and the audits' tolerance, or refuse a task that auditors could not repeat.
+    """Measure the first radius and the references, or refuse a task that auditors could not repeat.
 
     `initial` saves a call of `task.initial()`. `twin` repeats one gradient as another machine would, which
     exposes randomness in the factory and rounding errors that no test within one process can.
@@ -69,7 +68,8 @@ def calibrate(
     seen = _check_repeats(task, initial, _batch(seed, 0), gradients[0], twin)
 
     radius = _radius([gradient.sketch for gradient in gradients])
-    tolerance = 0.0 if task.bit_reproducible else _tolerance(task, initial, trainable, _batch(seed, 0), seen)
+    if not task.bit_reproducible:
+        _check_rounding(task, initial, trainable, _batch(seed, 0), seen)
     probes = gradients[0], _gradient(task, _weathered(initial, trainable), _batch(seed, 0))
     return Calibration(
         floats=len(initial),
@@ -78,7 +78,7 @@ def calibrate(
         radius=radius,
         radius_floor=radius * RADIUS_FLOOR,
         radius_cap=radius * RADIUS_CAP,
-        suspend_gap=tolerance,
+        suspend_gap=0.0 if task.bit_reproducible else TOLERANCE,
         references=tuple(map(_reference, probes)),
     )
 
@@ -125,17 +125,16 @@ def _weathered(initial: Vector, trainable: int) -> Vector:
     return point
 
 
-def _tolerance(task: Task, initial: Vector, trainable: int, batch: bytes, seen: float) -> float:
+def _check_rounding(task: Task, initial: Vector, trainable: int, batch: bytes, seen: float) -> None:
     """`seen` is how far another processor's gradient was from this one's."""
-    tolerance = min(max(LEAST_TOLERANCE, TOLERANCE_MARGIN * seen), MOST_TOLERANCE)
     own = _gradient(task, initial, batch)
     wobble = max(_gradient(task, near, batch).difference(own) for near in nudged(initial, trainable))
     if not wobble <= MOST_WOBBLE:
         cause = f"a change of the parameters' last digits moves its gradient by {wobble:.0%}"
-    elif ACCUSER_MARGIN * seen > tolerance + WOBBLE_MARGIN * wobble:
-        cause = f"another processor's gradient is {seen:.1%} off"
+    elif ACCUSER_MARGIN * seen > TOLERANCE + WOBBLE_MARGIN * wobble:
+        cause = f"another processor's gradient is {seen:.2%} off: write a large softmax with logsumexp"
     else:
-        return tolerance
+        return
     raise UserError(f"audits could not tell a lie from rounding in this task, because {cause}")
 
 

@@ -12,10 +12,10 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.statements import Accusation, Charge, Input, read_as
 
-ACCUSER_MARGIN = 3
+ACCUSER_MARGIN = 2
 """Where machines round differently, an honest peer accuses only on this many times the gap that convicts."""
-WOBBLE_MARGIN, ACCUSER_WOBBLE_MARGIN = 1.5, 2.0
-"""An accuser nudges the parameters further instead. Three times a juror's wobble would let a backdoor in."""
+WOBBLE_MARGIN, ACCUSER_WOBBLE_MARGIN = 1.2, 1.4
+"""An accuser nudges the parameters further instead. A wider multiple would let a backdoor in."""
 NOISE_SHARE = 1e-3
 """Terms can cancel, so a value that is not 0 counts as at least this share of its slice's typical one."""
 NEIGHBOURS = 64
