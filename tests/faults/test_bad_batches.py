@@ -31,6 +31,7 @@ FAULTS = {
 def spoil(monkeypatch):
     """From the call on, the gradients whose seeds are `chosen` pass through `fault`."""
     monkeypatch.setattr(calculator, "MEMORY_WAITS", (0, 0, 0))
+    monkeypatch.setattr(calculator.gc, "collect", lambda: None)
     sound = SyntheticTask.gradient
 
     def install(chosen, fault):

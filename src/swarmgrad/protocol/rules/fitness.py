@@ -67,8 +67,9 @@ def review(rules: Rules, state: State) -> None:
         state.halted_at = 0
     elif not state.halted_at:
         state.halted_at = state.height
-        # No jury can be trusted to tell a liar from one more victim.
+        # No jury can tell a liar from one more victim, so nothing signed until now is tried, even later.
         state.cases.clear()
+        state.recent_columns = []
 
 
 def cause_of_halt(state: State) -> str:
