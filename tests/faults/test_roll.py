@@ -158,6 +158,20 @@ def test_a_leader_that_ignores_the_leavers_loses_its_round():
     assert len(swarm.checker.view.grid.voters) == 3
 
 
+def test_a_hung_leader_holds_up_no_block_of_a_handover():
+    swarm = WatchedSwarm(6)
+    slow_down(swarm, 100)
+    swarm.advance(3, seconds=1000)
+    swarm.wait(20)
+    for host in swarm.hosts[4:]:
+        swarm.feed(host, fx.Leave())
+    assert swarm.run_until(lambda: swarm.checker.view.handing_over, 200)
+    start = swarm.now
+    swarm.pause(swarm.hosts[swarm.checker.view.leader(0)])
+    assert swarm.run_until(lambda: len(swarm.noted("departed")) == 2, 200)
+    assert swarm.now < start + 20
+
+
 def test_the_only_member_may_go_too():
     swarm = WatchedSwarm(1)
     swarm.advance(2)

@@ -286,10 +286,11 @@ class Height:
             self._leader.give_up()
         sitting_out = services.census.sitting_out(stage.round) | (set() if may_vote else {stage.ctx.me})
         forfeit = stage.round in (self._resigned_round, self.agreement.divided_round)
-        forfeit |= stage.training and services.departures.outlasted(self._round_began)
+        hurried = stage.training or stage.view.handing_over
+        forfeit |= hurried and services.departures.outlasted(stage.round, self._round_began)
         self._pacemaker.check_round(sitting_out, forfeit=forfeit)
         self._leader.offer(services.departures.notices)
-        if stage.training and services.departures.calls_for_handover:
+        if stage.training and services.departures.calls_for_handover(stage.round):
             self._leader.hand_over()
         self._leader.review()
         self.agreement.review(may_vote=may_vote)

@@ -26,7 +26,8 @@ GRACE_SECONDS = 1.0
 """Quick steps free the seats by themselves, so nobody calls for a handover sooner than this."""
 LEADER_SECONDS = 4.0
 """A leader that has not proposed a due handover in this time loses its round."""
-CALL_SECONDS = 60.0
+CALL_ROUNDS = 8
+"""So many leaders of one height are asked, and then its step goes on without a handover."""
 
 
 class Departures:
@@ -34,6 +35,8 @@ class Departures:
         self._ctx, self._router, self._on_change = ctx, router, on_change
         self._notices: dict[PeerId, tuple[Signed, Presence]] = {}
         self._due_since: float | None = None
+        self._first_call = (0, 0)
+        """The height and round of my first call for a handover at that height."""
         self._told_at: float | None = None
         self._departed = False
 
@@ -47,14 +50,7 @@ class Departures:
             self._ctx.view.check_signed(signed)
             if self._is_news(signed, presence):
                 self._notices[signed.signer] = signed, presence
-                if signed.signer != self._ctx.me and self._has_lapsed:
-                    self._due_since = None
                 self._router.spread(signed.signer, signed)
-
-    @property
-    def _has_lapsed(self) -> bool:
-        """I have called for a handover in vain, and will again only for a new leaver."""
-        return self._due_since is not None and self._ctx.now >= self._due_since + CALL_SECONDS
 
     def _is_news(self, signed: Signed, presence: Presence) -> bool:
         try:
@@ -80,19 +76,20 @@ class Departures:
         """At less than I would call for one, since voters do not all know of the same absences."""
         return self._spare_votes_gone() > 1 / 3 and (after.handing_over or self._frees_seats())
 
-    @property
-    def calls_for_handover(self) -> bool:
-        """Not for ever, so that a handover which cannot succeed does not keep the steps from going on."""
-        return (
-            self._due_since is not None
-            and self._ctx.now >= self._due_since + GRACE_SECONDS
-            and not self._has_lapsed
-        )
+    def calls_for_handover(self, round: int) -> bool:
+        ctx = self._ctx
+        if self._due_since is None or ctx.now < self._due_since + GRACE_SECONDS:
+            return False
+        if self._first_call[0] != ctx.view.height:
+            self._first_call = ctx.view.height, round
+        return round < self._first_call[1] + CALL_ROUNDS
 
-    def outlasted(self, round_began: float) -> bool:
-        """Whether a round's leader has had its time to propose the handover."""
-        since = max(self._due_since or 0, round_began)
-        return self.calls_for_handover and self._ctx.now >= since + LEADER_SECONDS
+    def outlasted(self, round: int, began: float) -> bool:
+        """Whether a round's leader has had its time for a block of a handover."""
+        ctx = self._ctx
+        if ctx.view.handing_over:
+            return ctx.now >= began + LEADER_SECONDS * (1 + round // CALL_ROUNDS)
+        return self.calls_for_handover(round) and ctx.now >= max(self._due_since or 0, began) + LEADER_SECONDS
 
     def review(self, *, paused: bool) -> None:
         """Call after each block and on each heartbeat."""
@@ -103,7 +100,7 @@ class Departures:
             self._due_since = None
         elif self._due_since is None:
             self._due_since = ctx.now
-        elif self.calls_for_handover:
+        if self._due_since is not None or ctx.view.handing_over:
             self._on_change()
         if ctx.leaving:
             self._give_notice()

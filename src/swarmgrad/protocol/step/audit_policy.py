@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from swarmgrad.protocol.rules import juries
-from swarmgrad.protocol.rules.view import COVERT_SHARE, SAFE_DUTY, View
+from swarmgrad.protocol.rules.view import COVERT_SHARE, MIN_EXPECTED_AUDITS, SAFE_DUTY, View
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 
 VOLUNTEER_SHARE, WATCHFUL_VOLUNTEER_SHARE = 0.3, 0.6
@@ -83,7 +83,10 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     idle = me.machine_load < BUSY_SHARE and not (slow or me.gradient_outlasts_exchange)
     # A hostile holder could tell its allies which of them are audited. So some audits must begin unannounced.
     starts_early = not me.fetches_batches or (is_drawn(me.failed_rounds) and me.lot >= COVERT_SHARE)
-    costs_gradient = keeps_to_one and counted_on and len(voters) > 3
+    # Secret draws among a few could leave too few to contribute.
+    costs_gradient = (
+        keeps_to_one and counted_on and len(voters) > (3 if view.meshed else 3 * MIN_EXPECTED_AUDITS)
+    )
     replaces_gradient = costs_gradient and starts_early
 
     # Whether it audits.
