@@ -43,6 +43,10 @@ slice by up to 0.235 of the radius, against an aim of 0.2. Cutting offsets to th
 aim. It costs a rare input nothing, since that lies on the line through the centre. In absolute terms a lie still goes further than before: the
 limit was 1.5 median distances, and is now 2 spreads, or 1.5 gradients where those are longer.
 
+Dividing that remainder by the root of a tile's size cut honest tiles wherever signal and noise were alike. In a calm simulated swarm of 40, a slice then
+took 3.4 sweeps on average, and a tile 1.5. Accepting the plain mean when its cuts are negligible brought the slice to 2.5. Limiting a tile by
+the lesser of the remainder and its share of the whole radius brought it to 1.0, and a tile takes 1.3.
+
 ## No column sets its own bound
 
 Making the report provable would not help. It could ride in the tiles' bytes, but a captured column can name any tiles. So a column's word is taken

@@ -10,10 +10,10 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
     (1, 3, (4, 4, 8), "adamw"): "15dfa45e20d7f196",
-    (100, 2, (3, 3, 3), "sgd"): "58ad678c1a384e75",
-    (40_001, 3, (3, 5, 4), "adamw"): "e88e1f207179ca09",
-    (40_001, 1, (4, 4, 4), "sgd"): "d3ea523a27514d82",
-    (40_001, 2, (6, 7, 8), "adamw"): "a02a9936ad31deae",
+    (100, 2, (3, 3, 3), "sgd"): "4bd108c469d4084d",
+    (40_001, 3, (3, 5, 4), "adamw"): "9f0ab270426efc48",
+    (40_001, 1, (4, 4, 4), "sgd"): "4ef4fced645ad0eb",
+    (40_001, 2, (6, 7, 8), "adamw"): "0a5d723f0547a0b0",
 }
 
 

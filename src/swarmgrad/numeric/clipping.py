@@ -8,6 +8,8 @@ from typing import Generic, TypeVar
 T = TypeVar("T")
 
 PASSES = 3
+NEGLIGIBLE_SHARE = 1 / 32
+"""Of the radius. Cuts that would move the plain mean by no more than this are not worth three more sweeps."""
 
 
 @dataclass(frozen=True)
@@ -35,17 +37,22 @@ def centered_clipping(
     """From zero, each pass moves the centre by the mean of the inputs' offsets from it.
 
     An offset is cut to what is left of the radius beyond the centre. The mean of several inputs has less
-    noise, so its offset is cut closer, down to half of that.
+    noise, so its offset is also cut to a share of the radius, which is a half from four inputs on.
 
-    The plain mean is swept first, since it is the result if no input turns out to be cut.
+    The plain mean is swept first, since it is the result if, seen from there, hardly anything is cut.
     """
     total = sum(weights)
     swept = [weight / total for weight in weights]
     last = sweep(swept)
+    limits = _limits(weights, radius, last.square)
+    cuts = (
+        share * max(far - limit, 0) for share, far, limit in zip(swept, last.distances, limits, strict=True)
+    )
+    if math.fsum(cuts) <= NEGLIGIBLE_SHARE * radius and last.square <= radius * radius:
+        return last
     shares, distances = [0.0] * len(weights), [math.sqrt(square) for square in last.squares]
-    room = radius
+    limits = _limits(weights, radius, 0)
     for _ in range(PASSES):
-        limits = [room / math.sqrt(min(weight, 4)) for weight in weights]
         pulls = [
             weight * limit / distance if distance > limit else weight
             for weight, limit, distance in zip(weights, limits, distances, strict=True)
@@ -54,5 +61,11 @@ def centered_clipping(
         shares = [min((share * rest + pull) / total, 1) for share, pull in zip(shares, pulls, strict=True)]
         if shares != swept:
             swept, last = shares, sweep(shares)
-        distances, room = last.distances, max(radius - math.sqrt(last.square), 0)
+        distances, limits = last.distances, _limits(weights, radius, last.square)
     return last
+
+
+def _limits(weights: Sequence[int], radius: float, square: float) -> list[float]:
+    """`square` is the centre's squared length."""
+    room = max(radius - math.sqrt(square), 0)
+    return [min(room, radius / math.sqrt(min(weight, 4))) for weight in weights]

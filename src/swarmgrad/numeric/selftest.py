@@ -8,7 +8,7 @@ from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
-EXPECTED = "ab110a57d6a8cd2f"
+EXPECTED = "0c67717dc1d4e383"
 _RADII = (1e9, 30.0, 0.25, 1e9)
 
 
