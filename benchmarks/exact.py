@@ -12,7 +12,6 @@ import argparse
 import contextlib
 import importlib.util
 import statistics
-import sys
 import time
 from pathlib import Path
 
@@ -173,7 +172,6 @@ def main():
     )
     command(hashes, steps=200, device="cpu", build="").add_argument("models", nargs="*")
     args = parser.parse_args()
-    del sys.path[0]  # Or transformers takes kernels.py in this folder for the package of that name.
     keep_freed_memory(2**30)
     torch.set_num_threads(args.threads)
     args.run(args)

@@ -46,6 +46,7 @@ scripts are too.
 | [Data path](data-path.md) | Where do the CPU and the memory go at 10M floats? |
 | [Learning gap](learning-gap.md) | Why is a real swarm's loss a little higher? |
 | [Streaming data](streaming-data.md) | Who gets which data, and how does an auditor get it? |
+| [Exact arithmetic](exact-arithmetic.md) | How can strangers get the same gradient bytes, without paying much for it? |
 | [Tasks](tasks.md) | How can a stranger repeat a gradient? |
 | [Parity](parity.md) | Does a calm swarm export the model that PyTorch would, whatever the task? |
 | [Hidden state](hidden-state.md) | What else does a task remember or draw on, and how would we know? |
