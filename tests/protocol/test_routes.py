@@ -62,3 +62,10 @@ def test_a_broadcast_reaches_everybody_through_the_last_relay_that_runs():
     found, grid = routes(40, 11, 100)
     assert found.audience(7, 20, {7}.__contains__) == grid.place.keys() - range(11)
     assert found.relays(20, 30, {7}.__contains__) == [7]
+
+
+def test_attackers_in_neighbouring_seats_cut_off_few_peers():
+    found, grid = routes(40, 11, 100)
+    hostile = set([peer for peer in grid.place if peer < 11][:6])
+    pairs = list(combinations(range(11, 40), 2))
+    assert sum(hostile.issuperset(found.relays(*pair, running)) for pair in pairs) < len(pairs) / 8

@@ -7,8 +7,11 @@ many as make it unlikely that all are hostile.
 from collections import defaultdict
 from collections.abc import Callable
 from functools import cache, lru_cache
+from itertools import islice
 from math import comb
 
+from swarmgrad.crypto import draws
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules.grid import Grid
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId
@@ -16,6 +19,8 @@ from swarmgrad.protocol.types.run import PeerId
 LOSS_ODDS = 0.05
 """Of a message at its first attempt. A quorum can spare that many votes, and a repeat takes other relays."""
 MIN_RELAYS, MAX_RELAYS = 2, 16
+TEAMS = 64
+"""Pairs of peers share so many independent draws of relays, so that an unlucky draw cuts off few."""
 
 
 @cache
@@ -33,12 +38,12 @@ class Routes:
 
     def __init__(self, grid: Grid, dialable: frozenset[PeerId], hostile: int, mesh_peers: int) -> None:
         self._grid, self._dialable, self._hostile = grid, dialable, hostile
-        # In the order of the seats, which is random: attackers that joined together have adjacent numbers.
-        self._ring = [peer for peer in grid.place if peer in dialable and peer in grid.voters]
-        self.width = relays_needed(hostile, len(self._ring))
+        # In the order of the seats, so that each layout draws its relays afresh.
+        self._relays = [peer for peer in grid.place if peer in dialable and peer in grid.voters]
+        self.width = relays_needed(hostile, len(self._relays))
         """How many relays a message takes, while all are running."""
         # A column with few dialable voters may have no honest one, and a star then costs few more links.
-        few = len(self._ring) <= 2 * (self.width - 1) * grid.columns
+        few = len(self._relays) <= 2 * (self.width - 1) * grid.columns
         self.star = few or len(grid.place) <= mesh_peers
         self._gateways = [] if self.star else [self._choose_gateways(c) for c in range(grid.columns)]
         self._rows_served: defaultdict[PeerId, list[int]] = defaultdict(list)
@@ -46,6 +51,7 @@ class Routes:
             for row, gateways in enumerate(column):
                 for gateway in gateways:
                     self._rows_served[gateway].append(row)
+        self._orders: dict[int, list[PeerId]] = {}
         self._links: dict[PeerId, frozenset[PeerId]] = {}
 
     def _choose_gateways(self, column: int) -> list[set[PeerId]]:
@@ -81,17 +87,19 @@ class Routes:
             self._links[peer] = frozenset(peers if open_door else peers & self._dialable) - {peer}
         return self._links[peer]
 
-    def _live_ring(self, is_up: Callable[[PeerId], bool]) -> tuple[list[PeerId], int]:
+    def _width(self, is_up: Callable[[PeerId], bool]) -> int:
         """The fewer relays are running, the larger the hostile share of them may be."""
-        ring = list(filter(is_up, self._ring))
-        return ring, relays_needed(self._hostile, len(ring))
+        return relays_needed(self._hostile, sum(map(is_up, self._relays)))
+
+    def _team(self, number: int, width: int, is_up: Callable[[PeerId], bool]) -> list[PeerId]:
+        if (order := self._orders.get(number)) is None:
+            order = self._orders[number] = draws.shuffled(self._relays, derive("relays", number))
+        return list(islice(filter(is_up, order), width))
 
     def relays(self, sender: PeerId, receiver: PeerId, is_up: Callable[[PeerId], bool]) -> list[PeerId]:
         """The voters, linked to both, that a message goes through. `is_up` is as the sender sees it."""
         if self.star:
-            ring, width = self._live_ring(is_up)
-            start = (sender + receiver) % max(1, len(ring))
-            return (ring[start:] + ring[:start])[:width]
+            return self._team((sender + receiver) % TEAMS, self._width(is_up), is_up)
         (row, column), (far_row, far_column) = self._place(sender), self._place(receiver)
         return sorted(filter(is_up, self._gateways[far_column][row] | self._gateways[column][far_row]))
 
@@ -101,11 +109,13 @@ class Routes:
         if self.star:
             if relay == origin:
                 return set(grid.place)
-            if origin in self._dialable or relay not in self._ring:
+            if origin in self._dialable or relay not in self._relays:
                 return set()
-            ring, width = self._live_ring(lambda peer: peer == relay or is_up(peer))
-            place, hidden = ring.index(relay), grid.place.keys() - self._dialable
-            return {peer for peer in hidden if (place - origin - peer) % len(ring) < width}
+            running = {relay, *filter(is_up, self._relays)}.__contains__
+            width, hidden = self._width(running), grid.place.keys() - self._dialable
+            teams = {(origin + peer) % TEAMS for peer in hidden}
+            mine = {team for team in teams if relay in self._team(team, width, running)}
+            return {peer for peer in hidden if (origin + peer) % TEAMS in mine}
         (row, column), own_column = grid.place[origin], grid.place[relay][1]
         peers = self._hubs(origin) if relay == origin else set()
         if relay in self._gateways[own_column][row]:
