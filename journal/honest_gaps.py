@@ -21,13 +21,13 @@ from swarmgrad.protocol.rules.claims import slack
 from swarmgrad.tasks import Machine
 from swarmgrad.tasks.calibrate import TOLERANCE
 from swarmgrad.tasks.registry import load_task, prepare_task
-from swarmgrad.tasks.wobble import DIRECTIONS, nudged
+from swarmgrad.tasks.wobble import DIRECTIONS, NUDGES, nudged
 
 OTHER_MACHINES = [
     (2, {"ATEN_CPU_CAPABILITY": "avx2", "MKL_CBWR": "AVX2", "ONEDNN_MAX_CPU_ISA": "AVX2"}),
     (1, {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE", "ONEDNN_MAX_CPU_ISA": "SSE41"}),
 ]
-COLUMNS, CONVICTED = 4, 2 * DIRECTIONS + 1
+COLUMNS, CONVICTED = 4, 2 * DIRECTIONS * len(NUDGES) + 1
 
 
 def serve(pipe, spec, folder, threads):

@@ -74,9 +74,10 @@ def test_a_liar_that_hides_its_inputs_is_given_away_by_an_honest_attester():
 
 
 def test_hiding_its_inputs_does_not_save_a_liar_in_an_exact_task():
-    skirmish = Skirmish("hoard", 27, steps=200).run_until_caught()
-    assert_unharmed(skirmish)
-    assert skirmish.banned == dict.fromkeys(skirmish.attackers, "wrong gradient")
+    """Not all get to lie: that takes a tile with an allied attester, and hiding costs them their tiles."""
+    skirmish = Skirmish("hoard", 27, steps=200)
+    assert_unharmed(skirmish.run_until(lambda: bool(skirmish.banned), further=3))
+    assert set(skirmish.banned.values()) == {"wrong gradient"}
 
 
 def test_a_liar_that_hides_its_inputs_loses_its_tile(monkeypatch):

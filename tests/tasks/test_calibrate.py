@@ -192,7 +192,7 @@ def test_another_machine_passes_audits_and_lies_do_not(founder, activation):
     initial, theirs = np.frombuffer(output, np.float32).reshape(2, -1)
     assert initial.tobytes() == task.initial().tobytes()
     ours = task.gradient(task.initial(), b"batch", 1)
-    ours, points = ours.copy(), nudged(initial, found.trainable, accusing=True)
+    ours, points = ours.copy(), nudged(initial, found.trainable)
     wobble = np.max([np.abs(task.gradient(point, b"batch", 1) - ours) for point in points], axis=0)
     bias = np.random.default_rng(0).standard_normal(len(ours), np.float32) * ours.std()
     for precision in Precision(4, 4, 4), Precision(input_bits=8):

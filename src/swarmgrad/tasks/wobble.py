@@ -3,7 +3,7 @@
 Rounding moves most of a gradient by a millionth. But where terms cancel it is all that is left, and where a
 model has kinks (ReLU, max-pooling, a choice of experts) it now and then tips an activation over one. Whatever
 rounding can do, a larger nudge of the parameters does too, so an honest difference is no wider than the
-*wobble* of that very gradient under nudges. The constants come from journal/audit-thresholds.md.
+*wobble* of that very gradient under nudges. The constants come from journal/claims.md.
 """
 
 import math
@@ -12,25 +12,19 @@ from itertools import product
 
 import numpy as np
 
-from swarmgrad.protocol.rules.claims import ACCUSER_MARGIN
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.sketch import signed_chunks
 
-NUDGE = 3e-6
-"""Relative to each parameter, and about thirty times what rounding does."""
+NUDGES = (3e-6, 6e-6)
+"""Relative to each parameter. Smaller ones miss honest kinks, and larger ones leave room for a backdoor."""
 DIRECTIONS = 3
-"""One direction misses about one in thirty of the kinks that rounding crosses."""
 
 
-def nudged(parameters: Vector, trainable: int, *, accusing: bool = False) -> Iterator[Vector]:
-    """Points on both sides of `parameters`, in one buffer that each overwrites.
-
-    An accuser goes on to further ones, so that it tips every kink that a juror does on any machine.
-    """
+def nudged(parameters: Vector, trainable: int) -> Iterator[Vector]:
+    """Points on both sides of `parameters`, in one buffer that each overwrites."""
     weights, point = parameters[:trainable], parameters.copy()
     least = np.float32(typical(weights) / 10)
-    sizes = (NUDGE, ACCUSER_MARGIN * NUDGE) if accusing else (NUDGE,)
-    for size, direction, side in product(sizes, range(DIRECTIONS), (1, -1)):
+    for size, direction, side in product(NUDGES, range(DIRECTIONS), (1, -1)):
         for span, signs in signed_chunks(f"wobble {direction}", trainable):
             point[span] = weights[span] + np.float32(side * size) * signs * (np.abs(weights[span]) + least)
         yield point

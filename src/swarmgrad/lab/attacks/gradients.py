@@ -159,7 +159,7 @@ class Imprecise(Attack):
         if calibration.exact:
             return honest
         wobble = np.zeros_like(honest)
-        for point in nudged(scene.parameters, calibration.trainable, accusing=True) if self.wobble else ():
+        for point in nudged(scene.parameters, calibration.trainable) if self.wobble else ():
             np.maximum(wobble, np.abs(scene.gradient_of(scene.me, point) - honest), out=wobble)
         room, places = np.zeros(len(honest) + 1, np.float32), np.arange(1, len(honest) + 1, dtype=np.int32)
         for column in range(codec.columns):

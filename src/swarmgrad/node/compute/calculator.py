@@ -112,7 +112,7 @@ class Calculator:
     ) -> Finding | None:
         given, wobble = read_as(claim.accusation.statement, Input), np.zeros_like(values)
         codec = claim.view.codec(given.columns)
-        for point in nudged(parameters, self._run.calibration.trainable, accusing=claim.accusing):
+        for point in nudged(parameters, self._run.calibration.trainable):
             if isinstance(gradient := _attempt(partial(self._compute, point, spec)), Failure):
                 return None
             np.maximum(wobble, np.abs(codec.take(given.column, gradient) - values), out=wobble)

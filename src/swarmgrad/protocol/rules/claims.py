@@ -15,7 +15,7 @@ from swarmgrad.protocol.types.statements import Accusation, Charge, Input, read_
 ACCUSER_MARGIN = 2
 """Where machines round differently, an honest peer accuses only on this many times the gap that convicts."""
 WOBBLE_MARGIN, ACCUSER_WOBBLE_MARGIN = 1.2, 1.4
-"""An accuser nudges the parameters further instead. A wider multiple would let a backdoor in."""
+"""Wider ones would let a backdoor in."""
 NOISE_SHARE = 1e-3
 """Terms can cancel, so a value that is not 0 counts as at least this share of its slice's typical one."""
 NEIGHBOURS = 64
