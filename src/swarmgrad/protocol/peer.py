@@ -42,6 +42,8 @@ from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Block, Commit, decode_b
 from swarmgrad.protocol.types.statements import Docket
 
 HEARTBEAT_SECONDS = 0.5
+LAST_WORD_SECONDS = 3.0
+"""How long proof of a lie delays my finish, since the last blocks' leaders may have kept it out."""
 
 
 @dataclass(frozen=True)
@@ -293,6 +295,8 @@ class Peer:
         ctx, model = self.ctx, self.replica.current
         saved = self._chain.durable and not self._court.exhibits.recording
         if model and model.step >= ctx.options.stop_at and ctx.view.settled and saved and not self._finished:
+            if self._petitions.holds_proof and ctx.now < ctx.committed_at + LAST_WORD_SECONDS:
+                return
             self._finished = True
             ctx.note("finished", step=model.step)
 

@@ -82,7 +82,7 @@ class _OwnTileLiar(Attack):
 
 
 class Hoard(_OwnTileLiar):
-    """Lies in its own tile, and shows the inputs to no auditor. That cannot be proved, so it is suspended."""
+    """Lies in its own tile, and shows the inputs to no auditor. Only an exact task's digests prove that."""
 
     punishable: ClassVar[bool] = False
     careful: bool = True

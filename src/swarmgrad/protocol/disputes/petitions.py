@@ -6,7 +6,7 @@ from functools import partial
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.rules import clock, ledger, membership
-from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Entry, Lapse, Signed, Verdict, encode
+from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Entry, Equivocation, Lapse, Signed, Verdict, encode
 from swarmgrad.protocol.types.messages import Submit
 from swarmgrad.protocol.types.statements import Accusation, Invitations, read
 
@@ -50,6 +50,11 @@ class Petitions:
     def entries(self) -> list[Entry]:
         self._waiting = [entry for entry in self._waiting if not self._objection(entry)]
         return [*(entry for entry in self._own() if not self._objection(entry)), *self._waiting]
+
+    @property
+    def holds_proof(self) -> bool:
+        """Of two versions of a message, by a peer that the ledger has not yet banned."""
+        return any(isinstance(entry, Equivocation) and not self._objection(entry) for entry in self._waiting)
 
     def _own(self) -> list[Entry]:
         ctx = self._ctx
