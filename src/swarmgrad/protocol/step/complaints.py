@@ -25,13 +25,14 @@ class Complainant:
     I complain at once if that leaves my column too little for a step. Otherwise it must concern over a
     third of the rows, since nobody waits for fewer, and have happened before or outlasted a round.
 
-    Where few can be dialled, the hostile may be most of a column's owners, and so set its pace. There I also
-    complain of one that keeps being far slower than another owner, or than another column.
+    Where few can be dialled, the hostile may be most of a column's owners, and so set its pace. There any
+    share of the rows counts, and so does an owner that keeps being far slower than another owner or column.
     """
 
     def __init__(self, stage: Stage, column: Column) -> None:
         self._stage, self._column, grid = stage, column, stage.grid
         self._owners = {grid.owner(row, stage.column) for row in range(grid.rows)} & grid.voters
+        self._scarce = stage.router.routes.width > MIN_RELAYS
         self._inputs = Counter[PeerId]()
         self._counted = 0
         """How many of the column's tiles are in `_inputs`."""
@@ -77,12 +78,12 @@ class Complainant:
             # Thin tiles can make me report before the last of the others has had its time.
             hasty = grid.rows_covered(self._column.ready, stage.column) >= MOST * grid.rows
             return short & self._took.keys() if hasty else short
-        many = 3 * sum(len(grid.rows_owned(owner)) for owner in short) > grid.rows
+        many = self._scarce or 3 * sum(len(grid.rows_owned(owner)) for owner in short) > grid.rows
         return {owner for owner in short if many and (stage.setbacks or ctx.is_tardy(DELIVERY, owner))}
 
     def on_plan(self, plan: Plan) -> None:
         stage, ctx = self._stage, self._stage.ctx
-        if self._slow is not None or stage.router.routes.width == MIN_RELAYS:
+        if self._slow is not None or not self._scarce:
             return
         # A thin tile is quickly made, and my own does not travel.
         timed = self._took.keys() - self._falling_short(stage.view.benched) - {ctx.me}
