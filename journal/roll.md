@@ -88,7 +88,11 @@ states for a run of 20, and fails without the floor, the plan or the roll call.
 | lifetime 153 | Applicants left while their applications were under way, got seats, and stopped a run of 4 | A coming layout counts them out, and an applicant stays up to 30 s |
 | writing `roll.pml` | A member that waited had used its invitation and was not on the roll, so N fell by one | It counts |
 | a test with 600 s gradients | The first step took 4,989 s, as every timeout assumed 3 s | The first guess includes the peer's own gradient: 1,130 s |
-| the same | Only round 0 could advance the clock, and with a dead peer it rarely commits | Any round can, until a proposal with a tick has failed |
+| the same | Only round 0 could advance the clock, and with a dead peer it often fails | Any round can, until a proposal with a tick has failed |
+| lifetimes 12, 21 and 51 | A hung leader held up a handover for a multiple of the step | Each of its rounds gets 4 s |
+| lifetime 260 | In a relayed swarm of 7, over half audited instead of contributing, and steps failed | Only a mesh, or over 12 voters, gives up gradients |
+| schedule 1040 | The only member never felt free to go, having nobody to tell | It does |
+| the test of leaving applicants | Refusing a handover that ends in its own block made leaders propose it for ever | Voters accept one that has seats to free, and a height tries eight leaders at most |
 | 40 real peers | A founder that waited for the invited made four empty blocks a second | It makes none |
 
 ## Windows that stay in blocks
