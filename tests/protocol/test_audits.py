@@ -64,11 +64,11 @@ def test_a_liar_in_one_slice_is_accused_from_other_columns(rules):
 
 
 def test_a_leader_withdraws_a_step_that_is_accused_before_its_votes_are_in():
-    """An auditor's two gradients must end between the proposal and the votes."""
+    """An auditor's two gradients must end between the proposal and the votes, so several speeds are tried."""
     vetoes = [
         block.round
-        for seed in range(4)
-        for block in Skirmish("drift", 20, steps=8, seed=seed, gradient_seconds=0.025).run().checker.blocks
+        for seed, seconds in enumerate([0.01, 0.015, 0.02, 0.025])
+        for block in Skirmish("drift", 20, steps=8, seed=seed, gradient_seconds=seconds).run().checker.blocks
         if block.work is None and block.entries and not block.redraw
     ]
     assert 1 in vetoes and max(vetoes) == 1

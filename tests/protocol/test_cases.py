@@ -7,6 +7,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import cases, juries
 from swarmgrad.protocol.rules.grid import hostile_odds
 from swarmgrad.protocol.rules.state import FIRST_SUSPENSION_BLOCKS
+from swarmgrad.protocol.rules.view import BRIEF_BENCH_BLOCKS
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Equivocation, Finding
 from swarmgrad.protocol.types.statements import Attestation, Charge, read
@@ -376,7 +377,7 @@ def test_a_veto_that_comes_to_nothing_ends_vetoes_for_a_while(court, finding):
     court.wait(cases.OVERDUE_BLOCKS) if finding is None else decide(court, accusation, finding)
     assert not vetoes(court, court.accusation(2, court.input(3)[0]))
     assert 3 in court.view.benched and not court.view.alert
-    court.wait(3)
+    court.wait(BRIEF_BENCH_BLOCKS)
     assert court.view.benched == court.state.suspended("contributor")
     court.wait(cases.WARY_BLOCKS)
     assert vetoes(court, court.accusation(4, court.input(5)[0]))

@@ -34,11 +34,11 @@ class RubberStamp(Attack):
 
 
 def test_an_accused_step_is_still_withdrawn():
-    """An auditor's two gradients must end between the proposal and the votes."""
+    """An auditor's two gradients must end between the proposal and the votes, so several speeds are tried."""
     vetoes = [
         block.round
-        for seed in range(4)
-        for block in Skirmish("drift", 20, steps=8, seed=seed, gradient_seconds=0.025).run().checker.blocks
+        for seed, seconds in enumerate([0.01, 0.015, 0.02, 0.025])
+        for block in Skirmish("drift", 20, steps=8, seed=seed, gradient_seconds=seconds).run().checker.blocks
         if block.work is None and block.entries and not block.redraw
     ]
     assert 2 in vetoes and max(vetoes) == 2
