@@ -11,7 +11,7 @@ attacker can be dialled, so the hostile 15% are 55 to 75% of the dialable. Three
 | Owning tiles | `lurk` and `drop-inputs` stopped all steps, or slowed them 6 to 190 times. Owners rested only in a block with a step |
 | Relaying | Small swarms relayed nothing, and large ones through two owners, who were both hostile 30% of the time |
 
-All figures below are from the simulator, in simulated seconds, with 50 ms gradients, 300 floats and delays of 5 ms.
+All figures below are from the simulator, in simulated seconds. Unless they say home links, they have 50 ms gradients, 300 floats and delays of 5 ms.
 "20/1" is 20 peers of whom 3 attackers and 1 honest peer are dialable. Goodput counts honest gradients a second.
 
 ## Relays
@@ -25,7 +25,7 @@ drops only a victim's votes and entries shows nothing, since the quorum is met w
 - **Several relays at once** is what we do. The count follows from the roll's hostile and the running dialable voters, so
   a swarm of dialable peers keeps its two.
 
-Three guesses were wrong.
+Four guesses were wrong.
 
 1. Relays were first picked from the ledger's dialable voters. With two of three dead, broadcasts went to the dead, and steps
    took 1 to 2 s instead of 0.18 s. Each relay now counts only those that it has a link to.
@@ -34,6 +34,9 @@ Three guesses were wrong.
    Polls now take two random relays, and have a quota of their own.
 3. Gateways along rows and columns failed where a column had only five or six dialable voters, since all of them may be hostile.
    Under `purge`, 120/15 kept 42% of its goodput. Such swarms now use a star, which also needs fewer copies.
+4. A pair's relays were neighbours in one ring. Each pair's odds were right, but a run of attackers in the ring cut off many pairs
+   at once, and every quorum then waited for the hostile. With independent draws, 40/5 on home links went from 24% to 45% of its calm
+   goodput under `last-moment`.
 
 ## Owners
 
@@ -59,6 +62,8 @@ Each row adds one change, over 100 steps of one seed.
 - Timeouts follow the measured pace, so a column of hostile owners could slow the swarm without bound. A member has nothing
   to compare them with, so the plan names the columns that were slow. That is only the leader's word, and so it takes five more
   slow steps than timely ones, which hostile leaders alone reach in about one block of 6,000.
+- Complaints first needed over a third of a column's rows to fail. One lurker among three owners then never rested, and was not skipped as
+  leader. Without that condition where few are dialable, 40/5 on home links went from 36% to 44% under `lurk`.
 - A redraw cannot deal by the lapses in its own block: the leader could try their subsets until its allies held a column. It
   keeps the order of the seats and takes fewer columns.
 - Giving up a step as soon as one column had certified its lapses was worse than waiting, twice: the other columns' lapses missed
@@ -69,5 +74,5 @@ Seven honest peers with uplinks of 5 to 100 Mbit/s were no slower with lapses: 1
 
 ## What is left
 
-Bandwidth was not limited in these runs. When the hostile rest, the honest dialable peers upload their share, and fewer columns
+When the hostile rest, the honest dialable peers upload their share, and fewer columns
 make that worse. Only owners behind NAT, by hole punching, can mend that.
