@@ -27,7 +27,7 @@ We hoped to delete the wobble with the classes of thresholds. It is the only par
 exact, in place of the test for kinks, `has_kinks` and the floor near an optimum. `honest_gaps.py` trains with one set of
 x86 kernels and has two others recompute each gradient. Its table counts slices by the nudged gradients that a juror needed to pass them:
 
-| Nudges of 1e-5, 300 steps | None | 1 | 2 | Convicted |
+| With the first rule below, 300 steps | None | 1 | 2 | Convicted |
 |---|---|---|---|---|
 | `text`, GELU | 2,345 | 55 | 0 | 0 |
 | `text`, ReLU | 2,286 | 90 | 24 | 0 |
@@ -55,12 +55,24 @@ of the gradient's size, over the last 500 steps.
 | twice the value's own, at 1e-5 | 0.7% | 0.004 |
 | twice its own or the neighbours' mean, at 3e-6 and 9e-6 | 0.8% | 0.005 |
 
-So the cliff lies between 1% and 4%, and only kinks get there. The last row's form won because its accuser tips every kink that a juror does,
-which a multiple of the juror's wobble never promised. A larger first nudge would be kinder to honest machines: with every parameter off by 3e-6,
+So the cliff lies between 1% and 4%, and only kinks get there. We took the last row's form. A larger first nudge would be kinder to honest machines: with every parameter off by 3e-6,
 nudges of 1e-5 failed 8 of 694 gradients, and nudges that grow to 1e-4 none. But those leave a room of 42%. Real processors err by about 1e-7.
 
-In the simulator (`benchmarks/backdoor.py`) that row still gave 0.002 with AdamW, 0.006 with SGD, and 0.029 with a trigger that the text holds once.
+In the simulator (`benchmarks/backdoor.py`) that row still gave 0.002 with AdamW, 0.006 with SGD, and 0.029 with a trigger that the text holds once,
+for which a calm run gave 0.009.
 So the auditor's margins were halved, to 0.2% and 1.4 wobbles at up to 6e-6. [The threat model](../docs/threat-model.md#tasks-that-are-not-exact) has the result.
+
+Jurors at first took only the nudges of 3e-6, so that an auditor would tip every kink that they do. That was too few: they would have failed 3 of 4,000 honest
+slices of `text` with ReLU. With the auditor's 12 nudges, the counts of slices are:
+
+| Final rule | None | 1 | 2 | 3 to 12 | Convicted |
+|---|---|---|---|---|---|
+| `text`, ReLU, 500 steps | 3,750 | 165 | 47 | 36 | 2 |
+| `text`, ReLU, 1,000 steps | 7,367 | 479 | 91 | 63 | 0 |
+| `shapes`, 500 steps | 3,952 | 34 | 8 | 6 | 0 |
+
+The two are of one gradient, in which 33 values were up to 1.6 times their allowance. An auditor passes both, and so does a juror with five directions in place of
+three. We have not measured what those would add to an attacker's room.
 
 ### Banning a liar but no honest device
 
