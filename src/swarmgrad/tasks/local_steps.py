@@ -32,6 +32,16 @@ def _seed_of_step(seed: bytes, step: int) -> bytes:
     return derive("local step", seed, step)[: -len(ending)] + ending
 
 
+def _mean(squares: Vector, scratch: Vector) -> float:
+    """From a sum of whole numbers, which does not depend on the order that this NumPy adds in."""
+    top = float(squares.max())
+    if not 0 < top < math.inf:
+        return top
+    np.divide(squares, top, out=scratch)
+    scratch *= 2**30
+    return int(scratch.sum(dtype=np.int64)) / 2**30 * top / len(squares)
+
+
 class LocalSteps(Task):
     def __init__(self, inner: Task, count: int, rate: float) -> None:
         if inner.buffer_floats:
@@ -52,9 +62,10 @@ class LocalSteps(Task):
             slope = self._inner.gradient(point, _seed_of_step(seed, step), share)
             # The point is worked out anew below, so until then its memory serves as scratch.
             squares += np.square(slope, out=point)
+            typical = math.sqrt(_mean(squares, scratch=point))
             divisor = np.sqrt(squares, out=point)
             # Dividing a tiny slope by its own size would magnify the differences between honest machines.
-            divisor += math.sqrt(squares.mean(dtype=np.float64)) or 1.0
+            divisor += typical or 1.0
             divisor /= math.sqrt(step + 1)
             path += np.divide(slope, divisor, out=point)
             np.subtract(parameters, np.multiply(path, self._rate, out=point), out=point)

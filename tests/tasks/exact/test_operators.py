@@ -274,6 +274,22 @@ def test_dropout_masks_are_unrelated_between_rows_columns_and_calls():
         assert torch.corrcoef(lines).fill_diagonal_(0).abs().max() < 0.3
 
 
+def test_of_several_writes_to_one_place_the_last_wins_with_any_number_of_threads():
+    values = torch.arange(200_000.0)
+    index, x, threads = values.long() % 2, torch.zeros(3), torch.get_num_threads()
+    torch.set_num_threads(4)
+    with ExactMode():
+        results = x.index_put((index,), values), x.scatter(0, index, values), x.index_copy(0, index, values)
+    torch.set_num_threads(threads)
+    assert all(y.tolist() == [199_998, 199_999, 0] for y in results)
+
+
+@pytest.mark.parametrize("left", [torch.ones(3, 5), torch.ones(3, 4, dtype=torch.int8)])
+def test_operands_that_do_not_fit_get_torchs_error(left):
+    with ExactMode(), pytest.raises(RuntimeError, match=r"cannot be multiplied|same dtype"):
+        left @ torch.ones(4, 2)
+
+
 def second_derivative():
     x = torch.ones(6, 5, requires_grad=True)
     return torch.autograd.grad(functional.cross_entropy(x, LABELS), x, create_graph=True)

@@ -3,9 +3,11 @@
 import os
 import subprocess
 import sys
-from importlib.util import find_spec
 
 import pytest
+
+pytest.importorskip("torch")
+pytest.importorskip("triton", minversion="3.9", reason="older interpreters may not work with this NumPy")
 
 PROGRAM = """
 import contextlib, sys, torch
@@ -21,7 +23,6 @@ with compute.using(GpuKernels(cpu := torch.device("cpu"))):
 """
 
 
-@pytest.mark.skipif(not (find_spec("torch") and find_spec("triton")), reason="needs torch and triton")
 @pytest.mark.parametrize(
     "case",
     ["elementary functions", "sums", "matrix products", "attention", "losses", "norms and convolutions"],

@@ -87,8 +87,10 @@ def mean(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
 def product(left: Tensor, right: Tensor, start: Tensor | None = None) -> Tensor:
     """`left @ right + start`, for matrices."""
     (rows, inner), columns = left.shape, right.shape[1]
-    if right.shape[0] != inner or right.device != left.device:
-        torch.mm(left, right)  # For its error.
+    operands = (left, right) if start is None else (left, right, start)
+    if len(right) != inner or right.device != left.device or any(x.dtype != torch.float32 for x in operands):
+        torch.addmm(left.new_zeros(()) if start is None else start, left, right)  # For its error.
+        raise NotImplementedError
     if inner == 1:
         return (left * right if start is None else left * right + start).contiguous()
     left, right = (x if 1 in x.stride() else x.contiguous() for x in (left, right.T))

@@ -24,7 +24,7 @@ _UNROUNDED = """
     _local_scalar_dense _to_copy _unsafe_index _unsafe_view abs all amax amin aminmax any argmax argmin
     bucketize cat ceil clamp clamp_max clamp_min clone constant_pad_nd convert_element_type copy
     diagonal_backward embedding empty empty_like empty_strided eq equal eye fill flip floor full full_like
-    gather ge gt hardtanh hardtanh_backward im2col index index_copy index_fill index_select isinf isnan
+    gather ge gt hardtanh hardtanh_backward im2col index index_fill index_select isinf isnan
     isneginf isposinf le lift_fresh_copy logical_and logical_not logical_or lt masked_fill masked_scatter
     masked_select max max_pool2d_with_indices maximum min minimum nan_to_num ne neg new_empty
     new_empty_strided new_full new_ones new_zeros nonzero ones ones_like reflection_pad2d relu repeat
@@ -128,10 +128,23 @@ def _embedding_backward(slope: Tensor, index: Tensor, rows: int, padding: int, b
     return slope.new_zeros(rows, slope.shape[1]).index_copy_(0, used, sums)
 
 
+def _last_wins(x: Tensor, values: Tensor, read: Callable[[Tensor], Tensor]) -> Tensor:
+    """`values`, where all that go to one place of `x` equal the last of them. Then any may be written last.
+
+    `read` picks from a tensor like `x` the places that are to be written.
+    """
+    places = read(torch.arange(x.numel(), device=x.device).view(x.shape))
+    order = torch.arange(places.numel(), device=x.device)
+    last = order.new_zeros(x.numel()).scatter_reduce_(0, places.flatten(), order, "amax")
+    return torch.broadcast_to(values, (1,) * values.ndim + places.shape).flatten()[last[places]]
+
+
 def _index_put(
     x: Tensor, index: Any, values: Tensor, accumulate: bool = False, unsafe: bool = False
 ) -> Tensor:
     put: Callable[..., Tensor] = torch.ops.aten.index_put
+    if not accumulate and values.numel() > 1:
+        values = _last_wins(x, values, lambda places: torch.ops.aten.index(places, index))
     if not (accumulate and x.is_floating_point()):
         return put(x, index, values, accumulate)
     return x + _scattered(x.shape, values.to(x.device), lambda zeros, counts: put(zeros, index, counts, True))
@@ -140,6 +153,10 @@ def _index_put(
 def _scatter(x: Tensor, dim: int, index: Tensor, source: Any, *, reduce: str | None = None) -> Tensor:
     if reduce:
         raise NotImplementedError
+    if isinstance(source, Tensor) and index.numel() > 1:
+        source = _last_wins(
+            x, source[tuple(map(slice, index.shape))], lambda places: places.gather(dim, index)
+        )
     return x.scatter(dim, index, source)
 
 
@@ -245,6 +262,9 @@ ANY_TYPE: dict[str, Operator] = {
     "sort": _sort,
     "topk": _top,
     "scatter": _scatter,
+    "index_copy": lambda x, dim, index, values: x.index_copy(
+        dim, index, _last_wins(x, values, lambda places: places.index_select(dim, index))
+    ),
     "index_put": _index_put,
     "_index_put_impl": _index_put,
     **SAMPLERS,
