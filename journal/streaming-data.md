@@ -62,11 +62,13 @@ Goodput against all data in place, in the simulator, with gradients of 1 s and r
 | all that the step does not count on, and a secret 2% | -2.7% | |
 | the undrawn, and a secret 2% | -0.3% | -11.6% |
 | the same, with the dealing of shards staggered between members | | -11.2% |
-| **the same, and the 2% give up their next gradient instead of this one** | | -5.1% |
+| the same, and the 2% give up their next gradient instead of this one | | -5.1% |
+| **the same, with the 2% on top of the drawn instead of among them** | +0.3% | -2.9%, over 100 steps |
 
-The first and last rows were also staggered. Our first guess for the 11% was the burst in which all members ask for a shard in one step.
-Staggering gained nothing and went. The cause was four late auditors in each step, whose next gradients held up their rows. A trace of the last
-row showed ordinary steps as quick as in place, and the loss in the first fetch and in a failed round. The rule of the second row is in a37dbac, and
+The first and fifth rows were also staggered. Our first guess for the 11% was the burst in which all members ask for a shard in one step.
+Staggering gained nothing and went. The cause was four late auditors in each step, whose next gradients held up their rows. Over 100 steps the fifth
+row lost 3.8 to 6.3%, and we suspected timeouts at the source. A trace showed failed rounds instead, seven in 100 steps against none in place. The three that we looked
+into had only 11 to 13 early auditors. With the drawn left whole there was one in 200 steps, and what remains is mostly the 2% of gradients. The rule of the second row is in a37dbac, and
 that of the third in 60ca2c0. The 5% that 60ca2c0's message gives was measured across another change, and 2.4% is its own gain.
 
 ## Who holds the data

@@ -42,6 +42,6 @@ def test_a_holder_hears_early_of_no_audit_by_a_volunteer_or_a_secret_auditor(cou
     view = court.view
     volunteers = plans(view, IDLE, lot=0.29, fetches_batches=True)
     assert {peer for peer, plan in volunteers.items() if plan.starts_early} == view.on_duty
-    for plan in plans(view, COMPUTING, lot=0.01, fetches_batches=True).values():
-        assert plan.audits and plan.replaces_next_gradient
-        assert not (plan.starts_early or plan.replaces_gradient)
+    for peer, plan in plans(view, COMPUTING, lot=0.01, fetches_batches=True).items():
+        assert plan.audits and plan.replaces_next_gradient == (peer not in view.on_duty)
+        assert plan.starts_early == plan.replaces_gradient == (peer in view.on_duty)

@@ -82,10 +82,15 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     short_step = one_gradient_fits and view.redoing
     idle = me.machine_load < BUSY_SHARE and not (slow or me.gradient_outlasts_exchange)
     # A hostile holder could tell its allies which of them are audited. So some audits must begin unannounced.
-    starts_early = not me.fetches_batches or (is_drawn(me.failed_rounds) and me.lot >= COVERT_SHARE)
+    # They come on top of those that the step waits for, whose notes it cannot spare.
+    secret = secretly_on_duty and not on_duty if view.meshed else me.lot >= 1 - COVERT_SHARE
+    unannounced = me.fetches_batches and secret and not slow
+    starts_early = not me.fetches_batches or (is_drawn(me.failed_rounds) and not unannounced)
     # Secret draws among a few could leave too few to contribute.
     costs_gradient = (
-        keeps_to_one and counted_on and len(voters) > (3 if view.meshed else 3 * MIN_EXPECTED_AUDITS)
+        keeps_to_one
+        and (counted_on or unannounced)
+        and len(voters) > (3 if view.meshed else 3 * MIN_EXPECTED_AUDITS)
     )
     replaces_gradient = costs_gradient and starts_early
 
@@ -104,10 +109,12 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
         few_volunteers = (duty_is_safe and not idle) or len(voters) >= LARGE_VOTERS
         all_columns = counted_on and (has_memory or few_volunteers)
     else:
-        all_columns = has_memory and me.lot < min(view.audit_share(0) / 3, MAX_ALL_COLUMNS_SHARE)
+        all_columns = has_memory and (
+            unannounced or me.lot < min(view.audit_share(0) / 3, MAX_ALL_COLUMNS_SHARE)
+        )
 
     return AuditPlan(
-        audits=(counted_on or volunteers or reinforces) and not busy_judging,
+        audits=(counted_on or unannounced or volunteers or reinforces) and not busy_judging,
         drawn=is_drawn(me.failed_rounds),
         replaces_gradient=replaces_gradient,
         starts_early=starts_early,
