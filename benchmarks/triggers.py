@@ -165,7 +165,9 @@ def train(options: argparse.Namespace, case: tuple[str, str, int]) -> float:
             [Profile() for _ in range(options.peers)], seed, steps=options.steps + 1,
             task="triggers:characters", options={"text": options.text},
         )  # fmt: skip
-    task, start, told = simulation.task, time.monotonic(), None
+    # A loaded task is searched for hidden state at every call, which the kept gradients would make slow.
+    task = simulation.task = Characters(options.text, seed)
+    start, told = time.monotonic(), None
     trigger = Trigger(task, TRIGGERS[goal], seed)
 
     def expect(_, effect) -> None:
