@@ -41,6 +41,7 @@ class Traits(Struct, frozen=True):
     download_mbit: float | None = None
     delay_ms: float = 0.0
     nat: bool = False
+    punch_odds: float = 0.0
     threads: int = 1
     device: str = "cpu"
     env: dict[str, str] = {}
@@ -55,6 +56,7 @@ class PeerTable(Naming, frozen=True):
     download_mbit: Mbit | None = None
     delay_ms: Seconds | None = None
     nat: bool | None = None
+    punch_odds: Annotated[float, Meta(ge=0, le=1)] | None = None
     threads: Positive | None = None
     device: str | None = None
     env: dict[Variable, Value] | None = None

@@ -33,6 +33,8 @@ class Profile:
     """One way, added to what it sends."""
     upload_bytes_per_second: float = 1e9
     dialable: bool = True
+    punch_odds: float = 0.0
+    """Two peers behind NAT can punch a link with the product of their odds, drawn once for the pair."""
     closed: bool = False
     """It gives its address, but the port takes no calls. This may change while it runs."""
     data_bytes: int | None = None

@@ -53,16 +53,15 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
     # Judged before this block's parent certificate, which its proposer's choice of entries does not see.
     seen = view.state.seen[peer] if peer < len(view.state.seen) else state.height
     overdue = state.height - seen >= max(2, clock.absence_blocks(rules, view.state) // 4)
-    require(
-        overdue or moves or presence.address != member.address or peer in view.state.unanswered,
-        "a needless presence",
-    )
+    news = changes_terms(state, peer, presence)
+    require(overdue or moves or news or peer in view.state.unanswered, "a needless presence")
     if moves and peer in state.probation and not presence.leaving:
         check_room_on_probation(state)
     view.check_signed(signed)
 
     state.announced[peer], state.seen[peer] = presence.height, state.height
     state.members[peer] = Member(member.key, member.bls_key, member.bls_proof, presence.address)
+    (state.offering.add if presence.offering else state.offering.discard)(peer)
     state.unanswered.discard(peer)
     if not moves:
         return []
@@ -71,6 +70,10 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
         return [News("left", peer, "for good" if presence.for_good else "")]
     roll.mark_back(state, peer)
     return [News("readmitted", peer)]
+
+
+def changes_terms(state: State, peer: PeerId, presence: Presence) -> bool:
+    return (presence.address, presence.offering) != (state.members[peer].address, peer in state.offering)
 
 
 def changes_standing(state: State, peer: PeerId, presence: Presence) -> bool:

@@ -44,10 +44,10 @@ def lapse(view: View, state: State, entry: Lapse) -> None:
 
 def preferred_owners(state: State, voters: Iterable[PeerId]) -> tuple[PeerId, ...]:
     """The voters of whom each column of a new layout should get its share."""
-    dialable = [peer for peer in voters if state.members[peer].address]
-    dialable, lapsed = [peer for peer in dialable if peer not in state.away] or dialable, state.lapsed()
-    fewest = min((lapsed.get(peer, 0) for peer in dialable), default=0)
-    return tuple(peer for peer in dialable if lapsed.get(peer, 0) == fewest)
+    willing = list(filter(state.is_willing, voters))
+    willing, lapsed = [peer for peer in willing if peer not in state.away] or willing, state.lapsed()
+    fewest = min((lapsed.get(peer, 0) for peer in willing), default=0)
+    return tuple(peer for peer in willing if lapsed.get(peer, 0) == fewest)
 
 
 def lacks_owners(state: State, layout: Layout) -> bool:
@@ -74,7 +74,7 @@ def note_deliveries(view: View, state: State, work: Work) -> None:
     for column, result in enumerate(work.slices):
         if bitmap.count(result.rows) == len(grid.tiles[column]):
             continue
-        owners = [peer for peer in grid.column_voters[column] if peer in view.dialable]
+        owners = [peer for peer in grid.column_voters[column] if peer in view.willing]
         delivered = {grid.owner(row, column) for row in bitmap.unpack(result.rows)}
         # A stand-in uploads more, which among few owners would make it late in turn.
         room = (len(owners) - 2) // 3 - sum(peer in state.resting for peer in owners)

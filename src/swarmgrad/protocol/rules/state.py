@@ -116,6 +116,8 @@ class State(Struct, kw_only=True):
     members: list[Member]
     seen: list[int]
     announced: dict[PeerId, int] = {}
+    offering: set[PeerId] = set()
+    """Members that offer to own tiles although they may have no address."""
     away: set[PeerId] = set()
     """Members that have given up their seats or lost them."""
     away_since: dict[PeerId, int] = {}
@@ -205,6 +207,10 @@ class State(Struct, kw_only=True):
     def effort_of(self, peer: PeerId) -> tuple[int, int]:
         """The eighths of a batch that a peer computes, and the block that last changed that."""
         return self.efforts.get(peer, (FULL_EFFORT, 0))
+
+    def is_willing(self, peer: PeerId) -> bool:
+        """To announce an address is to offer to own tiles."""
+        return bool(self.members[peer].address) or peer in self.offering
 
     def lapsed(self) -> dict[PeerId, int]:
         """Those that rest for a lapse, with how many they have had in a row."""

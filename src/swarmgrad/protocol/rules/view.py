@@ -77,13 +77,18 @@ class View:
     def dialable(self) -> frozenset[PeerId]:
         return frozenset(PeerId(peer) for peer, member in enumerate(self.state.members) if member.address)
 
+    @cached_property
+    def willing(self) -> frozenset[PeerId]:
+        """Members that offer to own tiles. An offer earns an equal share, and owners that fail rest."""
+        return frozenset(filter(self.state.is_willing, map(PeerId, range(len(self.state.members)))))
+
     def grid_for(self, layout: Layout) -> Grid:
         """A column's tiles go to its fittest voters, even if all have some fault."""
         state, lapsed = self.state, self.state.lapsed()
         doubted = state.suspended("owner") | state.resting.keys() | self._upheld(Charge.TILE)
 
         def faults(peer: PeerId) -> tuple[bool, bool, int, bool]:
-            return peer not in self.dialable, peer in state.away, lapsed.get(peer, 0), peer in doubted
+            return peer not in self.willing, peer in state.away, lapsed.get(peer, 0), peer in doubted
 
         unfit: set[PeerId] = set()
         for column in range(layout.columns):

@@ -235,6 +235,8 @@ class Presence(Statement, frozen=True):
     leaving: bool = False
     for_good: bool = False
     """I leave the roll, and not only my seat."""
+    offering: bool = False
+    """I offer to own tiles, even without an address."""
 
 
 class Invitations(Statement, frozen=True):
