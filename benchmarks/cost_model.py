@@ -13,12 +13,10 @@ from collections.abc import Callable
 from functools import cached_property
 from pathlib import Path
 from statistics import fmean
-from unittest.mock import patch
 
-import home_links
 import msgspec
 import numpy as np
-from home_links import DELAY_MS, RATE_MBIT
+from cases import DELAY_MS, RATE_MBIT, Case
 from msgspec import Struct
 
 from swarmgrad.numeric.codec import Codec
@@ -52,8 +50,7 @@ class Job(Struct, dict=True, omit_defaults=True):
     def scenario(self) -> str:
         if self.mbit is None:
             return ""
-        with patch.multiple(home_links, RATE_MBIT=self.mbit, DELAY_MS=self.delay_ms):
-            return home_links.scenario(self.peers, self.seed)
+        return Case(self.peers, mbit=self.mbit, downlink=1, delay_ms=self.delay_ms, seed=self.seed).scenario()
 
     @cached_property
     def slow_mbit(self) -> float:

@@ -21,7 +21,7 @@ from contextlib import closing
 from functools import partial
 from pathlib import Path
 
-import home_links
+from cases import Case
 from launching import events_of, home_of, run_swarm
 from precision import train_in_fp32
 
@@ -115,7 +115,7 @@ def mix_machines(args: argparse.Namespace, folder: Path) -> bool:
 def time_to_target(args: argparse.Namespace, folder: Path, seed: int, local_steps: int) -> float:
     """Until the loss stays under the target. N local steps get a schedule that is sqrt(N) times shorter."""
     name, steps = f"{seed}-{local_steps}", round((args.steps or 320) / math.sqrt(local_steps))
-    scenario = f"{home_links.scenario(args.peers, seed)}{RACE}local_steps = {local_steps}\n"
+    scenario = f"{Case(args.peers, downlink=1, seed=seed).scenario()}{RACE}local_steps = {local_steps}\n"
     options = "--data", args.text, "--peers", args.peers, "--seed", seed, "--steps", steps
     report = run_swarm(folder / name, *options, scenario=scenario)
     last_miss = max(step for step, loss in report["losses"] if loss > args.target)

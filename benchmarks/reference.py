@@ -181,7 +181,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--peers", type=int, default=8)
     parser.add_argument("--floats", type=int, default=10_000_000)
     parser.add_argument("--steps", type=int, default=3)
-    parser.add_argument("--links", type=Path, help="a file from home_links.py: applies its rates, no delay")
+    parser.add_argument("--links", type=Path, help="from wide_area.py: applies its rates, no delay")
     parser.add_argument("--rank", type=int, help=argparse.SUPPRESS)
     parser.add_argument("--folder", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()

@@ -36,8 +36,8 @@ class _Scenario(msgspec.Struct):
 
 
 def read_links(path: Path, peers: int) -> list[Link]:
-    """Return the links of peers 0 to `peers` - 1 from a file that home_links.py wrote."""
-    advice = f"make one with home_links.py --peers {peers}"
+    """Return the links of peers 0 to `peers` - 1 from a scenario file."""
+    advice = f"make one with wide_area.py scenario home --peers {peers}"
     try:
         scenario = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=_Scenario)
     except (OSError, ValueError, msgspec.DecodeError) as error:

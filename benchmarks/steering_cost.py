@@ -16,7 +16,7 @@ from itertools import product
 from unittest.mock import patch
 
 import numpy as np
-from home_links import DELAY_MS, RATE_MBIT
+from cases import DELAY_MS, RATE_MBIT
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from statistics import mean
 from unittest.mock import patch
 
-from home_links import DELAY_MS, RATE_MBIT
+from cases import DELAY_MS, RATE_MBIT
 
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.lab.simulator import Profile

@@ -1,5 +1,6 @@
 """What a report needs of one peer's ledger."""
 
+from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
 
 from msgspec import Struct
@@ -10,7 +11,9 @@ from swarmgrad.node.compute.history import commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Commit
 
 
 class Turnout(Struct, frozen=True, array_like=True):
@@ -33,12 +36,22 @@ class Chronicle(Struct):
 
 
 def read_chronicle(home: Home) -> Chronicle:
-    """Replays the ledger, as far as it is sound."""
-    view, chronicle = ledger.genesis(home.run(), home.run_blob().digest, TrustingVerifier()), Chronicle()
+    first = ledger.genesis(home.run(), home.run_blob().digest, TrustingVerifier())
+    return replay(first, _commits(home))
+
+
+def _commits(home: Home) -> Iterator[Commit]:
+    with closing(Store(home.path, readonly=True)) as store:
+        yield from commits(store)
+
+
+def replay(view: View, history: Iterable[Commit]) -> Chronicle:
+    """Follows the ledger from its first view, as far as it is sound."""
+    chronicle = Chronicle()
     chronicle.steps = [Turnout(b"", b"", [])] * view.run.start
     chronicle.banned = dict.fromkeys(view.state.banned, view.run.start)
-    with suppress(Invalid), closing(Store(home.path, readonly=True)) as store:
-        for commit in commits(store):
+    with suppress(Invalid):
+        for commit in history:
             before, (block, view) = view, ledger.accept(view, commit)
             chronicle.late_rounds += commit.certificate.round > 0
             if block.work:

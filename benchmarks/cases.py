@@ -1,0 +1,96 @@
+"""The swarms that the wide-area benchmark runs, and the scenario file that describes each."""
+
+import random
+from dataclasses import dataclass, replace
+
+from launching import table
+
+RATE_MBIT = (20, 100)
+DELAY_MS = (50, 100)
+"""Added to what a peer sends. A round trip pays it at both ends, which makes 100 to 200 ms."""
+FIRST_ATTACKED_STEP = 4
+STRAGGLER_SLOWDOWN = 10
+STEPS_AWAY = 4
+"""How long a peer that was killed or lost its power stays down."""
+
+Range = tuple[float, float]
+
+
+@dataclass(frozen=True)
+class Case:
+    """Ranges are drawn from evenly, for each peer. Shares are of the honest peers."""
+
+    peers: int = 100
+    floats: int = 10_000_000
+    steps: int = 20
+    mbit: Range = RATE_MBIT
+    """Uplinks. Zero sets no limit."""
+    downlink: float = 5
+    """As a multiple of the uplink."""
+    delay_ms: Range = DELAY_MS
+    gradient_seconds: Range = (0, 0)
+    nat: float = 0
+    attack: str = "lurk"
+    hostile: float = 0
+    """The share of all peers that attack. They can always be dialled."""
+    stragglers: float = 0
+    churn: float = 0
+    """The share that is killed and restarted, one after another over the whole run."""
+    blackout: float = 0
+    """The share that falls silent halfway through the run, as if a machine had lost its power."""
+    seed: int = 0
+
+    @property
+    def honest(self) -> int:
+        return self.peers - int(self.hostile * self.peers)
+
+    def scenario(self) -> str:
+        """The TOML text, for `swarmgrad local --scenario`. It needs nothing that a9ad0b6 lacks."""
+        tables = [table("peer", number=number, **traits) for number, traits in enumerate(self._traits())]
+        if attackers := self.peers - self.honest:
+            tables.append(table("attack", name=self.attack, count=attackers, first_step=FIRST_ATTACKED_STEP))
+        churned = self._some("churn", self.churn)
+        outages = [
+            ("kill", [number], 2 + place * (self.steps - 2 * STEPS_AWAY) // len(churned))
+            for place, number in enumerate(churned)
+        ]
+        if dark := sorted(set(self._some("blackout", self.blackout)) - set(churned)):
+            outages.append(("pause", dark, self.steps // 2))
+        for action, numbers, step in outages:
+            tables.append(table("event", action=action, numbers=numbers, step=step))
+            tables.append(table("event", action="restart", numbers=numbers, step=step + STEPS_AWAY))
+        return "\n".join(tables)
+
+    def _some(self, purpose: str, share: float) -> list[int]:
+        """Peer 0 is spared everything, so that one dialable peer holds the whole ledger."""
+        count = min(round(share * self.honest), self.honest - 1)
+        return random.Random(f"{self.seed} {purpose}").sample(range(1, self.honest), count)
+
+    def _traits(self) -> list[dict[str, float]]:
+        """With one seed, the links of a smaller swarm are the first of a larger one's."""
+        links, speeds = random.Random(self.seed), random.Random(f"{self.seed} speeds")
+        hidden, slow = set(self._some("nat", self.nat)), set(self._some("stragglers", self.stragglers))
+        peers = []
+        for number in range(self.peers):
+            mbit = round(links.uniform(*self.mbit), 1)
+            traits = {
+                "upload_mbit": mbit,
+                "download_mbit": round(mbit * self.downlink, 1),
+                "delay_ms": round(links.uniform(*self.delay_ms), 1),
+                "gradient_seconds": round(speeds.uniform(*self.gradient_seconds), 2),
+                "nat": number in hidden,
+                "slowdown": STRAGGLER_SLOWDOWN * (number in slow),
+            }
+            peers.append({name: value for name, value in traits.items() if value})
+        return peers
+
+
+_FAR = Case(peers=1000, steps=30, mbit=(0, 0), delay_ms=(40, 40), gradient_seconds=(1.5, 2.5))
+CASES = {
+    "home": Case(),
+    "home-nat": Case(nat=0.85),
+    "home-attacked": Case(nat=0.85, hostile=0.15),
+    "far": _FAR,
+    "far-attacked": replace(_FAR, attack="mixed", hostile=0.15, stragglers=0.1, churn=0.05, blackout=0.02),
+    "small": Case(peers=200, floats=10_000, mbit=(0, 0), delay_ms=(100, 100)),
+}

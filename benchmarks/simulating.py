@@ -1,0 +1,112 @@
+"""Run a scenario in the simulator, and report on it as `swarmgrad local` would.
+
+The vector is short, and each blob takes as long to send as it would at full size. Uplinks and delays are
+simulated. Downlinks are unlimited, and clipping, signatures and the optimizer take next to no time.
+"""
+
+import sys
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from unittest.mock import patch
+
+from swarmgrad.crypto.keys import TrustingVerifier
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.local.chronicle import replay
+from swarmgrad.lab.local.plan import Plan
+from swarmgrad.lab.local.report import Report, build_report
+from swarmgrad.lab.local.scenario import Fault
+from swarmgrad.lab.local.watch import Trace
+from swarmgrad.lab.promises import Checker
+from swarmgrad.lab.simulator import Host, Profile, Simulation
+from swarmgrad.node.compute.history import commits
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.context import Pace
+from swarmgrad.protocol.effects import Effect, Note
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.grid import column_count
+
+SLICE_FLOATS = 256
+ENDLESS = 1_000_000
+"""A run that ended would mix its closing blocks into the last step's figures."""
+LONGEST_SECONDS = 7 * 86_400
+BLOB_THRESHOLDS = ("SMALL_TILE_BYTES", "SMALL_SLICE_BYTES", "ROUND_TRIP_BYTES")
+"""The protocol's constants that it compares with a blob's size, so that they must shrink with the blobs."""
+
+
+def simulate(plan: Plan) -> tuple[Report, Simulation]:
+    """Raises `BrokenPromise` if the swarm breaks one."""
+    columns, precision = column_count(plan.peers, plan.peers), Precision().for_floats(plan.floats)
+    full = Codec(plan.floats, columns, precision)
+    short = Codec(min(SLICE_FLOATS * columns, plan.floats), columns, precision)
+    scale = full.size("input") / short.size("input")
+    with _as_at_full_size(full, scale):
+        simulation = Simulation(
+            [_profile(plan, number) for number in range(plan.peers)], plan.seed, steps=ENDLESS,
+            options={"floats": short.floats}, scale=scale, precision=precision, rules=plan.scenario.rules,
+        )  # fmt: skip
+        Checker(simulation, frozenset(plan.attackers()))
+        trace = Trace(plan.attackers())
+        for host in simulation.hosts:
+            trace.take(host.number, {"event": "started", "time": 0.0})
+        simulation.observers.append(partial(_log, simulation, trace))
+        for fault in plan.scenario.timeline:
+            simulation.run_until(lambda fault=fault: trace.last_step >= fault.step, LONGEST_SECONDS)
+            simulation.at(fault.seconds, partial(_strike, simulation, trace, fault))
+        simulation.run_until(lambda: trace.last_step >= plan.steps, LONGEST_SECONDS)
+    witness = max(simulation.hosts, key=lambda host: trace.applied[host.number])
+    first = ledger.genesis(simulation.run, simulation.run_id, TrustingVerifier())
+    return build_report(trace, replay(first, commits(witness.store)), {}, 0.0), simulation
+
+
+@contextmanager
+def _as_at_full_size(full: Codec, scale: float) -> Iterator[None]:
+    """A peer's first guesses and some of its choices go by the vector's length."""
+    guesses, typical = {"step": 1 + full.floats / 3e6, "fetch": 1 + full.size("slice") / 2**18}, Pace.typical
+
+    def at_full_size(pace: Pace, name: str, default: float, *rest: int, **named: int) -> float:
+        return typical(pace, name, default * guesses.get(name, 1), *rest, **named)
+
+    modules = [module for name, module in sys.modules.items() if name.startswith("swarmgrad.protocol.")]
+    with ExitStack() as patches:
+        patches.enter_context(patch.object(Pace, "typical", at_full_size))
+        for module in modules:
+            for name in vars(module).keys() & BLOB_THRESHOLDS:
+                patches.enter_context(patch.object(module, name, getattr(module, name) / scale))
+        yield
+
+
+def _profile(plan: Plan, number: int) -> Profile:
+    traits, attackers = plan.scenario.traits(number), plan.attackers()
+    profile = Profile(dialable=not traits.nat, delay_seconds=traits.delay_ms / 1000)
+    profile.gradient_seconds = (traits.gradient_seconds or profile.gradient_seconds) * traits.slowdown
+    if traits.upload_mbit:
+        profile.upload_bytes_per_second = traits.upload_mbit * 1e6 / 8
+    if attack := attackers.get(number):
+        first_step, settings = attack.first_step, attack.settings
+        profile.parts = parts_for(attack.name, first_step=first_step, settings=settings, allies=[*attackers])
+    return profile
+
+
+def _log(simulation: Simulation, trace: Trace, host: Host, effect: Effect) -> None:
+    """Adds to a note what a real peer's shell would."""
+    if isinstance(effect, Note):
+        unmeasured = dict.fromkeys(("cpu_seconds", "task_cpu_seconds", "peak_memory_bytes"), 0)
+        counters = {"uploaded_bytes": host.sent_bytes, "links": len(host.links)}
+        event = {"event": effect.event, "time": simulation.now}
+        trace.take(host.number, effect.fields | unmeasured | counters | event)
+
+
+def _strike(simulation: Simulation, trace: Trace, fault: Fault) -> None:
+    for number in fault.named:
+        host = simulation.hosts[number]
+        if fault.action == "pause":
+            simulation.pause(host)
+        elif fault.action in ("kill", "restart"):
+            simulation.crash(host)
+        else:
+            raise NotImplementedError(f"a {fault.action} is not simulated")
+        if fault.action == "restart":
+            trace.take(number, {"event": "started", "time": simulation.now})
+            simulation.start(host)

@@ -1,0 +1,141 @@
+"""The wide-area benchmark: home links, NAT, uneven gradients, churn and attackers.
+
+    python benchmarks/wide_area.py simulate home home-attacked --seeds 3
+    python benchmarks/wide_area.py run home-attacked --peers 40 --floats 2000000
+    python benchmarks/wide_area.py scenario far-attacked > far.toml
+    python benchmarks/wide_area.py show far-attacked --report report.json
+
+cases.py has the cases, and an option changes any of their settings. `run` starts real processes on this
+machine, with emulated links. To compare with a release, give that release's interpreter as `--python`.
+`scenario` and `show` serve a run on several machines, by swarm.py.
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import fields, replace
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from cases import CASES, Case
+from launching import local, report_of, synthetic
+from simulating import simulate
+
+from swarmgrad.lab.local.plan import Plan
+from swarmgrad.lab.local.report import Report
+from swarmgrad.lab.local.scenario import Scenario, Traits
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.specs import Precision
+
+FEWEST_ROUND_TRIPS = 2.5
+"""Input, tile, slice, and a vote there and back."""
+
+
+def plan_of(case: Case) -> Plan:
+    scenario = msgspec.toml.decode(case.scenario(), type=Scenario)
+    return Plan(peers=case.peers, floats=case.floats, steps=case.steps, seed=case.seed, scenario=scenario)
+
+
+def roofline_seconds(case: Case, honest: list[Traits]) -> float:
+    """The shortest step that the honest links allow, with no time for arithmetic.
+
+    Each peer uploads its own gradient, and on average one aggregate. Bytes and round trips can overlap.
+    """
+    bits = 8 * Codec(case.floats, 1, Precision()).size("input")
+    rates = [1e6 * (peer.upload_mbit or float("inf")) for peer in honest]
+    sending = max(bits / min(rates), 2 * bits / statistics.fmean(rates))
+    return statistics.fmean(case.gradient_seconds) + max(sending, FEWEST_ROUND_TRIPS * round_trip(case))
+
+
+def round_trip(case: Case) -> float:
+    return 2 * statistics.fmean(case.delay_ms) / 1000
+
+
+def describe(name: str, case: Case, report: Report, *, marks: bool) -> str:
+    scenario, seconds = plan_of(case).scenario, report["step_seconds"]
+    honest = [scenario.traits(number) for number in range(case.honest)]
+    best, median = roofline_seconds(case, honest), report["median_step_seconds"]
+    struck = {number for fault in scenario.event for number in fault.named}
+    punctual = [
+        share / statistics.fmean(seconds)
+        for number, share in ((int(number), share) for number, share in report["peer_shares"].items())
+        if number not in struck and honest[number].slowdown == 1
+    ]
+    upload = report["upload_bytes_per_peer_step"]
+    lines = [
+        f"{name}, {case.peers} x {case.floats:,}, seed {case.seed}: goodput {report['goodput']:.2f}/s "
+        f"(roofline {case.honest / best:.1f}), {report['honest_share']:.1%} of honest work used",
+        f"  step: median {median:.2f} s (roofline {best:.2f}), p99 {report['p99_step_seconds']:.2f}, "
+        f"longest {max(seconds):.2f}; {report['late_rounds']} blocks needed a later round",
+        f"  a punctual peer's gradients a second: mean {np.mean(punctual):.3f}, "
+        f"5th percentile {np.percentile(punctual, 5):.3f}, least {min(punctual):.3f}",
+        f"  per peer and step: {upload / 1e6:.2f} MB sent; {report['median_links']:.0f} links",
+    ]
+    if cpu := report["cpu_seconds_per_peer_step"]:
+        lines[-1] += f"; {cpu:.3f} CPU-s"
+    if all(peer.upload_mbit for peer in honest):
+        capacity = statistics.fmean(peer.upload_mbit for peer in honest) * 1e6 / 8
+        lines[-1] += f"; uplinks {upload / statistics.fmean(seconds) / capacity:.0%} busy"
+    if round_trip(case):
+        lines[-1] += f"; {median / round_trip(case):.1f} round trips"
+    if marks:
+        lines.append("  marks: " + ", ".join(f"{k} {at:.2f}" for k, at in report["median_marks"].items()))
+        lines.append("  steps: " + " ".join(f"{took:.1f}" for took in seconds))
+    return "\n".join([*lines, *(f"  BROKEN: {violation}" for violation in report["violations"])])
+
+
+def measure(options: argparse.Namespace, case: Case) -> Report:
+    if options.command == "show":
+        return json.loads(options.report.read_bytes())
+    if options.command == "simulate":
+        return simulate(plan_of(case))[0]
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = options.dir or Path(scratch, "run")
+        size = synthetic(case.peers, case.floats, case.steps)
+        _, *line = local(folder, *size, "--seed", case.seed, scenario=case.scenario())
+        subprocess.run([options.python, *line], check=True, stdout=subprocess.DEVNULL)
+        return report_of(folder)
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("command", choices=["simulate", "run", "scenario", "show"])
+    add("cases", nargs="+", choices=CASES)
+    add("--seeds", type=int, default=1, help="repeat each case with this many seeds")
+    add("--jobs", type=int, default=1, help="how many to run at once")
+    add("--marks", action="store_true", help="also print where a step's time goes, and each step's time")
+    add("--python", default=sys.executable, help="the interpreter that `run` starts the swarm with")
+    add("--dir", type=Path, help="keep the folder of a `run` here")
+    add("--report", type=Path, default=Path("report.json"), help="what `show` reads")
+    for setting in fields(Case):
+        pair = isinstance(setting.default, tuple)
+        kind = {"type": float, "nargs": 2} if pair else {"type": setting.type}
+        add(f"--{setting.name.replace('_', '-')}", **kind)
+    return parser
+
+
+def main() -> None:
+    parser = _parser()
+    options = parser.parse_args()
+    changes = {s.name: value for s in fields(Case) if (value := getattr(options, s.name)) is not None}
+    chosen = [(name, replace(CASES[name], **changes)) for name in options.cases]
+    runs = [(name, replace(case, seed=case.seed + n)) for name, case in chosen for n in range(options.seeds)]
+    if len(runs) > 1 and (options.dir or options.command in ("scenario", "show")):
+        parser.error("give one case and one seed")
+    if options.command == "scenario":
+        print(runs[0][1].scenario(), end="")
+        return
+    with ProcessPoolExecutor(options.jobs) as pool:
+        reports = [pool.submit(measure, options, case) for _, case in runs]
+        for (name, case), report in zip(runs, reports, strict=True):
+            print(describe(name, case, report.result(), marks=options.marks), flush=True)
+
+
+if __name__ == "__main__":
+    main()
