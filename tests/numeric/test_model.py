@@ -12,8 +12,8 @@ FLOATS = 70_001
 RADIUS = 200.0
 CODEC = Codec(FLOATS, 3, Precision(8, 8, 8))
 SPECS = [
-    OptimizerSpec(name, learning_rate=0.01, weight_decay=0.1, warmup_steps=3, decay_steps=12)
-    for name in ("adamw", "sgd")
+    OptimizerSpec(name, 0.01, weight_decay=0.1, warmup_steps=3, decay_steps=12, nesterov=nesterov)
+    for name, nesterov in (("adamw", False), ("sgd", False), ("sgd", True))
 ]
 
 
@@ -42,7 +42,7 @@ def moves(torch, spec, steps, slices_at):
     if spec.name == "adamw":
         optimizer = torch.optim.AdamW([weights], betas=(spec.momentum, spec.beta2), eps=spec.epsilon)
     else:
-        optimizer = torch.optim.SGD([weights], momentum=spec.momentum)
+        optimizer = torch.optim.SGD([weights], momentum=spec.momentum, nesterov=spec.nesterov)
     for step in range(steps):
         optimizer.param_groups[0].update(lr=learning_rate(spec, step), weight_decay=spec.weight_decay)
         weights.grad = torch.tensor(CODEC.aggregate(slices_at(step), RADIUS))
@@ -52,7 +52,7 @@ def moves(torch, spec, steps, slices_at):
     return weights.numpy() - normal(0), model.parameters - normal(0)
 
 
-@pytest.mark.parametrize(("spec", "tolerance"), [(SPECS[0], 4e-4), (SPECS[1], 1e-5)])
+@pytest.mark.parametrize(("spec", "tolerance"), [(SPECS[0], 4e-4), (SPECS[1], 1e-5), (SPECS[2], 1e-5)])
 def test_steps_agree_with_torch(torch, spec, tolerance):
     theirs, ours = moves(torch, spec, 15, slices)
     np.testing.assert_allclose(ours, theirs, atol=tolerance)
@@ -121,7 +121,8 @@ def test_values_that_no_batch_touches_move_as_in_torch(torch, spec):
         Codec(FLOATS, 3, Precision(4, 4, 4)),
     )
     model, weights = Model(spec, FLOATS, normal(0)), torch.tensor(normal(0))
-    make = torch.optim.AdamW if spec.name == "adamw" else partial(torch.optim.SGD, momentum=spec.momentum)
+    sgd = partial(torch.optim.SGD, momentum=spec.momentum, nesterov=spec.nesterov)
+    make = torch.optim.AdamW if spec.name == "adamw" else sgd
     optimizer = make([weights], weight_decay=spec.weight_decay)
     for step in range(10):
         optimizer.param_groups[0]["lr"], weights.grad = learning_rate(spec, step), torch.zeros(FLOATS)

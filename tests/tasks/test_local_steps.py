@@ -54,7 +54,7 @@ def test_a_gradient_of_zero_leads_nowhere():
 
 def test_the_run_file_fixes_the_count_and_the_organizers_rate(tmp_path):
     run = found_run(tmp_path, f"{TINY_TEXT}local_steps = 3", "[optimizer]\nlearning_rate = 0.002")
-    assert (run.task.local_steps, run.task.local_rate) == (3, 0.002)
+    assert (run.task.local_steps, run.task.local_optimizer.learning_rate) == (3, 0.002)
     assert (run.optimizer.name, run.optimizer.learning_rate) == ("sgd", 0.002)
 
 

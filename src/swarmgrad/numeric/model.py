@@ -16,8 +16,8 @@ class Update(NamedTuple):
     """One step of the optimizer, as the kernels take it."""
 
     aggregate: Aggregate
-    settings: tuple[bool, float, float, float, float, float]
-    """Whether this is AdamW, then rate, weight decay, momentum, beta2 and epsilon."""
+    settings: tuple[bool, bool, float, float, float, float, float]
+    """Whether this is AdamW, whether SGD looks ahead, then rate, decay, momentum, beta2 and epsilon."""
     step: int
     trainable: int
     before: Floats
@@ -81,7 +81,8 @@ class Model:
 
     def _update(self, aggregate: Aggregate, out: Floats, *, moves_moments: bool) -> tuple[Update, bytes]:
         spec, rate = self.spec, learning_rate(self.spec, self.step)
-        settings = spec.name == "adamw", rate, spec.weight_decay, spec.momentum, spec.beta2, spec.epsilon
+        kind = spec.name != "sgd", spec.nesterov
+        settings = *kind, rate, spec.weight_decay, spec.momentum, spec.beta2, spec.epsilon
         state = self.trainable, self.parameters, self._moments
         update, hasher = Update(aggregate, settings, self.step + 1, *state, out, moves_moments), blake3()
         _kernels.update((*self._owed, update), hasher.update)

@@ -32,6 +32,8 @@ class TensorSpec(Struct, frozen=True, array_like=True):
     """How many bytes it takes in the run's last shards, which hold the shipped rows in order."""
     saved: bool = True
     """Whether an export holds it."""
+    hidden: bool = False
+    """Whether it is the matrix of a hidden layer, as opposed to an embedding, the head or a vector."""
 
     @property
     def size(self) -> int:
@@ -66,3 +68,7 @@ class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     warmup_steps: Annotated[int, Meta(ge=0)] = 0
     decay_steps: Annotated[int, Meta(ge=0)] = 0
     final_rate_share: Annotated[float, Meta(ge=0, le=1)] = 0.1
+    nesterov: bool = False
+    """For SGD: whether a step looks ahead along the momentum."""
+    muon_gain: Annotated[float, Meta(gt=0)] = 1.0
+    """For Muon: the hidden matrices' rate, as a multiple of the rate at which AdamW moves the rest."""

@@ -90,7 +90,11 @@ def load_task(spec: TaskSpec, machine: Machine) -> Task:
         guard(task, package=spec.name.partition(":")[0].partition(".")[0])
     if spec.tensors:
         adopt_table(spec, task, machine.read)
-    return LocalSteps(task, spec.local_steps, spec.local_rate) if spec.local_steps > 1 else task
+    if spec.local_steps == 1:
+        return task
+    return LocalSteps(
+        task, spec.local_steps, spec.local_optimizer.learning_rate if spec.local_optimizer else 0
+    )
 
 
 def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:

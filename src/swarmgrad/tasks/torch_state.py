@@ -67,6 +67,26 @@ def find_slots(model: nn.Module) -> dict[str, Slot]:
     return {next(iter(slot.places)): slot for slot in slots.values()}
 
 
+def hidden_matrices(model: nn.Module, slots: dict[str, Slot]) -> set[str]:
+    """The trained matrices, except the embeddings and the last matrix, which is taken for the head."""
+
+    def is_matrix(tensor: Tensor) -> bool:
+        return tensor.ndim > 1 and 1 < len(tensor) < tensor.numel()
+
+    def is_embedding(slot: Slot) -> bool:
+        return any(isinstance(module, nn.Embedding | nn.EmbeddingBag) for module, _ in slot.places.values())
+
+    weights = [weight for _, weight in model.named_parameters(remove_duplicate=False) if weight.ndim > 1]
+    return {
+        name
+        for name, slot in slots.items()
+        if slot.trainable
+        and is_matrix(slot.tensor)
+        and slot.tensor is not weights[-1]
+        and not is_embedding(slot)
+    }
+
+
 def raw_bytes(tensor: Tensor) -> Tensor:
     """The values as a row of bytes, which is a view if the tensor is contiguous."""
     tensor = tensor.detach()

@@ -23,7 +23,7 @@ from swarmgrad.tasks.exact.device_test import prove
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.torch_random import seeded
 from swarmgrad.tasks.torch_roles import find_roles
-from swarmgrad.tasks.torch_state import Slot, find_slots, raw_bytes, tensor_digest
+from swarmgrad.tasks.torch_state import Slot, find_slots, hidden_matrices, raw_bytes, tensor_digest
 
 Model = TypeVar("Model", bound=nn.Module)
 SAME_VERSIONS = "use the founder's files and library versions"
@@ -184,6 +184,8 @@ class TorchTask(Task, Generic[Model]):
         return self._slots[name].tensor.layout == torch.strided
 
     def _describe(self, roles: dict[str, Role]) -> tuple[TensorSpec, ...]:
+        hidden = hidden_matrices(self._model, self._slots)
+
         def place(name: str) -> tuple[int, bool]:
             return get_args(Role).index(roles[name]), isinstance(self._slots[name].tensor, nn.Parameter)
 
@@ -194,7 +196,7 @@ class TorchTask(Task, Generic[Model]):
             hashed = role == "fixed" or (role == "scratch" and slot.saved)
             digest = tensor_digest(slot.tensor) if hashed else b""
             shipped = slot.tensor.nbytes if hashed and self._ships(name) else 0
-            return TensorSpec(name, shape, role, dtype, aliases, digest, shipped, slot.saved)
+            return TensorSpec(name, shape, role, dtype, aliases, digest, shipped, slot.saved, name in hidden)
 
         return tuple(map(describe, sorted(roles, key=place)))
 

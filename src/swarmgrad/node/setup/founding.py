@@ -71,7 +71,7 @@ def found(
 ) -> tuple[Run, list[Blob]]:
     """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored."""
     _check_memory(least_floats(charter.task))
-    spec = replace(charter.task, local_rate=charter.optimizer.learning_rate)
+    spec = replace(charter.task, local_optimizer=charter.optimizer if charter.task.local_steps > 1 else None)
     task = load_task(spec, Machine(Shelf(shards).path))
     initial = inherited.parameters if inherited else task.initial()
     _check_memory(len(initial))

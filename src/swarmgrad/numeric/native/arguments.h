@@ -128,9 +128,10 @@ static bool borrow_aggregate(Loan **loans, PyObject *fields, Aggregate *whole) {
 static bool borrow_update(Loan **loans, PyObject *fields, Update *update) {
     long long step, trainable;
     PyObject *whole, *before, *moments, *after;
-    if (!PyArg_ParseTuple(fields, "O(pddddd)LLOOOp", &whole, &update->adamw, &update->rate,
-                          &update->weight_decay, &update->momentum, &update->beta2, &update->epsilon, &step,
-                          &trainable, &before, &moments, &after, &update->moves_moments) ||
+    if (!PyArg_ParseTuple(fields, "O(ppddddd)LLOOOp", &whole, &update->adamw, &update->nesterov,
+                          &update->rate, &update->weight_decay, &update->momentum, &update->beta2,
+                          &update->epsilon, &step, &trainable, &before, &moments, &after,
+                          &update->moves_moments) ||
         !borrow_aggregate(loans, whole, &update->aggregate)) {
         return false;
     }

@@ -113,6 +113,7 @@ typedef struct {
 typedef struct {
     Aggregate aggregate;
     int adamw; /* Or else SGD. */
+    int nesterov;
     double rate, weight_decay, momentum, beta2, epsilon;
     int64_t step; /* Counts from 1. */
     int64_t trainable;

@@ -117,10 +117,11 @@ INLINE void adamw(Rates rates, float *restrict values, int64_t count, const floa
 }
 
 INLINE void sgd(Rates rates, float *restrict values, int64_t count, const float *restrict weights,
-                float *restrict moments, bool moves_moments) {
+                float *restrict moments, bool nesterov, bool moves_moments) {
     for (int64_t i = 0; i < count; i++) {
-        float mean = flushed(moments[i] * rates.momentum + (values[i] + weights[i] * rates.weight_decay));
-        values[i] = flushed(weights[i] - mean * rates.rate);
+        float slope = values[i] + weights[i] * rates.weight_decay;
+        float mean = flushed(moments[i] * rates.momentum + slope);
+        values[i] = flushed(weights[i] - (nesterov ? mean * rates.momentum + slope : mean) * rates.rate);
         if (moves_moments) moments[i] = mean;
     }
 }
@@ -149,7 +150,7 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
             adamw(rates, values, trained, weights, update->moments + start, draw(key, (uint64_t)run),
                   moves_weights, moves_moments);
         } else if (trained) {
-            sgd(rates, values, trained, weights, update->moments + start, moves_moments);
+            sgd(rates, values, trained, weights, update->moments + start, update->nesterov, moves_moments);
         }
         if (!moves_weights) continue;
         int64_t length = run_length(layout, start, layout->floats);

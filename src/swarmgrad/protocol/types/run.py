@@ -75,8 +75,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     code_digest: bytes = b""
     local_steps: Annotated[int, Meta(ge=1, le=MAX_LOCAL_STEPS)] = 1
     """How many steps a peer takes on its own for each contribution."""
-    local_rate: float = 0.0
-    """Their learning rate. Founding copies it from the run's optimizer."""
+    local_optimizer: OptimizerSpec | None = None
+    """What takes those steps, if there are several. Its schedule counts exchanges."""
     tensors: tuple[TensorSpec, ...] = ()
     """Every tensor of the model, as the founder found it."""
     fixed_shards: Annotated[int, Meta(ge=0)] = 0
@@ -94,6 +94,10 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """The disk that all the shards take, those of the dataset included. Zero if that is not known."""
     plain_bytes: Annotated[int, Meta(ge=0)] = 0
     """The part of that which is not the dataset's."""
+
+    @property
+    def has_rounds(self) -> bool:
+        return self.local_steps > 1
 
     @property
     def disk_bytes(self) -> int:
@@ -146,6 +150,8 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     expiry_days: Annotated[float, Meta(ge=0)] = 14
     """So long an absence takes a member, or an unused invitation, off the roll. 0 is never."""
     audit_rate: Annotated[float, Meta(gt=0, le=1)] = 0.115
+    trainers: Annotated[int, Meta(ge=1, le=64)] = 32
+    """The most members that train in one step of a run of rounds. The others recompute their rounds."""
     layout_blocks: Annotated[int, Meta(ge=4)] = 48
     absence_blocks: Annotated[int, Meta(ge=16)] = 64
     checkpoint_steps: Positive = 32
