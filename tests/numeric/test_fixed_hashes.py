@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from swarmgrad.errors import UserError
-from swarmgrad.numeric import _kernels, model, selftest
+from swarmgrad.numeric import _kernels, rates, selftest
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
@@ -53,7 +53,7 @@ def test_the_self_test_passes_a_sound_build(build):
 
 
 def test_the_self_test_notices_a_small_error(monkeypatch):
-    exact = model.learning_rate
-    monkeypatch.setattr(model, "learning_rate", lambda spec, step: exact(spec, step) * (1 + 2e-7))
+    exact = rates.learning_rate
+    monkeypatch.setattr(rates, "learning_rate", lambda spec, step: exact(spec, step) * (1 + 2e-7))
     with pytest.raises(UserError, match="reinstall"):
         selftest.check_arithmetic()

@@ -30,6 +30,9 @@ def configure(parser: ArgumentParser) -> None:
         metavar="FILE",
         help="a .safetensors file. Under another name, the hf task writes a folder that transformers loads",
     )
+    parser.add_argument(
+        "--last", action="store_true", help="the last step's own parameters, in a run with a moving average"
+    )
 
 
 def run(arguments: Namespace) -> None:
@@ -42,23 +45,26 @@ def run(arguments: Namespace) -> None:
         latest = reader.latest_model(view)
         model = last_good_model(reader, latest, task)
     state_hash = model.state_hash().hex()
+    parameters = model.parameters if arguments.last else model.averaged()
     with atomically(target) as draft:
         if task and as_folder:
             draft.mkdir()
-            task.export(model.parameters, draft)
+            task.export(parameters, draft)
         else:
             facts = {"run": reader.run_id.hex(), "step": str(model.step), "state_hash": state_hash}
+            if parameters is not model.parameters:
+                facts["average_decay"] = str(model.spec.average_decay)
             if task:
-                tensors = task.tensors(model.parameters)
+                tensors = task.tensors(parameters)
             else:
-                tensors = tensors_by_table(
-                    reader.run.task, model.parameters, Shelf(reader.home.shards).content
-                )
+                tensors = tensors_by_table(reader.run.task, parameters, Shelf(reader.home.shards).content)
             try:
                 _write(tensors, {"format": "pt", **facts}, draft)
             except SafetensorError as error:
                 raise UserError(f"cannot write {target} ({error}): check the disk's free space") from error
     say(f"Wrote step {model.step}, with state hash {state_hash}, to {arguments.file}")
+    if parameters is not model.parameters:
+        say("It holds the moving average of the parameters. --last writes those of the step itself.")
     if model is not latest:
         say(f"The run had diverged by step {latest.step}, so this is its last good step.")
     if latest.step < view.state.step:

@@ -37,6 +37,9 @@ def project(shape: _Shape, bits: int, slices: tuple[Buffer, ...], longest: tuple
     """For each slice, as a double, the factor that shortens it to at most its `longest`."""
 
 def aggregate(aggregate: Aggregate, out: Floats, /) -> None: ...
+def length(aggregate: Aggregate, floats: int, /) -> float:
+    """The norm of its first so many floats."""
+
 def update(updates: tuple[Update, ...], on_piece: Callable[[memoryview], object], /) -> None:
     """Make all the updates to one piece of the vector after another.
 

@@ -9,15 +9,23 @@ from blake3 import blake3
 from swarmgrad.crypto.hashing import Buffer, digest
 from swarmgrad.numeric import _kernels
 from swarmgrad.numeric.codec import Aggregate, Codec, Floats, Radii
+from swarmgrad.numeric.rates import learning_rate as learning_rate
+from swarmgrad.numeric.rates import momentum, span_rates
 from swarmgrad.numeric.specs import OptimizerSpec
+
+PIECE_FLOATS = 1 << 16
+SMALLEST_AVERAGE = 2.0**-100
+"""Smaller ones become zero, so that it does not matter whether a processor flushes subnormal numbers."""
 
 
 class Update(NamedTuple):
     """One step of the optimizer, as the kernels take it."""
 
     aggregate: Aggregate
-    settings: tuple[bool, bool, float, float, float, float, float]
-    """Whether this is AdamW, whether SGD looks ahead, then rate, decay, momentum, beta2 and epsilon."""
+    settings: tuple[bool, bool, float, float, float, float]
+    """Whether this is AdamW, whether SGD looks ahead, momentum, beta2, epsilon and the gradient's factor."""
+    spans: tuple[tuple[int, float, float], ...]
+    """Where each stretch of the trained floats stops, with its rate and weight decay."""
     step: int
     trainable: int
     before: Floats
@@ -30,6 +38,11 @@ class Preview(NamedTuple):
     update: Update
     parameters: Floats
     state_hash: bytes
+
+
+def state_arrays(spec: OptimizerSpec) -> int:
+    """How many arrays the state has. All but the first have one word for each trained float."""
+    return 3 if spec.average_decay else 2
 
 
 class Model:
@@ -46,18 +59,39 @@ class Model:
         # `np.zeros` would leave the system to find these pages during the first step, while others wait.
         self._moments = np.full(trainable, 0, np.float32)
         """SGD's momentum, or both of AdamW's moments in 16 bits each."""
+        self._average = self.parameters[: trainable * bool(spec.average_decay)].copy()
+        """The moving average of the trained floats, up to the step before the last."""
         self._owed: tuple[Update, ...] = ()
         """An adopted step that the moments have yet to take. They take it in the next pass over them."""
 
     @property
     def arrays(self) -> list[Floats]:
-        """The complete state, writable: the parameters, then the optimizer's moments."""
+        """The complete state, writable: the parameters, the optimizer's moments, and any moving average."""
         self.settle()
-        return [self.parameters, self._moments]
+        return [self.parameters, self._moments, self._average][: state_arrays(self.spec)]
+
+    def averaged(self) -> Floats:
+        """The parameters to export: their moving average, if the run keeps one."""
+        if not self.spec.average_decay:
+            return self.parameters
+        result = np.concatenate([self._average, self.parameters[self.trainable :]])
+        self._fold_into(result[: self.trainable])
+        return result
+
+    def _fold_into(self, average: Floats) -> None:
+        """As in PyTorch, the average begins with the parameters after the first step."""
+        share = np.float32(1 - self.spec.average_decay if self.step > 1 else 1)
+        for start in range(0, len(average), PIECE_FLOATS):
+            piece = average[start : start + PIECE_FLOATS]
+            with np.errstate(all="ignore"):
+                piece += (self.parameters[start : start + len(piece)] - piece) * share
+            piece[~(np.abs(piece) >= SMALLEST_AVERAGE)] = 0
 
     def apply(self, codec: Codec, slices: Sequence[Buffer], radii: Radii) -> bytes:
         """Take one step with the committed aggregate, in place, and return the new state hash."""
-        state_hash = self._update(codec.project(slices, radii), self.parameters, moves_moments=True)[1]
+        aggregate = codec.project(slices, radii)
+        self._fold_into(self._average)
+        state_hash = self._update(aggregate, self.parameters, moves_moments=True)[1]
         self.step += 1
         return state_hash
 
@@ -70,6 +104,7 @@ class Model:
         """Take a previewed step at no cost. The old parameters may change only as the next `out`."""
         if preview.update.step != self.step + 1 or preview.update.before is not self.parameters:
             raise ValueError("this preview is of another model or step")
+        self._fold_into(self._average)
         self._owed = (preview.update._replace(after=None, moves_moments=True),)
         self.parameters = preview.parameters
         self.step += 1
@@ -80,26 +115,17 @@ class Model:
         self._owed = ()
 
     def _update(self, aggregate: Aggregate, out: Floats, *, moves_moments: bool) -> tuple[Update, bytes]:
-        spec, rate = self.spec, learning_rate(self.spec, self.step)
+        spec, gain = self.spec, 1.0
+        if spec.clip_norm:
+            gain = spec.clip_norm / max(spec.clip_norm, _kernels.length(aggregate, self.trainable))
         kind = spec.name != "sgd", spec.nesterov
-        settings = *kind, rate, spec.weight_decay, spec.momentum, spec.beta2, spec.epsilon
-        state = self.trainable, self.parameters, self._moments
-        update, hasher = Update(aggregate, settings, self.step + 1, *state, out, moves_moments), blake3()
+        settings = *kind, momentum(spec, self.step), spec.beta2, spec.epsilon, gain
+        state = self.step + 1, self.trainable, self.parameters, self._moments
+        spans = span_rates(spec, self.trainable, self.step)
+        update, hasher = Update(aggregate, settings, spans, *state, out, moves_moments), blake3()
         _kernels.update((*self._owed, update), hasher.update)
         self._owed = ()
         return update, hasher.digest()
 
     def state_hash(self) -> bytes:
         return digest(self.parameters.view(np.uint8).data)
-
-
-def learning_rate(spec: OptimizerSpec, step: int) -> float:
-    """The rate after `step` steps. It moves in straight lines, since `cos` differs between machines."""
-    if step < spec.warmup_steps:
-        return spec.learning_rate * (step + 1) / spec.warmup_steps
-    if spec.decay_steps == 0:
-        return spec.learning_rate
-    progress = 1.0
-    if step < spec.decay_steps:
-        progress = (step - spec.warmup_steps) / (spec.decay_steps - spec.warmup_steps)
-    return spec.learning_rate * (1 - progress * (1 - spec.final_rate_share))

@@ -1,11 +1,15 @@
 """The settings of a run that decide its arithmetic."""
 
 import math
+from itertools import pairwise
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
 Fraction = Annotated[float, Meta(ge=0, lt=1)]
+Amount = Annotated[float, Meta(ge=0, le=1e18)]
+Points = tuple[tuple[Amount, Amount], ...]
+"""Steps in rising order, each with a value. Straight lines join them."""
 Role = Literal["trained", "averaged", "fixed", "scratch"]
 
 SHORT_VECTOR_FLOATS = 1 << 14
@@ -56,6 +60,24 @@ class Precision(Struct, frozen=True, forbid_unknown_fields=True):
         return Precision(self.input_bits or usual, self.tile_bits or usual, self.slice_bits or usual)
 
 
+class Group(Struct, frozen=True, forbid_unknown_fields=True):
+    """Tensors with settings of their own. What it leaves out is as for the whole run."""
+
+    tensors: tuple[str, ...]
+    """Shell patterns for their names. A tensor belongs to the first group that names it."""
+    learning_rate: Amount | None = None
+    weight_decay: Amount | None = None
+    schedule: Points = ()
+
+
+class Span(Struct, frozen=True, array_like=True):
+    """A stretch of the vector whose tensors have the same settings. It starts where the last one stops."""
+
+    stop: int
+    group: Annotated[int, Meta(ge=0)] | None = None
+    decays: bool = True
+
+
 class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """The rate rises over `warmup_steps`, then falls to `final_rate_share` of its peak at `decay_steps`."""
 
@@ -72,3 +94,28 @@ class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """For SGD: whether a step looks ahead along the momentum."""
     muon_gain: Annotated[float, Meta(gt=0)] = 1.0
     """For Muon: the hidden matrices' rate, as a multiple of the rate at which AdamW moves the rest."""
+    schedule: Literal["linear", "cosine", "wsd"] | Points = "linear"
+    """The shape of the fall. Points replace the rise too, and give multiples of `learning_rate`."""
+    cooldown_steps: Annotated[int, Meta(ge=0)] = 0
+    """For "wsd", which holds the peak: how long the fall takes. 0 is a fifth of `decay_steps`."""
+    momentum_schedule: Points = ()
+    """If given, it replaces `momentum`."""
+    decay_vectors: bool = True
+    """Whether weight decay applies to tensors of under two dimensions, such as biases and norms' gains."""
+    groups: tuple[Group, ...] = ()
+    clip_norm: Amount = 0
+    """Unless it is 0, a longer aggregate is scaled down to this length."""
+    average_decay: Fraction = 0
+    """Unless it is 0, the state includes a moving average of the parameters, which an export holds."""
+    spans: tuple[Span, ...] = ()
+    """Founding derives them from `groups`, `decay_vectors` and the table of tensors."""
+
+    def __post_init__(self) -> None:
+        curves = [self.schedule, self.momentum_schedule, *(group.schedule for group in self.groups)]
+        lines = (pairwise(points) for points in curves if not isinstance(points, str))
+        if not self.schedule or any(a[0] >= b[0] for line in lines for a, b in line):
+            raise ValueError("a schedule needs points whose steps rise")
+        if any(value >= 1 for _, value in self.momentum_schedule):
+            raise ValueError("a momentum must be under 1")
+        if any(span.group is not None and span.group >= len(self.groups) for span in self.spans):
+            raise ValueError("a span names a group that is not there")

@@ -79,7 +79,8 @@ def _load(setup: Setup) -> Task:
 
 
 def _optimizer(options: dict[str, Any], steps: int) -> OptimizerSpec:
-    return OptimizerSpec(learning_rate=1e-4, warmup_steps=min(steps // 10, 200), decay_steps=steps)
+    warmup = min(steps // 10, 200)
+    return OptimizerSpec(learning_rate=1e-4, warmup_steps=warmup, decay_steps=steps, decay_vectors=False)
 
 
 HF = BuiltIn(_prepare, _load, _optimizer)

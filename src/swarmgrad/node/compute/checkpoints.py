@@ -8,7 +8,7 @@ import numpy as np
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.node.storage.store import Store
-from swarmgrad.numeric.model import Model
+from swarmgrad.numeric.model import Model, state_arrays
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.blocks import Digest, Record, encode, parse
 from swarmgrad.protocol.types.run import Run
@@ -21,7 +21,7 @@ class Manifest(Record, frozen=True):
     format: int
     step: int
     pieces: tuple[Digest, ...]
-    """Stripe by stripe, the parameters and then any moments. Step 0 has only parameters."""
+    """Stripe by stripe, the arrays of the model's state. Step 0 has only parameters."""
 
 
 _MANIFEST = msgspec.msgpack.Decoder(Manifest)
@@ -68,7 +68,9 @@ class Checkpoint:
         if blob := store.read(manifest):
             digests = iter(parse(_MANIFEST, bytes(blob.data)).pieces)
             for stripe in self._ranges:
-                count = 2 if step and stripe.start < run.calibration.trainable else 1
+                count = (
+                    state_arrays(run.optimizer) if step and stripe.start < run.calibration.trainable else 1
+                )
                 self._stripes.append(list(islice(digests, count)))
 
     def missing(self) -> list[bytes]:

@@ -89,5 +89,5 @@ def found_successor(old: Folder, state: State, shards: Path) -> Run:
     absent = set(range(len(ledger.members))) - ledger.last_voters - ledger.banned
     banned, away = (tuple(map(PeerId, sorted(peers))) for peers in (ledger.banned, absent))
     origin = Origin(ledger.run_id, state.step, banned, away)
-    inheritance = Inheritance(origin, state.parameters, state.moments, old.run.inviter, by_each_member=True)
+    inheritance = Inheritance(origin, state.parameters, [state.moments], old.run.inviter, by_each_member=True)
     return found(_charter(old, shards), shards, _members(ledger), inheritance)[0]

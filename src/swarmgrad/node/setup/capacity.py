@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.settings import Settings
+from swarmgrad.numeric.model import state_arrays
 from swarmgrad.protocol.rules.batches import hand_bytes
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.types.run import Run
@@ -27,8 +28,7 @@ def amount(size: float) -> str:
 
 
 def _state_bytes(run: Run) -> int:
-    """The parameters, and four bytes of the optimizer's for each trainable one."""
-    return 4 * (run.calibration.floats + run.calibration.trainable)
+    return 4 * (run.calibration.floats + (state_arrays(run.optimizer) - 1) * run.calibration.trainable)
 
 
 def memory_needed(run: Run) -> int:

@@ -16,6 +16,7 @@ from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.shelf import Shelf, room_for
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
 from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Rules, Run, TaskSpec
 from swarmgrad.tasks.arithmetic import choose_arithmetic
@@ -46,7 +47,8 @@ class Inheritance(NamedTuple):
 
     origin: Origin
     parameters: Vector
-    moments: Vector
+    moments: Sequence[Vector]
+    """The other arrays of the model's state."""
     inviter: bytes
     tensors: tuple[TensorSpec, ...] = ()
     """The table that the model must still have, if the earlier run had one."""
@@ -60,6 +62,8 @@ def check_choices(optimizer: Mapping[str, object], precision: Precision, rules: 
         for key, value in table.items():
             if isinstance(value, int | float) and not abs(value) < 1 << 63:
                 raise ValueError(f"{title}.{key} is {value}: give a smaller number")
+    if "spans" in optimizer:
+        raise ValueError("optimizer.spans follows from the groups: remove it")
     try:
         Codec(1, 1, precision)
     except (ValueError, OverflowError) as error:
@@ -78,6 +82,7 @@ def found(
     spec = with_table(spec, task, shards)
     if inherited and inherited.tensors and inherited.tensors != spec.tensors:
         raise UserError("this task has another model than the run that it is to continue: keep the model")
+    optimizer = with_spans(charter.optimizer, spec.tensors)
     by_each_member = bool(inherited and inherited.by_each_member)
     custom = spec.name not in BUILT_IN
 
@@ -100,10 +105,10 @@ def found(
         plain = {shards / name.hex() for name in spec.shards}
         spec = replace(spec, data_bytes=room_for(files), plain_bytes=room_for(plain))
     origin, inviter = (inherited.origin, inherited.inviter) if inherited else (None, founders[0].key)
-    blobs = checkpoints.initial(initial, *((inherited.origin.step, [inherited.moments]) if inherited else ()))
+    blobs = checkpoints.initial(initial, *((inherited.origin.step, inherited.moments) if inherited else ()))
     precision = charter.precision.for_floats(len(initial), buffers=calibration.trainable < len(initial))
     run = Run(
-        FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, charter.optimizer,
+        FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, optimizer,
         precision, charter.rules, blobs[0].digest, inviter,
         tuple(founders), origin,
         {} if by_each_member else loaded_versions(),

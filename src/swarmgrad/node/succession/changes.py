@@ -18,6 +18,7 @@ def _settings(run: Run) -> dict[str, Any]:
     flat = {"name": run.name, "steps": run.steps, "task.name": run.task.name}
     for title, table in tables.items():
         flat |= {f"{title}.{key}": value for key, value in msgspec.to_builtins(table).items()}
+    del flat["optimizer.spans"]
     return flat | {"task.local_steps": run.task.local_steps}
 
 

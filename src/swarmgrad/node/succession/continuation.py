@@ -51,6 +51,8 @@ def found_successor(old: Home, home: Home, charter: Charter, address: str, witho
         )
     if charter.optimizer.name != run.optimizer.name:
         raise UserError(f"the optimizer's state is that of {run.optimizer.name}: keep that optimizer")
+    if bool(charter.optimizer.average_decay) != bool(run.optimizer.average_decay):
+        raise UserError("a moving average can neither begin nor end during training: keep `average_decay`")
     if not all((home.shards / name.hex()).exists() for name in charter.task.shard_names):
         raise UserError(f"{old.path} holds only part of the data: name all of it under [task]")
 
@@ -61,7 +63,7 @@ def found_successor(old: Home, home: Home, charter: Charter, address: str, witho
     origin = Origin(reader.run_id, model.step, next(groups), next(groups), next(groups), dealt)
     members = [replace(member, address=address) if member.key == key else member for member in state.members]
     charter = dataclasses.replace(charter, rules=replace(charter.rules, sources=(me,)))
-    parameters, moments = model.arrays
+    parameters, *moments = model.arrays
     inheritance = Inheritance(origin, parameters, moments, key, run.task.tensors)
     successor, first_checkpoint = found(charter, home.shards, members, inheritance)
     (swap if home == old else settle)(home, successor.encode(), first_checkpoint)

@@ -124,14 +124,27 @@ static bool borrow_aggregate(Loan **loans, PyObject *fields, Aggregate *whole) {
     return (whole->columns = borrow_columns(loans, slices, &whole->layout, bits));
 }
 
+static bool borrow_spans(Loan **loans, PyObject *listed, Update *update) {
+    Span *spans = scratch(loans, PyTuple_Size(listed), sizeof(Span));
+    long long stop = -1;
+    for (int64_t i = 0; spans && i < PyTuple_Size(listed); i++) {
+        Span *span = spans + i;
+        if (!PyArg_Parse(PyTuple_GetItem(listed, i), "(Ldd)", &stop, &span->rate, &span->weight_decay))
+            return false;
+        if (i && stop <= span[-1].stop) return refuse("spans must be in order");
+        span->stop = stop;
+    }
+    update->spans = spans;
+    return spans && (stop == update->trainable || refuse("spans must cover the trainable floats"));
+}
+
 /* From a `model.Update`. */
 static bool borrow_update(Loan **loans, PyObject *fields, Update *update) {
     long long step, trainable;
-    PyObject *whole, *before, *moments, *after;
-    if (!PyArg_ParseTuple(fields, "O(ppddddd)LLOOOp", &whole, &update->adamw, &update->nesterov,
-                          &update->rate, &update->weight_decay, &update->momentum, &update->beta2,
-                          &update->epsilon, &step, &trainable, &before, &moments, &after,
-                          &update->moves_moments) ||
+    PyObject *whole, *spans, *before, *moments, *after;
+    if (!PyArg_ParseTuple(fields, "O(ppdddd)O!LLOOOp", &whole, &update->adamw, &update->nesterov,
+                          &update->momentum, &update->beta2, &update->epsilon, &update->gain, &PyTuple_Type,
+                          &spans, &step, &trainable, &before, &moments, &after, &update->moves_moments) ||
         !borrow_aggregate(loans, whole, &update->aggregate)) {
         return false;
     }
@@ -141,7 +154,7 @@ static bool borrow_update(Loan **loans, PyObject *fields, Update *update) {
     update->step = step;
     update->trainable = trainable;
     update->after = NULL;
-    return borrow_floats(loans, before, floats, 0, &update->before) &&
+    return borrow_spans(loans, spans, update) && borrow_floats(loans, before, floats, 0, &update->before) &&
            borrow_floats(loans, moments, trainable, PyBUF_WRITABLE, &update->moments) &&
            (after == Py_None || borrow_floats(loans, after, floats, PyBUF_WRITABLE, &update->after));
 }

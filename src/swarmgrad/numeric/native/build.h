@@ -3,4 +3,4 @@
 #include "mixing.h"
 #include "update.h"
 
-const Kernels KERNELS = {NAME, encode, mix, gaps, decode, project, aggregate, update};
+const Kernels KERNELS = {NAME, encode, mix, gaps, decode, project, aggregate, length_of, update};

@@ -109,12 +109,20 @@ typedef struct {
     const double *factors;
 } Aggregate;
 
+/* The settings of the trained floats from the last span's `stop` up to this one's. */
+typedef struct {
+    int64_t stop;
+    double rate, weight_decay;
+} Span;
+
 /* One step of the optimizer. It may move the parameters, the moments or both. */
 typedef struct {
     Aggregate aggregate;
     int adamw; /* Or else SGD. */
     int nesterov;
-    double rate, weight_decay, momentum, beta2, epsilon;
+    double momentum, beta2, epsilon;
+    double gain;       /* The trained part of the aggregate is multiplied by it. */
+    const Span *spans; /* The last stops at `trainable`. */
     int64_t step; /* Counts from 1. */
     int64_t trainable;
     float *before, *after; /* The parameters. `after` may be the same array, or NULL. */
@@ -131,6 +139,7 @@ typedef struct {
     void (*decode)(const Layout *, Slice, float *values);
     void (*project)(const Layout *, const Slice *columns, const double *longest, double *factors);
     void (*aggregate)(const Aggregate *, float *vector);
+    double (*length)(const Aggregate *, int64_t floats);
     void (*update)(const Update *, int64_t start, int64_t stop, float *piece);
 } Kernels;
 

@@ -182,6 +182,22 @@ static PyObject *aggregate(PyObject *self, PyObject *args) {
     return result;
 }
 
+static PyObject *length(PyObject *self, PyObject *args) {
+    PyObject *fields, *result = NULL;
+    long long floats;
+    if (!PyArg_ParseTuple(args, "OL", &fields, &floats)) return NULL;
+    Loan *loans = NULL;
+    Aggregate whole;
+    double found;
+    if (borrow_aggregate(&loans, fields, &whole) &&
+        (floats <= whole.layout.floats || refuse("the vector has fewer floats"))) {
+        RUN(found = kernels->length(&whole, floats));
+        result = PyFloat_FromDouble(found);
+    }
+    give_back(loans);
+    return result;
+}
+
 /* A piece's arrays are still in the processor's cache for the next update, and for the caller's hash. A
  * smaller piece would take the GIL more often. */
 enum { PIECE_FLOATS = 1024 * BLOCK };
@@ -244,7 +260,7 @@ static PyMethodDef methods[] = {
     {"decode", decode, METH_VARARGS, NULL},       {"project", project, METH_VARARGS, NULL},
     {"aggregate", aggregate, METH_VARARGS, NULL}, {"update", update, METH_VARARGS, NULL},
     {"builds", list_builds, METH_NOARGS, NULL},   {"use_build", use_build, METH_VARARGS, NULL},
-    {NULL, NULL, 0, NULL},
+    {"length", length, METH_VARARGS, NULL},       {NULL, NULL, 0, NULL},
 };
 
 static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = methods};

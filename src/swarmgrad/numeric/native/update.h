@@ -55,6 +55,19 @@ static void aggregate(const Aggregate *whole, float *vector) {
     }
 }
 
+/* The norm of the aggregate's first floats. Each place in a run has a sum of its own, which fixes the order. */
+static double length_of(const Aggregate *whole, int64_t floats) {
+    float values[BLOCK] ALIGNED;
+    double sums[BLOCK] = {0}, total = 0;
+    for (int64_t run = 0, start = 0; start < floats; run++, start += whole->layout.width) {
+        restore_run(whole, run, values);
+        int64_t length = run_length(&whole->layout, start, floats);
+        for (int64_t i = 0; i < length; i++) sums[i] += (double)values[i] * values[i];
+    }
+    for (int i = 0; i < BLOCK; i++) total += sums[i];
+    return sqrt(total);
+}
+
 /* Repeated squaring, since `pow` differs between machines. */
 static double power(double base, int64_t exponent) {
     double result = 1;
@@ -73,18 +86,18 @@ typedef struct {
     float kept, mean_gain, square_gain, corrected_rate, root_correction;
 } Rates;
 
-static Rates rates_of(const Update *update) {
+static Rates rates_of(const Update *update, const Span *span) {
     return (Rates){
-        .rate = (float)update->rate,
-        .weight_decay = (float)update->weight_decay,
+        .rate = (float)span->rate,
+        .weight_decay = (float)span->weight_decay,
         .momentum = (float)update->momentum,
         .beta2 = (float)update->beta2,
         /* An epsilon that rounded to zero would divide by zero. */
         .epsilon = update->epsilon > 0x1p-60 ? (float)update->epsilon : 0x1p-60f,
-        .kept = (float)(1 - update->rate * update->weight_decay),
+        .kept = (float)(1 - span->rate * span->weight_decay),
         .mean_gain = (float)(1 - update->momentum),
         .square_gain = (float)(1 - update->beta2),
-        .corrected_rate = (float)(update->rate / (1 - power(update->momentum, update->step))),
+        .corrected_rate = (float)(span->rate / (1 - power(update->momentum, update->step))),
         .root_correction = (float)(1 / sqrt(1 - power(update->beta2, update->step))),
     };
 }
@@ -138,7 +151,9 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
                         bool moves_weights, bool moves_moments) {
     float values[BLOCK] ALIGNED;
     const Layout *layout = &update->aggregate.layout;
-    Rates rates = rates_of(update);
+    const Span *span = update->spans;
+    while (span->stop <= start && span->stop < update->trainable) span++;
+    Rates rates = rates_of(update, span);
     uint64_t key = draw(0, (uint64_t)update->step);
     for (int64_t run = start / layout->width; start < stop; run++, start += layout->width) {
         restore_run(&update->aggregate, run, values);
@@ -146,11 +161,17 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
         int64_t trained = run_length(layout, start, update->trainable);
         if (trained) fetch_ahead(update->moments + start, 2048, sizeof values);
         if (moves_weights) fetch_ahead(weights, 2048, sizeof values);
-        if (trained && update->adamw) {
-            adamw(rates, values, trained, weights, update->moments + start, draw(key, (uint64_t)run),
-                  moves_weights, moves_moments);
-        } else if (trained) {
-            sgd(rates, values, trained, weights, update->moments + start, update->nesterov, moves_moments);
+        for (int64_t i = 0; update->gain != 1 && i < trained; i++) values[i] *= (float)update->gain;
+        for (int64_t at = 0, end; at < trained; at = end) {
+            while (span->stop <= start + at) rates = rates_of(update, ++span);
+            end = span->stop < start + trained ? span->stop - start : trained;
+            float *moments = update->moments + start + at;
+            if (update->adamw) {
+                adamw(rates, values + at, end - at, weights + at, moments, draw(key, (uint64_t)run),
+                      moves_weights, moves_moments);
+            } else {
+                sgd(rates, values + at, end - at, weights + at, moments, update->nesterov, moves_moments);
+            }
         }
         if (!moves_weights) continue;
         int64_t length = run_length(layout, start, layout->floats);

@@ -77,6 +77,10 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """How many steps a peer takes on its own for each contribution."""
     local_optimizer: OptimizerSpec | None = None
     """What takes those steps, if there are several. Its schedule counts exchanges."""
+    script_optimizer: OptimizerSpec | None = None
+    """What a training script asks for, over `decay_steps` steps. It is the default for the run."""
+    validation_steps: Annotated[int, Meta(ge=0)] = 0
+    """Every peer measures the held-out loss after each so many steps, beside the times that it chooses."""
     tensors: tuple[TensorSpec, ...] = ()
     """Every tensor of the model, as the founder found it."""
     fixed_shards: Annotated[int, Meta(ge=0)] = 0

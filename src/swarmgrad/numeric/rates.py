@@ -1,0 +1,101 @@
+"""The learning rate and weight decay of each tensor at each step, with the same bits on every machine."""
+
+import math
+from bisect import bisect_right
+from collections.abc import Sequence
+from fnmatch import fnmatchcase
+
+from msgspec.structs import replace
+
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import Group, OptimizerSpec, Points, Span, TensorSpec
+
+
+def learning_rate(spec: OptimizerSpec, step: float) -> float:
+    """The rate after `step` steps."""
+    if not isinstance(spec.schedule, str):
+        return spec.learning_rate * along(spec.schedule, step)
+    if step < spec.warmup_steps:
+        return spec.learning_rate * min(step + 1, spec.warmup_steps) / spec.warmup_steps
+    if spec.decay_steps == 0:
+        return spec.learning_rate
+    start = spec.warmup_steps
+    if spec.schedule == "wsd":
+        start = max(start, spec.decay_steps - (spec.cooldown_steps or spec.decay_steps // 5))
+    progress = max(step - start, 0) / (spec.decay_steps - start) if step < spec.decay_steps else 1.0
+    if spec.schedule == "cosine":
+        progress = (1 - _cosine(math.pi * progress)) / 2
+    return spec.learning_rate * (1 - progress * (1 - spec.final_rate_share))
+
+
+def momentum(spec: OptimizerSpec, step: float) -> float:
+    return along(spec.momentum_schedule, step) if spec.momentum_schedule else spec.momentum
+
+
+def along(points: Points, step: float) -> float:
+    """The value on the straight lines through `points`. It is level before the first and after the last."""
+    after = bisect_right(points, step, key=lambda point: point[0])
+    if not 0 < after < len(points):
+        return points[max(after - 1, 0)][1]
+    (x0, y0), (x1, y1) = points[after - 1 : after + 1]
+    return y0 + (y1 - y0) * (step - x0) / (x1 - x0)
+
+
+def _cosine(angle: float) -> float:
+    """By its series, up to pi. The last bit of `math.cos` differs between machines."""
+    total = 1.0
+    for n in range(30, 0, -2):
+        total = 1 - total * angle * angle / (n * (n - 1))
+    return max(total, -1.0)
+
+
+def for_tensor(spec: OptimizerSpec, tensor: TensorSpec) -> OptimizerSpec:
+    """The settings that apply to one trained tensor."""
+    return _for_group(spec, *_kind(spec, tensor))
+
+
+def with_spans(spec: OptimizerSpec, table: Sequence[TensorSpec]) -> OptimizerSpec:
+    """Find the stretches of the vector that the groups name."""
+    trained = [tensor for tensor in table if tensor.role == "trained" and tensor.size]
+    for pattern in (pattern for group in spec.groups for pattern in group.tensors):
+        if not any(_is_named(tensor, [pattern]) for tensor in trained):
+            raise UserError(
+                f"the optimizer has a group for {pattern!r}, which matches no trained tensor: "
+                f"their names are like {trained[0].name!r}"
+            )
+    spans: list[Span] = []
+    stop = 0
+    for tensor in trained:
+        stop, kind = stop + tensor.size, _kind(spec, tensor)
+        if spans and (spans[-1].group, spans[-1].decays) == kind:
+            spans.pop()
+        spans.append(Span(stop, *kind))
+    return replace(spec, spans=() if spans == [Span(stop)] else tuple(spans))
+
+
+def span_rates(spec: OptimizerSpec, trainable: int, step: int) -> tuple[tuple[int, float, float], ...]:
+    """For each stretch of the trained floats: where it stops, its rate and its weight decay."""
+    spans = spec.spans or (Span(trainable),)
+    own = {kind: _for_group(spec, *kind) for kind in {(span.group, span.decays) for span in spans}}
+    rates = {kind: (learning_rate(settings, step), settings.weight_decay) for kind, settings in own.items()}
+    return tuple((span.stop, *rates[span.group, span.decays]) for span in spans)
+
+
+def _kind(spec: OptimizerSpec, tensor: TensorSpec) -> tuple[int | None, bool]:
+    """The first group that names a tensor, and whether the run's own weight decay applies to it."""
+    named = (number for number, group in enumerate(spec.groups) if _is_named(tensor, group.tensors))
+    return next(named, None), spec.decay_vectors or len(tensor.shape) > 1
+
+
+def _is_named(tensor: TensorSpec, patterns: Sequence[str]) -> bool:
+    return any(fnmatchcase(name, pattern) for pattern in patterns for name in (tensor.name, *tensor.aliases))
+
+
+def _for_group(spec: OptimizerSpec, number: int | None, decays: bool) -> OptimizerSpec:
+    group = Group(()) if number is None else spec.groups[number]
+    return replace(
+        spec,
+        learning_rate=spec.learning_rate if group.learning_rate is None else group.learning_rate,
+        weight_decay=spec.weight_decay * decays if group.weight_decay is None else group.weight_decay,
+        schedule=group.schedule or spec.schedule,
+    )
