@@ -31,7 +31,7 @@ SLICE_FLOATS = 256
 ENDLESS = 1_000_000
 """A run that ended would mix its closing blocks into the last step's figures."""
 LONGEST_SECONDS = 7 * 86_400
-BLOB_THRESHOLDS = ("SMALL_TILE_BYTES", "SMALL_SLICE_BYTES", "ROUND_TRIP_BYTES")
+BLOB_THRESHOLDS = ("SMALL_TILE_BYTES", "SMALL_BLOB_BYTES", "ROUND_TRIP_BYTES")
 """The protocol's constants that it compares with a blob's size, so that they must shrink with the blobs."""
 
 

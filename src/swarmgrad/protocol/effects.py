@@ -12,6 +12,11 @@ from swarmgrad.protocol.types.run import Member, PeerId
 Urgency = Literal["control", "step", "background"]
 
 
+def expiry(height: int, *, planned: bool) -> int:
+    """A moment for `Send.expires` and `Expire`: a height before its plan, or after it."""
+    return 2 * height + planned
+
+
 @dataclass(slots=True)
 class Send:
     to: list[PeerId]

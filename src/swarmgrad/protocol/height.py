@@ -14,9 +14,10 @@ from swarmgrad.protocol.rules import cases, ledger
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.foresight import Foresight
-from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed
+from swarmgrad.protocol.types.blocks import Block, Certificate, Phase, Signed
 from swarmgrad.protocol.types.messages import (
     Abstain,
+    Ask,
     Inspect,
     Locked,
     Offer,
@@ -43,7 +44,7 @@ from swarmgrad.protocol.types.statements import (
     plan_digest,
 )
 
-StepMessage = Certified | Abstain | Inspect | Locked | Offer | Push | WantTile | WantHeader
+StepMessage = Certified | Abstain | Ask | Inspect | Locked | Offer | Push | WantTile | WantHeader
 ROUNDS_AHEAD = 2
 """How far ahead of my round I keep a leader's messages."""
 
@@ -74,7 +75,10 @@ class Height:
         self.dirty = True
         cell.begin()
 
-    def close(self) -> None:
+    def close(self, block: Block | None = None) -> None:
+        """`block` is the one that was committed."""
+        if block and block.work:
+            self._slices.rate_sources(block.work.digests)
         self.stage.close()
         self.auditor.end()
         self._column.close()
@@ -163,12 +167,20 @@ class Height:
                     self._ask_once(f"block {message.phase}", sender)
             case Locked():
                 self.agreement.on_block(message.block)
+            case Ask() if sender in stage.grid.place:
+                stage.sharing.on_ask(sender, message)
             case Offer():
+                stage.sharing.on_offer(sender, message)
                 self._slices.on_offer(sender, message)
+            case Push() if blob:
+                self._slices.on_push(sender, message, blob)
+                stage.sharing.on_push(sender, blob)
+                if self.agreement.candidate:
+                    self._foresight.consider(self.agreement.candidate)
+            case Ask() | Push():
+                return
             case _:
                 self._cell.on_message(sender, message, blob)
-                if isinstance(message, Push) and self.agreement.candidate:
-                    self._foresight.consider(self.agreement.candidate)
         if self._plan is None and 2 * len(self._slices.offers) >= stage.grid.columns > 4:
             self._ask_once("plan", sender)
 

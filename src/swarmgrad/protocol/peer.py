@@ -10,7 +10,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.consensus.pacemaker import OUTLIER
-from swarmgrad.protocol.consensus.stage import Stage, expiry
+from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.context import NOBODY, Context, Options
 from swarmgrad.protocol.disputes.arrears import Arrears
 from swarmgrad.protocol.disputes.court import Court
@@ -210,7 +210,7 @@ class Peer:
         if not self._chain.extend(commits):
             return False
         ctx, view = self.ctx, self.ctx.view
-        ctx.effects.append(fx.Expire(expiry(view.height, planned=False)))
+        ctx.effects.append(fx.Expire(fx.expiry(view.height, planned=False)))
         ctx.sweep()
         self.fetcher.sweep()
         self._router.refill()
@@ -237,7 +237,7 @@ class Peer:
                 ctx.pace.record("step", min(seconds, OUTLIER * ctx.step_seconds))
             if block.work and "proposal" in marks:
                 ctx.pace.record("agreement", marks["commit"] - marks["proposal"])
-            height.close()
+            height.close(block)
         self._last_auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         if block.seconds:
             ctx.stopwatch.restart(ctx.now, exact=height is not None)
@@ -277,7 +277,7 @@ class Peer:
             if not was_blank:
                 self._sync.say("tell", sorted(ctx.links))
         self._begun = ctx.view.height
-        stage = Stage(ctx, self._router, model, self._petitions.submit)
+        stage = Stage(ctx, self._router, self.fetcher, model, self._petitions.submit)
         parent = self._chain.last.certificate if self._chain.last else None
         self._height = Height(stage, self._services, self._promises, parent)
         for proof in recovery.proofs():

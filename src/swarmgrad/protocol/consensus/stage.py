@@ -6,9 +6,11 @@ from typing import Literal
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.effects import Expire
+from swarmgrad.protocol.effects import Expire, expiry
 from swarmgrad.protocol.jobs import ModelState
+from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.net.sharing import Sharing
 from swarmgrad.protocol.rules import gradients
 from swarmgrad.protocol.types.blocks import Block, Entry, Equivocation, Signed, encode
 from swarmgrad.protocol.types.messages import Message
@@ -20,14 +22,14 @@ REMEMBERED_PER_SIGNER = 64
 Mark = Literal["gradient", "inputs", "tiles", "plan", "slice", "proposal", "prevote", "prepared", "precommit"]
 
 
-def expiry(height: int, *, planned: bool) -> int:
-    """A moment for `Send.expires` and `Expire`: a height before its plan, or after it."""
-    return 2 * height + planned
-
-
 class Stage:
     def __init__(
-        self, ctx: Context, router: Router, model: ModelState, submit: Callable[[Entry], None]
+        self,
+        ctx: Context,
+        router: Router,
+        fetcher: Fetcher,
+        model: ModelState,
+        submit: Callable[[Entry], None],
     ) -> None:
         self.ctx, self.router, self.model, self._submit = ctx, router, model, submit
         self.view = view = ctx.view
@@ -36,6 +38,7 @@ class Stage:
         self.codec = view.codec()
         self.expiry = expiry(self.height, planned=True)
         self.scope = ctx.forever.child()
+        self.sharing = Sharing(ctx, fetcher, self.scope, self.height)
         self.started = ctx.now
         self.marks: dict[str, float] = {}
         """When each part of the step ended, in seconds from the start.
@@ -129,11 +132,9 @@ class Stage:
         """Only the first time counts, so a later round does not move a mark."""
         self.marks.setdefault(name, self.elapsed)
 
-    def post(
-        self, to: Iterable[PeerId], message: Message, blob: Blob | None = None, *, lasting: bool = False
-    ) -> None:
+    def post(self, to: Iterable[PeerId], message: Message, blob: Blob | None = None) -> None:
         """Send now, and again to any of these peers that reconnects within the height."""
-        peers, expires = list(to), expiry(self.height + lasting, planned=False)
+        peers, expires = list(to), expiry(self.height, planned=False)
         self.ctx.send(peers, message, blob, expires=expires if blob else None)
         for peer in peers:
             self._outbox[peer].append((message, blob, expires))
@@ -179,5 +180,6 @@ class Stage:
 
     def close(self) -> None:
         self.scope.close()
+        self.sharing.close()
         self._outbox.clear()
         self._signed.clear()

@@ -9,6 +9,7 @@ from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.net.serving import READS_PER_PEER
+from swarmgrad.protocol.net.sources import Sources
 from swarmgrad.protocol.types.messages import Want
 from swarmgrad.protocol.types.run import PeerId
 
@@ -51,6 +52,7 @@ class Fetcher:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._pulls: dict[bytes, list[_Pull]] = {}
+        self.sources = Sources(ctx)
         self._bulk_bytes = self._bulk_blobs = 0
         self.asked: set[PeerId] = set()
         """These may send me blobs even if they are not members."""
@@ -128,6 +130,12 @@ class Fetcher:
                 if pull.givers is not None:
                     pull.givers.add(sender)
                 pull.then(blob)
+
+    def hurry(self, digest: bytes, delay: float) -> None:
+        """Shorten the delay before a blob is first asked for."""
+        for pull in self._pulls.get(digest, ()):
+            if not (pull.tried or pull.sweeps) and self._ctx.now + delay < pull.due:
+                self._retry(pull, delay)
 
     def refused(self, sender: PeerId, digest: bytes | None = None) -> None:
         """Without a digest, everything that was asked of the sender: its link is gone."""

@@ -14,7 +14,7 @@ from swarmgrad.protocol.step.complaints import Complainant
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.slices import Slices
 from swarmgrad.protocol.step.tiles import TileOwner
-from swarmgrad.protocol.types.messages import Abstain, Inspect, Push, WantHeader, WantTile
+from swarmgrad.protocol.types.messages import Abstain, Inspect, WantHeader, WantTile
 from swarmgrad.protocol.types.run import PeerId
 
 MIN_FALLBACK_SECONDS = 0.5
@@ -32,9 +32,9 @@ class Cell:
     ) -> None:
         self._stage, self._contributor, self._juror, self._server = stage, contributor, court.juror, server
         self._health = court.health
-        self.column = Column(stage, court, fetcher, on_change)
-        self.complainant = Complainant(stage, self.column)
         self.slices = Slices(stage)
+        self.column = Column(stage, court, fetcher, self.slices.publish, on_change)
+        self.complainant = Complainant(stage, self.column)
         tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []
         self._makers = {tile: TileOwner(stage, tile) for tile in tiles}
         covered = stage.grid.tiles[stage.column]
@@ -62,6 +62,7 @@ class Cell:
             contributor.auditing_at = stage.height + 1
         judging = juror.plan(one_gradient_fits=one_gradient_fits, auditing=auditing)
         if stage.training:
+            self.slices.subscribe()
             self.column.write_off()
             contributor.begin(stage, auditing or judging, self._contributed, fit=self._health.fit)
         juror.work()
@@ -88,7 +89,7 @@ class Cell:
         stage.scope.after(patience, close_tiles)
 
     def on_message(
-        self, sender: PeerId, message: Abstain | Inspect | Push | WantTile | WantHeader, blob: Blob | None
+        self, sender: PeerId, message: Abstain | Inspect | WantTile | WantHeader, blob: Blob | None
     ) -> None:
         stage = self._stage
         match message:
@@ -103,8 +104,6 @@ class Cell:
                     stage.post(stage.grid.column_members[stage.column], Abstain(stage.height, tiles=True))
             case Inspect() if blob and stage.training and sender == message.tile.signer:
                 self.column.on_inspect(message.tile, blob)
-            case Push() if blob:
-                self.slices.on_push(sender, message, blob)
             case WantTile() if message.fingerprint in self.column.tiles:
                 in_column = sender in stage.grid.column_members[stage.column]
                 if in_column and self._server.allow(sender, message.fingerprint):

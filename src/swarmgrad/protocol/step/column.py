@@ -17,7 +17,7 @@ from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
 from swarmgrad.protocol.step.tiles import SMALL_TILE_BYTES
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Signed, SliceResult, require
-from swarmgrad.protocol.types.messages import Offer, Push, WantTile
+from swarmgrad.protocol.types.messages import WantTile
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
@@ -36,8 +36,6 @@ from swarmgrad.protocol.types.statements import (
 )
 
 TILE_SLACK = 0.6
-SMALL_SLICE_BYTES = 32 << 10
-"""A smaller slice arrives as soon as an offer of it would."""
 VERSIONS = 3
 """How many different tiles I keep for one row, besides a planned one."""
 
@@ -49,8 +47,16 @@ class HeldTile:
 
 
 class Column:
-    def __init__(self, stage: Stage, court: Court, fetcher: Fetcher, on_change: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        stage: Stage,
+        court: Court,
+        fetcher: Fetcher,
+        publish: Callable[[Blob], None],
+        on_change: Callable[[], None],
+    ) -> None:
         self._stage, self._court, self._on_change = stage, court, on_change
+        self._publish = publish
         grid = stage.grid
         self.tiles: dict[bytes, HeldTile] = {}
         self._attestations: dict[tuple[int, bytes], Signed] = {}
@@ -328,11 +334,7 @@ class Column:
             ctx.hold(blob, stage.height)
             stage.mark("slice")
             stage.tell_leader(Claim(stage.height, key, result))
-            audience = [p for row in stage.grid.rows_owned(ctx.me) for p in stage.grid.row_members[row]]
-            audience = [peer for peer in audience if stage.grid.place[peer][1] != stage.column]
-            if blob.size > SMALL_SLICE_BYTES:
-                stage.post(audience, Offer(stage.height, stage.column, blob.digest))
-            stage.post(audience, Push(stage.height, stage.column), blob, lasting=True)
+            self._publish(blob)
             self._on_change()
 
         stage.scope.run(ClipSlice(stage.view, recipe, self._blobs(recipe)), claim)

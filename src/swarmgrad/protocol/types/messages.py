@@ -24,6 +24,9 @@ from swarmgrad.protocol.types.statements import AnyStatement, Certified, Fingerp
 MAX_MESSAGE_BYTES = 2 * MAX_BLOCK_BYTES + (1 << 16)
 MAX_COMMITS = 64
 MAX_REASON = 200
+MAX_SEEDS = 16
+Name = Annotated[bytes, Meta(max_length=32)]
+"""Of a blob within a height: its digest, or its place."""
 
 
 class Routed(Record, tag="routed", frozen=True):
@@ -55,19 +58,28 @@ class Inspect(Record, tag="inspect", frozen=True):
     tile: Signed
 
 
-class Offer(Record, tag="offer", frozen=True):
-    """My column's slice is on its way."""
+class Ask(Record, tag="ask", frozen=True):
+    """Send me the blob of this name as soon as you have it, or else do not send it unasked."""
 
     height: Count
-    column: Count
+    name: Name
+    wanted: bool = True
+
+
+class Offer(Record, tag="offer", frozen=True):
+    """The blob of this name is on its way: to you, or to these seeds, one of which you should ask."""
+
+    height: Count
+    name: Name
     digest: Digest
+    seeds: Annotated[tuple[PeerId, ...], Meta(max_length=MAX_SEEDS)] = ()
 
 
 class Push(Record, tag="push", frozen=True):
-    """The blob is the slice that I offered."""
+    """The blob is the one of this name."""
 
     height: Count
-    column: Count
+    name: Name
 
 
 class WantTile(Record, tag="want-tile", frozen=True):
@@ -161,7 +173,7 @@ class Commits(Record, tag="commits", frozen=True):
 
 Message = (
     Signed | Certified | Routed | Bounce | Abstain | Inspect | Offer | Push | WantTile | Want | Give | Lack
-    | WantHeader | Submit | Status | Locked | Commits | Apply | Refusal | CallBack
+    | WantHeader | Submit | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | Standing] = msgspec.msgpack.Decoder(
