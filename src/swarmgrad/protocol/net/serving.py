@@ -37,8 +37,9 @@ class Server:
         view = self._ctx.view
         if peer not in view.grid.voters or peer in view.quiet:
             return False
-        # A vote shows in the block after its own.
-        return view.state.seen[peer] > self._ctx.linked.get(peer, 0) + 1
+        # A vote shows in the block after its own. Before the first block there is nothing to have missed.
+        linked = self._ctx.linked.get(peer, 0)
+        return linked == 1 or view.state.seen[peer] > linked + 1
 
     def _renew(self) -> None:
         ctx = self._ctx
