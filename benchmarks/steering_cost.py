@@ -50,7 +50,7 @@ def goodput(options: argparse.Namespace, job: tuple[str, str, int]) -> float:
         links = {"machines": machines, "scale": FLOATS / SIMULATED_FLOATS}
     with ExitStack() as off:
         if not resending:
-            off.enter_context(patch.object(debts.Dues, "settle", lambda *_: debts.Lane()))
+            off.enter_context(patch.object(debts.Dues, "settle", lambda *_: (debts.Lane(), set())))
         if not carrying:
             off.enter_context(patch.object(carries, "are_kept", lambda _: False))
         size = {"floats": SIMULATED_FLOATS}

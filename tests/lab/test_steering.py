@@ -12,5 +12,5 @@ def test_choosing_among_true_values_does_not_steer():
 
 
 def test_the_same_attackers_steer_if_unused_slices_are_forgotten(monkeypatch):
-    monkeypatch.setattr(debts.Dues, "settle", lambda *_: debts.Lane())
+    monkeypatch.setattr(debts.Dues, "settle", lambda *_: (debts.Lane(), set()))
     assert measure_shift(20, 50, TACTICS["greedy-rounding"], settling=2).shift > 0.15

@@ -68,7 +68,7 @@ def test_an_owner_that_refuses_a_slice_only_delays_it(mesh_peers):
         for step, given in uses:
             assert replace(first[peer, column, given.step], height=given.height) == given
             delays.append(step - given.step)
-    assert max(delays) >= debts.OWNER_STEPS
+    assert max(delays) >= 2 * debts.LANES
     for (peer, column, step), given in first.items():
         if step <= 40 - debts.RESEND_STEPS and peer not in hostile:
             assert given.draw in {given.draw for _, given in used[peer, column]}
@@ -83,37 +83,52 @@ def test_a_column_takes_a_debt_and_no_new_slice_in_its_place():
     )
     stage = swarm.hosts[MEMBER].peer._height.stage
     owed = gradients.owed(stage.view, MEMBER, column, stage.model.state_hash)
-    assert owed.step == debt.step == stage.step - 2
+    assert owed.step == debt.step == stage.step - debts.LANES
     for spec, admitted in (owed, True), (gradients.due(stage.view, MEMBER, stage.model.state_hash), False):
         given = ctx.sign(spec.statement(stage.height, column, stage.grid.columns, bytes(32)))
         assert stage.admits([given], column) == admitted
 
 
-def test_an_unused_batch_is_kept_but_not_for_ever():
+def test_an_unused_batch_is_kept_and_each_waiver_doubles_the_wait():
     swarm = WatchedSwarm(12)
     swarm.advance(2)
-    swarm.pause(swarm.hosts[MEMBER])
-    draws = []
-    for _ in range(debts.KEEP_STEPS):
-        swarm.advance(2)
-        draws.append(swarm.checker.view.dues.batch(MEMBER).draw)
-    assert len(set(draws[1:8])) == 1 and 2 <= len(set(draws)) <= 4
+    swarm.hosts[MEMBER].profile.gradient_seconds = 1e6
+    drawn = set()
+    swarm.observers.append(lambda *_: drawn.add(swarm.checker.view.dues.batch(MEMBER).step))
+    swarm.advance(4 * debts.KEEP_STEPS)
+    first = min(step for step in drawn if step + 1 in drawn and step + debts.LANES not in drawn)
+    # The lanes' first batches are waived in turn, each after twice the wait of the one before.
+    waits = [step - first for step in sorted(drawn) if step >= first + debts.LANES]
+    assert waits == [debts.KEEP_STEPS, 2 * debts.KEEP_STEPS + 1]
+    assert swarm.checker.view.state.waivers == {MEMBER: 2}
 
 
 @pytest.mark.parametrize("wipe", [False, True])
-def test_a_member_that_lost_a_slice_is_not_blamed_and_gets_no_new_one_for_it(monkeypatch, wipe):
-    monkeypatch.setattr(debts, "FORGIVE_STEPS", 40)
+def test_a_member_that_lost_a_slice_is_not_blamed_and_computes_it_again(wipe):
     swarm = watched(12)
     column, debt = indebted(swarm)
     swarm.restart([swarm.hosts[MEMBER]], wipe=wipe)
     swarm.heal()
     swarm.advance(50)
     state, used = swarm.checker.view.state, used_inputs(swarm)
-    assert not (state.banned or state.suspensions or swarm.noted("accused"))
-    steps = {step for step, _ in used[MEMBER, column] if step > debt.step and (step - debt.step) % 2 == 0}
-    assert debt.step + 40 <= min(steps) <= debt.step + 46
+    assert not (state.banned or state.suspensions or state.waivers or swarm.noted("accused"))
+    lane = [
+        use for use in used[MEMBER, column] if use[0] > debt.step and (use[0] - debt.step) % debts.LANES == 0
+    ]
+    (step, given), *later = lane
+    assert step == given.step == debt.step + debts.RESEND_STEPS + debts.LANES and given.draw == debt.draw
+    assert len(later) >= 6
     other = (column + 1) % swarm.checker.view.grid.columns
     assert len([step for step, _ in used[MEMBER, other] if step > debt.step]) > 25
+    assert [given.draw for _, given in used[MEMBER, other]].count(debt.draw) == 1
+
+
+def test_few_members_compute_old_batches_in_one_step():
+    swarm = WatchedSwarm(12)
+    view, old = swarm.checker.view, debts.Source(1, bytes(32), 8, bytes(16), 1)
+    lane = debts.Lane(view.grid.columns, {}, {peer: {0: old} for peer in view.grid.place})
+    assert not debts.Dues(lane, 1 + debts.RESEND_STEPS, b"", view.grid).repeats
+    assert len(debts.Dues(lane, 5 + debts.RESEND_STEPS, b"", view.grid).repeats) == 3
 
 
 class LiesLate(Attack):

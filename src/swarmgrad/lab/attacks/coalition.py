@@ -59,7 +59,7 @@ class Tactic:
     drop_batches: float | None = None
     """The same for a whole batch."""
     foresight: bool = False
-    """Where allies lead twice in a row, they pick the slices that the coming batches lose."""
+    """Where allies lead a step of each lane in a row, they pick the slices that the coming batches lose."""
     redraw: bool = False
     """A leader gives up its turn if its beacon would draw batches that lean the wrong way."""
     tries: int = 1
@@ -132,11 +132,14 @@ class Sight:
 
     @cached_property
     def ahead(self) -> dict[PeerId, Vector]:
-        """The leans of the batches two steps on, if allies make both beacons before them."""
-        view, first = self.view, self._beacon(self.view)
-        state = structs.replace(view.state, height=view.height, beacon=first or b"")
-        second = first and self._beacon(View(view.run, view.domain, view.verifier, state))
-        return dict(zip(self.whole, self._drawn_by(second), strict=True)) if second else {}
+        """The leans of the next batches of this lane, if allies make all beacons before them."""
+        view = self.view
+        for _ in view.state.lanes:
+            if (beacon := self._beacon(view)) is None:
+                return {}
+            state = structs.replace(view.state, height=view.height, beacon=beacon)
+            view = View(view.run, view.domain, view.verifier, state)
+        return dict(zip(self.whole, self._drawn_by(view.state.beacon), strict=True))
 
 
 def _variations(chosen: set[T], doubtful: Sequence[T]) -> Iterator[set[T]]:

@@ -51,16 +51,18 @@ def drawn(run: Run, state: State, peer: PeerId) -> bytes:
     hand, width = state.hands[peer], _NUMBER.itemsize
     place = int.from_bytes(derive("next batch", state.draw, peer))
     place %= buffer_size(run, run.task.dataset, state.step)
-    # The batch that waits in the other lane is still in the hand.
-    if (waiting := state.lanes[1].kept.get(peer)) and hand.startswith(waiting.draw[-width:], place * width):
+    # The batches that wait in the other lanes are still in the hand.
+    waiting = [lane.kept[peer].draw[-width:] for lane in state.lanes[1:] if peer in lane.kept]
+    while (number := hand[place * width : (place + 1) * width]) in waiting:
+        waiting.remove(number)
         place += 1
-    return hand[place * width : (place + 1) * width].rjust(BATCH_NUMBER_BYTES, b"\0")
+    return number.rjust(BATCH_NUMBER_BYTES, b"\0")
 
 
 def strike_off(state: State, dues: Dues) -> None:
     """Take the batches of a step out of the hands, except those that its settled lane keeps for later."""
     for peer in dues.members if state.hands else ():
-        if peer in state.hands and peer not in state.lanes[1].kept:
+        if peer in state.hands and peer not in state.lanes[-1].kept and peer not in dues.repeats:
             hand, number = state.hands[peer], dues.batch(peer).draw[-_NUMBER.itemsize :]
             at = hand.find(number)
             while at > 0 and at % len(number):

@@ -3,32 +3,33 @@
 Senders, owners and leaders can all keep a slice out of a step once they have seen it. So every slice falls
 due before anybody knows its value, and stays due until a step has used it. To keep it out only delays it.
 
-Odd and even steps form two lanes. What a step leaves unused is due again two steps later, in place of the
-slice of a batch that the step between them draws. With one lane, a leader would know that batch as it chose.
+Steps take turns among four lanes. What a step leaves unused is due again four steps later, in place of the
+slice of a batch that the last of the steps between them draws. So attackers know which slice they displace
+only if they lead four steps in a row.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from functools import cached_property
+from operator import attrgetter
 
 from msgspec import Struct
 
+from swarmgrad.protocol.rules import forfeits
 from swarmgrad.protocol.rules.grid import BUNDLE_GRADIENTS, Grid
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
 from swarmgrad.protocol.types.run import PeerId
 
-LANES = 2
-OWNER_STEPS = 6
-"""A debt goes to the next row's owner after this many steps, so no owner can keep it out for good."""
+LANES = 4
 RESEND_STEPS = 16
-"""An older slice is not accepted: a jury must still be able to replay the parameters behind it."""
-FORGIVE_STEPS = 192
-"""A debt that was not paid in time closes its column, in its lane, until it is this old.
+"""An older slice must be computed again, since a jury could not replay the parameters behind it."""
+KEEP_STEPS, FORGIVE_STEPS = 32, 192
+"""An unused batch, and an unpaid debt, are waived at this age, since the batch may be one that fails.
 
-That is the price of dropping a slice. It is no punishment, and a member that has lost the bytes pays it too.
+Each waiver that a member has had beyond the usual number doubles these, so few can be had by choice.
 """
-KEEP_STEPS = 32
-"""An unused batch gives way after this long, since it may be one that the task cannot compute."""
+REPEATING_SHARE = 4
+"""At most one member in so many computes an old batch in one step, or a general crash would thin the step."""
 
 
 def is_overdue(computed: int, step: int) -> bool:
@@ -43,6 +44,8 @@ class Source(Struct, frozen=True, array_like=True):
     state_hash: bytes
     effort: int
     draw: bytes
+    drawn: int
+    """The step for which its batch was drawn."""
 
 
 class Batch(Struct, frozen=True, array_like=True):
@@ -50,7 +53,7 @@ class Batch(Struct, frozen=True, array_like=True):
     """For which it was drawn."""
     draw: bytes
     displaced: tuple[int, ...]
-    """The columns that had debts then. Its slices for them never fall due."""
+    """The columns for which its slices are not due: those that had debts then, or that it has served."""
 
 
 class Lane(Struct, frozen=True):
@@ -59,6 +62,14 @@ class Lane(Struct, frozen=True):
     """Batches of which no slice has been used. Their members compute them again."""
     debts: dict[PeerId, dict[int, Source]] = {}
     """For each member and column, the unused slice of a gradient that was used in part."""
+
+
+NOTHING_OWED = (Lane(),) * LANES
+
+
+def unpaid(lanes: tuple[Lane, ...], peer: PeerId) -> set[tuple[int, int]]:
+    """The step and column of each slice that a member may yet have to send again."""
+    return {(debt.step, column) for lane in lanes for column, debt in lane.debts.get(peer, {}).items()}
 
 
 class Dues:
@@ -78,10 +89,25 @@ class Dues:
         """Everybody else owes the whole of a new batch to the owners of its own row."""
 
     def batch(self, peer: PeerId) -> Batch:
-        if kept := self._lane.kept.get(peer):
-            return kept
+        if old := self._lane.kept.get(peer) or self.repeats.get(peer):
+            return old
         debts, ending = self._lane.debts.get(peer, ()), self._number(peer) if self._number else b""
         return Batch(self._step, self._usual.draw + ending, tuple(debts)) if debts or ending else self._usual
+
+    @cached_property
+    def repeats(self) -> dict[PeerId, Batch]:
+        """Old batches that members compute again, because slices of them are too old to be sent."""
+        lane, columns = self._lane, range(self._grid.columns)
+        waiting = sorted(
+            (oldest.step, peer, oldest)
+            for peer in (lane.debts.keys() & self.members) - lane.kept.keys()
+            if self._step - (oldest := min(lane.debts[peer].values(), key=attrgetter("step"))).step
+            > RESEND_STEPS
+        )
+        return {
+            peer: Batch(debt.drawn, debt.draw, tuple(c for c in columns if lane.debts[peer].get(c) != debt))
+            for _, peer, debt in waiting[: len(self.members) // REPEATING_SHARE]
+        }
 
     def debts(self, peer: PeerId) -> dict[int, Source]:
         """By column, those that this step accepts."""
@@ -89,11 +115,11 @@ class Dues:
         return {column: source for column, source in debts if self._step - source.step <= RESEND_STEPS}
 
     def _moves(self) -> Iterator[tuple[int, PeerId, int, int]]:
-        """The step, member, column and new row of each debt that has outlasted an owner."""
+        """The step, member, column and new row of each debt that its own row's owner has missed twice."""
         grid = self._grid
         for peer in self._lane.debts.keys() & grid.place.keys():
             for column, source in self.debts(peer).items():
-                if onward := (self._step - source.step) // OWNER_STEPS:
+                if onward := (self._step - source.step) // LANES - 1:
                     yield source.step, peer, column, (grid.place[peer][0] + onward) % grid.rows
 
     @cached_property
@@ -133,25 +159,36 @@ class Dues:
         pairs = [(guest, self._grid.owner(tile, column)) for (guest, column), tile in self.guests.items()]
         return {other for pair in pairs if peer in pair for other in pair} - {peer}
 
-    def settle(self, work: Work, state_hash: bytes, efforts: dict[PeerId, int]) -> Lane:
-        """The lane after this step. `efforts` has every seated member's."""
+    def settle(
+        self, work: Work, state_hash: bytes, efforts: dict[PeerId, int], waivers: Mapping[PeerId, int]
+    ) -> tuple[Lane, set[PeerId]]:
+        """The lane after this step, and the members for which it has waived something.
+
+        `efforts` has every seated member's. What the others owe waits for their return.
+        """
         columns, later = range(self._grid.columns), self._step + LANES
         missed: dict[PeerId, set[int]] = {}
         for column, result in enumerate(work.slices):
             for peer in efforts.keys() - bitmap.unpack(result.contributors):
                 missed.setdefault(peer, set()).add(column)
-        kept, debts = {}, {}
-        for peer in sorted(missed.keys() | self.unusual):
-            unused = missed.get(peer, set()) if peer in efforts else set(columns)
-            old = self._lane.debts.get(peer, {})
-            owed = {c: debt for c, debt in old.items() if c in unused and later - debt.step < FORGIVE_STEPS}
-            batch = self.batch(peer)
+        kept, debts, waived = self._lane.kept.copy(), self._lane.debts.copy(), set()
+        doublings = forfeits.excess(waivers, self.members)
+        for peer in sorted(missed.keys() | (self.unusual & self.members)):
+            unused, batch, factor = missed.get(peer, set()), self.batch(peer), 1 << doublings.get(peer, 0)
+            owed = {column: debt for column, debt in debts.pop(peer, {}).items() if column in unused}
             fresh = set(columns).difference(batch.displaced)
-            if not fresh <= unused:
-                source = Source(self._step, state_hash, efforts[peer], batch.draw)
+            kept.pop(peer, None)
+            # A repeated batch always makes debts, since only those move on to other owners.
+            if not fresh <= unused or peer in self.repeats:
+                source = Source(self._step, state_hash, efforts[peer], batch.draw, batch.step)
                 owed |= dict.fromkeys(sorted(fresh & unused), source)
-            elif fresh and later - batch.step < KEEP_STEPS:
+            elif fresh and later - batch.step < KEEP_STEPS * factor:
                 kept[peer] = batch
-            if owed:
-                debts[peer] = owed
-        return Lane(len(columns), kept, debts)
+            elif fresh:
+                waived.add(peer)
+            young = {c: debt for c, debt in owed.items() if later - debt.drawn < FORGIVE_STEPS * factor}
+            if len(young) < len(owed):
+                waived.add(peer)
+            if young:
+                debts[peer] = young
+        return Lane(len(columns), kept, debts), waived

@@ -12,15 +12,16 @@ from swarmgrad.protocol.rules import (
     clock,
     efforts,
     fitness,
+    forfeits,
     membership,
     radius,
     resting,
 )
 from swarmgrad.protocol.rules.carries import Carries
-from swarmgrad.protocol.rules.debts import Lane
+from swarmgrad.protocol.rules.debts import NOTHING_OWED
 from swarmgrad.protocol.rules.grid import Layout
 from swarmgrad.protocol.rules.state import News, State
-from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.rules.view import FAVOURED_ROUNDS, View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import (
     MAX_BLOCK_BYTES,
@@ -190,8 +191,10 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     turnout = sum(bitmap.count(result.contributors) for result in work.slices) / grid.columns
     usual = view.divisor(round(turnout))
     state.turnout = usual + (turnout - usual) / min(state.step - view.run.start, TURNOUT_STEPS)
-    settled = view.dues.settle(work, block.state_hash, {peer: view.effort(peer) for peer in grid.place})
-    state.lanes, state.draw = (state.lanes[1], settled), state.beacon[:DRAW_BYTES]
+    seated = {peer: view.effort(peer) for peer in grid.place}
+    settled, waived = view.dues.settle(work, block.state_hash, seated, state.waivers)
+    state.lanes, state.draw = (*state.lanes[1:], settled), state.beacon[:DRAW_BYTES]
+    forfeits.count(state.waivers, sorted(waived))
     batches.strike_off(state, view.dues)
     resting.note_deliveries(view, state, work)
     return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
@@ -226,6 +229,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
         view.quorum,
     )
     clock.advance(state, block)
+    forfeits.count(state.lost_turns, map(view.leader, range(min(block.round, FAVOURED_ROUNDS))))
     if block.checkpoint:
         state.checkpoint = state.step, block.checkpoint
     if block.parent_certificate:
@@ -238,7 +242,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
         state.first_step = state.first_step or tip
     if block.redraw:
         # What is owed may be why no step is possible: a batch that fails, or slices lost in a general crash.
-        state.lanes, state.draw = (Lane(), Lane()), state.beacon[:DRAW_BYTES]
+        state.lanes, state.draw = NOTHING_OWED, state.beacon[:DRAW_BYTES]
     # A handover's blocks are as quick as can be, so like a redraw they count in no jury's term.
     hasty = block.redraw or block.handover or (view.handing_over and not block.work)
     news += cases.summon(view, state, redraw=hasty, idle=not (block.work or hasty or veto))

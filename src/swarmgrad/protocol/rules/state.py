@@ -6,7 +6,7 @@ from typing import Literal, Self
 from msgspec import Struct
 
 from swarmgrad.protocol.rules.carries import Carries
-from swarmgrad.protocol.rules.debts import Lane
+from swarmgrad.protocol.rules.debts import NOTHING_OWED, Lane
 from swarmgrad.protocol.rules.grid import Layout
 from swarmgrad.protocol.rules.radius import Radii
 from swarmgrad.protocol.types.blocks import Finding, Signed
@@ -142,8 +142,12 @@ class State(Struct, kw_only=True):
     efforts: dict[PeerId, tuple[int, int]] = {}
     draw: bytes
     """Decides the next step's new batches. It stays through a veto, so that no gradient is wasted."""
-    lanes: tuple[Lane, Lane] = Lane(), Lane()
-    """What is still owed to the next step, and to the one after it."""
+    lanes: tuple[Lane, ...] = NOTHING_OWED
+    """What is still owed to the next step, and to each of those after it."""
+    waivers: dict[PeerId, int] = {}
+    """How often a batch or a debt of each member has been waived."""
+    lost_turns: dict[PeerId, int] = {}
+    """How often each member has led a round whose block did not commit."""
     carries: Carries = Carries()
     turnout: float = 0.0
     """How many inputs a slice has lately had."""

@@ -10,7 +10,7 @@ from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.protocol.rules import batches, radius, roll
+from swarmgrad.protocol.rules import batches, forfeits, radius, roll
 from swarmgrad.protocol.rules.debts import Dues
 from swarmgrad.protocol.rules.grid import Grid, Layout, grid_of, majority, quorum, tolerated
 from swarmgrad.protocol.rules.state import News, State
@@ -31,6 +31,8 @@ WATCH_FACTOR = 1.75
 MAX_STEP_GAIN = 1.25
 """When a swarm grows at once, its steps are at most this many times the mean of their inputs."""
 FAVOURED_ROUNDS = 4
+SPARE_TURNS = 1
+"""A voter that has lost more turns than this, beyond the usual allowance, is not among the first leaders."""
 LIVELY_BLOCKS = 12
 """Peers seen this lately lead first. To bar honest ones, the hostile must lead as many blocks in a row."""
 BRIEF_BENCH_BLOCKS = 4
@@ -218,11 +220,13 @@ class View:
         seed = derive("leaders", state.beacon)
         able.sort(key=lambda peer: digest(seed + peer.to_bytes(8)))
         oldest = max(0, state.height - LIVELY_BLOCKS)
-        alive = (peer for peer in able if state.seen[peer] > oldest)
+        # A leader knows its beacon first, and could give up each turn whose beacon it dislikes.
+        failing = forfeits.excess(state.lost_turns, voters)
+        alive = (peer for peer in able if state.seen[peer] > oldest and failing.get(peer, 0) <= SPARE_TURNS)
         return list(islice(alive, FAVOURED_ROUNDS)) or able[:FAVOURED_ROUNDS], able
 
     def leader(self, round: int) -> PeerId:
-        """Recent voters lead first, so the dead rarely do. Later rounds go through everybody."""
+        """Recent and reliable voters lead first. Later rounds go through everybody."""
         favoured, able = self._leaders
         if round < len(favoured):
             return favoured[round]

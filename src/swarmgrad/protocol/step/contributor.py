@@ -9,7 +9,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.jobs import Contribute, Contribution
 from swarmgrad.protocol.rules import efforts, gradients
 from swarmgrad.protocol.rules.claims import Failure
-from swarmgrad.protocol.rules.debts import is_overdue
+from swarmgrad.protocol.rules.debts import is_overdue, unpaid
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Work
@@ -123,7 +123,7 @@ class Contributor:
     def _debts(self, stage: Stage) -> Slices:
         """Those that this step accepts and that I still hold. I forget whatever is owed no longer."""
         view, me = stage.view, self._ctx.me
-        owed = {(debt.step, c) for dues in (view.dues, view.later_dues) for c, debt in dues.debts(me).items()}
+        owed = unpaid(view.state.lanes, me)
         self._sent = {(spec, c): blob for (spec, c), blob in self._sent.items() if (spec.step, c) in owed}
         return {
             column: (spec, blob)

@@ -1,0 +1,22 @@
+"""Counts of what members have let lapse, so that nobody can do so by choice for long.
+
+A crash and a choice look alike, so neither is punished. But the honest are most of the swarm, and show how
+often chance makes a member forfeit. Only what a member forfeits beyond twice that has any effect.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+
+from swarmgrad.protocol.types.run import PeerId
+
+
+def count(counts: dict[PeerId, int], members: Iterable[PeerId]) -> None:
+    for peer in members:
+        counts[peer] = counts.get(peer, 0) + 1
+
+
+def excess(counts: Mapping[PeerId, int], members: Collection[PeerId]) -> dict[PeerId, int]:
+    """By how much each member is over the allowance, if it is. Under a third of them can be."""
+    found = sorted((counts[peer] for peer in counts.keys() & members), reverse=True)
+    third = (len(members) - 1) // 3
+    allowance = 2 * found[third] if third < len(found) else 0
+    return {peer: counts[peer] - allowance for peer in counts.keys() & members if counts[peer] > allowance}
