@@ -9,11 +9,14 @@ from swarmgrad.protocol.rules import carries
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Inspect, WantTile
 from swarmgrad.protocol.types.statements import Tile
+from swarmgrad.tasks import synthetic
 
 OWNER = 3
 
 
-def test_rounding_errors_do_not_add_up():
+def test_rounding_errors_do_not_add_up(monkeypatch):
+    # What clipping takes is not carried, so no batch may be louder than the others.
+    monkeypatch.setattr(synthetic, "LOUDNESS_LEVELS", 1)
     swarm = WatchedSwarm(12, archive=True, options={"floats": 1000, "noise": 1000})
     swarm.advance(36, swarm.hosts)
     errors = []

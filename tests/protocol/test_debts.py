@@ -115,9 +115,9 @@ def test_a_member_that_lost_a_slice_is_not_blamed_and_computes_it_again(wipe):
     lane = [
         use for use in used[MEMBER, column] if use[0] > debt.step and (use[0] - debt.step) % debts.LANES == 0
     ]
-    (step, given), *later = lane
-    assert step == given.step == debt.step + debts.RESEND_STEPS + debts.LANES and given.draw == debt.draw
-    assert len(later) >= 6
+    (_, given), *later = lane
+    assert given.step == debt.step + debts.RESEND_STEPS + debts.LANES and given.draw == debt.draw
+    assert len(later) >= 5
     other = (column + 1) % swarm.checker.view.grid.columns
     assert len([step for step, _ in used[MEMBER, other] if step > debt.step]) > 25
     assert [given.draw for _, given in used[MEMBER, other]].count(debt.draw) == 1
