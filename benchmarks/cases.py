@@ -10,6 +10,8 @@ DELAY_MS = (50, 100)
 """Added to what a peer sends. A round trip pays it at both ends, which makes 100 to 200 ms."""
 FIRST_ATTACKED_STEP = 4
 STRAGGLER_SLOWDOWN = 10
+STRICT_EVERY = 7
+"""One in so many peers behind NAT can punch no link."""
 STEPS_AWAY = 4
 """How long a peer that was killed or lost its power stays down."""
 
@@ -30,6 +32,8 @@ class Case:
     delay_ms: Range = DELAY_MS
     gradient_seconds: Range = (0, 0)
     nat: float = 0
+    punch_odds: float = 0.95
+    """Of a peer behind NAT, unless it is one of the strict. A third of the pairs behind NAT then fail."""
     attack: str = "lurk"
     hostile: float = 0
     """The share of all peers that attack. They can always be dialled."""
@@ -45,7 +49,7 @@ class Case:
         return self.peers - int(self.hostile * self.peers)
 
     def scenario(self) -> str:
-        """The TOML text, for `swarmgrad local --scenario`. It needs nothing that a9ad0b6 lacks."""
+        """The TOML text, for `swarmgrad local --scenario`. a9ad0b6 reads it if `punch_odds` is 0."""
         tables = [table("peer", number=number, **traits) for number, traits in enumerate(self._traits())]
         if attackers := self.peers - self.honest:
             tables.append(table("attack", name=self.attack, count=attackers, first_step=FIRST_ATTACKED_STEP))
@@ -70,6 +74,7 @@ class Case:
         """With one seed, the links of a smaller swarm are the first of a larger one's."""
         links, speeds = random.Random(self.seed), random.Random(f"{self.seed} speeds")
         hidden, slow = set(self._some("nat", self.nat)), set(self._some("stragglers", self.stragglers))
+        punching = hidden - set(sorted(hidden)[STRICT_EVERY // 2 :: STRICT_EVERY])
         peers = []
         for number in range(self.peers):
             mbit = round(links.uniform(*self.mbit), 1)
@@ -79,6 +84,7 @@ class Case:
                 "delay_ms": round(links.uniform(*self.delay_ms), 1),
                 "gradient_seconds": round(speeds.uniform(*self.gradient_seconds), 2),
                 "nat": number in hidden,
+                "punch_odds": self.punch_odds * (number in punching),
                 "slowdown": STRAGGLER_SLOWDOWN * (number in slow),
             }
             peers.append({name: value for name, value in traits.items() if value})

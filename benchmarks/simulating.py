@@ -80,6 +80,7 @@ def _as_at_full_size(full: Codec, scale: float) -> Iterator[None]:
 def _profile(plan: Plan, number: int) -> Profile:
     traits, attackers = plan.scenario.traits(number), plan.attackers()
     profile = Profile(dialable=not traits.nat, delay_seconds=traits.delay_ms / 1000)
+    profile.punch_odds = traits.punch_odds
     profile.gradient_seconds = (traits.gradient_seconds or profile.gradient_seconds) * traits.slowdown
     if traits.upload_mbit:
         profile.upload_bytes_per_second = traits.upload_mbit * 1e6 / 8

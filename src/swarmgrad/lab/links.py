@@ -7,6 +7,8 @@ from collections import deque
 from collections.abc import Iterable
 from typing import Any, cast
 
+from swarmgrad.crypto import draws
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.node.net.link import Link
 from swarmgrad.node.net.pacing import TIMER_S, Pace, turn_bytes
 
@@ -14,6 +16,11 @@ _BYTES_PER_MBIT = 125_000
 _WINDOW_BYTES = 4 * 2**20
 """Like TCP's window, this bounds what one connection has in flight."""
 _HEAL_POLL_S = 0.05
+
+
+def lets_through(odds: float, own_key: bytes, other_key: bytes) -> bool:
+    """Whether a peer's router lets it punch a link to another. Both routers must."""
+    return draws.fraction(derive("router", own_key, other_key)) < odds
 
 
 class EmulatedLink:

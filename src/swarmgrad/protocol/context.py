@@ -82,6 +82,8 @@ class Context:
         """The guests that I serve."""
         self.reached: bool | None = None
         """Whether others can dial the address in my options, once I know."""
+        self.punches: bool | None = None
+        """Whether I can punch links to enough of the members behind NAT, once I know."""
         self.linked: dict[PeerId, int] = {}
         """The height at which each link came up."""
         self.down: set[PeerId] = set()
@@ -102,6 +104,8 @@ class Context:
         self.forever = Scope(self)
         self.submit: Callable[[Perform], None] = lambda request: self.effects.append(request)
         """Hands a job to the host. A peer puts its `Loader` in between."""
+        self.relay: Callable[[Send], None] = lambda _: None
+        """Takes what is for members that I have no link to. A peer puts its `Courier` here."""
 
     @property
     def seated(self) -> bool:
@@ -117,6 +121,12 @@ class Context:
             return self.view.state.members[self.me].address
         return self.options.address if self.reached else ""
 
+    @property
+    def offering(self) -> bool:
+        """Whether I offer to own tiles although I cannot be dialled."""
+        known = self.me in self.view.state.offering if self.punches is None else self.punches
+        return known and not self.address
+
     def application(self, address: str) -> Application | None:
         given = self.options.application
         return given and self.view.domain.application_with(self.options.identity, address, given.invitation)
@@ -124,7 +134,7 @@ class Context:
     @property
     def presence(self) -> Presence:
         """What I would have the ledger say of me."""
-        return Presence(self.view.height, self.address, self.leaving, self.for_good)
+        return Presence(self.view.height, self.address, self.leaving, self.for_good, self.offering)
 
     @property
     def data_share(self) -> float:
@@ -153,17 +163,22 @@ class Context:
         blob: Blob | None = None,
         urgency: Urgency | None = None,
         expires: int | None = None,
+        *,
+        relay: bool = False,
     ) -> None:
-        peers = []
+        """Peers without a link are left out, unless `relay` asks to spend a third peer's upload on them."""
+        peers, distant, urgency = [], [], urgency or ("step" if blob else "control")
         for peer in to:
             if peer == self.me:
                 self.loopback.append((message, blob))
             elif peer in self.links and (self.serves(peer) or self._is_public(message, blob)):
                 peers.append(peer)
+            elif relay and peer not in self.links:
+                distant.append(peer)
         if peers:
-            self.effects.append(
-                Send(peers, message, blob, urgency or ("step" if blob else "control"), expires)
-            )
+            self.effects.append(Send(peers, message, blob, urgency, expires))
+        if distant:
+            self.relay(Send(distant, message, blob, urgency, expires))
 
     def _is_public(self, message: Message, blob: Blob | None) -> bool:
         return blob.digest == self.view.domain.run_id if blob else isinstance(message, _FOR_ANYBODY)

@@ -24,6 +24,7 @@ class Send:
     blob: Blob | None = None
     urgency: Urgency = "control"
     expires: int | None = None
+    """A step's blobs leave in this order. One without it is overdue, and goes first."""
 
 
 @dataclass(slots=True)
@@ -49,6 +50,21 @@ class Probe:
 
     peer: PeerId
     address: str
+
+
+@dataclass(slots=True)
+class OpenPort:
+    """Get a port ready to punch a link to this member, and report it with `PortOpen`."""
+
+    peer: PeerId
+
+
+@dataclass(slots=True)
+class Punch:
+    """Dial a member from the port that was opened for it. It is dialling that port at the same moment."""
+
+    peer: PeerId
+    endpoints: tuple[str, ...]
 
 
 @dataclass(slots=True)
@@ -81,7 +97,7 @@ class Obtained:
     blob: Blob
 
 
-Effect = Send | Expire | Connect | Probe | Disconnect | Perform | Note | Obtained
+Effect = Send | Expire | Connect | Probe | OpenPort | Punch | Disconnect | Perform | Note | Obtained
 
 
 @dataclass(slots=True)
@@ -106,6 +122,13 @@ class LinkDown:
     """The link closed, or dialling failed."""
 
     peer: PeerId
+
+
+@dataclass(slots=True)
+class PortOpen:
+    peer: PeerId
+    endpoints: tuple[str, ...]
+    """The port as a few dialable neighbours see it. Some of them may lie."""
 
 
 @dataclass(slots=True)
@@ -151,4 +174,4 @@ class Issued:
     withdrawn: frozenset[bytes] = frozenset()
 
 
-Event = Start | Received | LinkUp | LinkDown | Done | Need | Tick | Load | Leave | Issued
+Event = Start | Received | LinkUp | LinkDown | PortOpen | Done | Need | Tick | Load | Leave | Issued

@@ -34,7 +34,8 @@ class Inbox:
 
     def receive(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
         # A signed statement may only have been relayed. Its costly checks come after that of its signature.
-        author, neighbourhood = message.signer if isinstance(message, Signed) else sender, self._neighbourhood
+        signed = message.signed if isinstance(message, wire.Parcel) else message
+        author, neighbourhood = signed.signer if isinstance(signed, Signed) else sender, self._neighbourhood
         if author in neighbourhood.ignored:
             return
         try:
@@ -60,6 +61,12 @@ class Inbox:
                     self._defer(sender, message.height, message, blob)
             case wire.Routed():
                 self._services.router.relay(sender, message)
+            case wire.Parcel():
+                self._on_parcel(sender, message, blob)
+            case wire.Returned():
+                self._services.courier.on_returned(sender, message)
+            case wire.Meet():
+                self._neighbourhood.puncher.on_meet(sender, message)
             case wire.Bounce() if height:
                 height.on_bounce(sender, message.peer)
             case wire.Want() if not ctx.serves(sender) and message.digest != ctx.view.domain.run_id:
@@ -88,6 +95,12 @@ class Inbox:
                         self._sync.say("follow", [sender])
                 elif message.start + len(message.commits) > ctx.view.height:
                     self._neighbourhood.ignored.add(sender)
+
+    def _on_parcel(self, relay: PeerId, parcel: wire.Parcel, blob: Blob | None) -> None:
+        if message := self._services.courier.on_parcel(relay, parcel, blob):
+            if blob:
+                self._services.fetcher.arrived(parcel.signed.signer, blob)
+            self.receive(parcel.signed.signer, message, blob)
 
     def _on_signed(self, sender: PeerId, signed: Signed, blob: Blob | None) -> None:
         ctx, height, statement = self._ctx, self._height(), wire.read_sent(signed)

@@ -8,6 +8,7 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Connect, Disconnect
 from swarmgrad.protocol.net.addresses import Addresses
 from swarmgrad.protocol.net.loader import Loader
+from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.rules.fitness import cause_of_halt
 from swarmgrad.protocol.rules.grid import Grid, quorum
@@ -19,13 +20,13 @@ PAUSE_SECONDS, STUCK_SECONDS = 2, 10
 
 
 class Neighbourhood:
-    def __init__(self, ctx: Context, court: Court, loader: Loader) -> None:
-        self._ctx, self._court, self._loader = ctx, court, loader
+    def __init__(self, ctx: Context, court: Court, loader: Loader, puncher: Puncher) -> None:
+        self._ctx, self._court, self._loader, self.puncher = ctx, court, loader, puncher
         self.addresses = Addresses(ctx)
         self.stalled = False
         """The ledger has stood still for unusually long."""
         self.seated: set[PeerId] = set()
-        """My neighbours in the current grid."""
+        """My neighbours in the current grid, apart from those that only punching can link."""
         self._request = Connect(frozenset(), [], searching=False)
         self._hosts: set[PeerId] = set()
         self._progress = (-1, 0.0)
@@ -54,8 +55,13 @@ class Neighbourhood:
         wanted = self.seated | self._court.exhibits.links() | self._loader.links()
         if not view.meshed:
             wanted |= view.dues.partners(ctx.me) | view.later_dues.partners(ctx.me)
+        partners = routes_of(view, view.grid).partners(ctx.me)
         if view.state.next_layout:
-            wanted |= self._neighbours(view.grid_for(view.state.next_layout))
+            coming = view.grid_for(view.state.next_layout)
+            wanted |= self._neighbours(coming)
+            partners |= routes_of(view, coming).partners(ctx.me)
+        self.puncher.want(partners - view.state.away)
+        wanted |= partners
         if view.awaits_seat(ctx.me):
             wanted |= routes_of(view, view.grid).links(ctx.me)
         if not self._in_place():

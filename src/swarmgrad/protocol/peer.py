@@ -19,10 +19,12 @@ from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.inbox import Inbox
 from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.neighbourhood import Neighbourhood
+from swarmgrad.protocol.net.courier import Courier
 from swarmgrad.protocol.net.doorman import Doorman
 from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.loader import Loader
+from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.reachability import Reachability
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.serving import Server
@@ -72,6 +74,9 @@ class Peer:
         self._docket_due = False
         self.fetcher, self._server, self._router = Fetcher(ctx), Server(ctx), Router(ctx)
         self._doorman, self._reachability = Doorman(ctx), Reachability(ctx, self._address_changed)
+        self._courier = Courier(ctx, self._router)
+        ctx.relay = self._courier.send
+        self._puncher = Puncher(ctx, self._courier, self._docket_changed)
         self._vault = Vault(ctx, self.fetcher)
         self._court = Court(ctx, self.fetcher, self._docket_changed)
         self._petitions = Petitions(ctx, self._docket_changed)
@@ -84,14 +89,14 @@ class Peer:
         )
         self._loader = Loader(ctx, self.fetcher, lambda: self._neighbourhood.update())
         ctx.submit = self._loader.submit
-        self._neighbourhood: Neighbourhood = Neighbourhood(ctx, self._court, self._loader)
+        self._neighbourhood: Neighbourhood = Neighbourhood(ctx, self._court, self._loader, self._puncher)
         self._arrears = Arrears(ctx, self._court.exhibits, self._neighbourhood.update)
         tail = [decode_block(commit.block) for commit in memory.tail]
         self.replica = Replica(ctx, self.fetcher, self._vault, tail, self._begin)
         self._services = Services(
             self.fetcher, self._server, self._vault, self._court, self._contributor, self._census,
-            self._recovery, self._router, self._sync, self._petitions, self._departures, self._neighbourhood,
-            self._doorman, self._decide, self._rebuild,
+            self._recovery, self._router, self._courier, self._sync, self._petitions, self._departures,
+            self._neighbourhood, self._doorman, self._decide, self._rebuild,
         )  # fmt: skip
         self._inbox = Inbox(
             ctx, self._services, self._early,
@@ -146,6 +151,7 @@ class Peer:
                 ctx.heard[peer] = ctx.linked[peer] = ctx.view.height
                 self._doorman.link_up(event)
                 self._reachability.link_up(event)
+                self._puncher.link_changed(peer)
                 self._sync.say("hello", [peer])
                 self._neighbourhood.addresses.tell(peer)
                 if self._height:
@@ -156,11 +162,14 @@ class Peer:
                 self._neighbourhood.lost(peer)
                 self._doorman.link_down(peer)
                 self._reachability.link_down(peer)
+                self._puncher.link_changed(peer)
                 self._early.forget(peer)
                 self._sync.forget(peer)
                 self.fetcher.refused(peer)
                 if self._height and peer in ctx.down:
                     self._height.on_link_down(peer)
+            case fx.PortOpen():
+                self._puncher.on_port(event)
             case fx.Need(digest):
                 self._loader.need(digest)
             case fx.Load(busy):
@@ -214,6 +223,7 @@ class Peer:
         ctx.sweep()
         self.fetcher.sweep()
         self._router.refill()
+        self._courier.on_commit()
         self._loader.review()
         self._court.review()
         self._neighbourhood.update()
@@ -332,9 +342,11 @@ class Peer:
         ctx = self.ctx
         ctx.forever.after(HEARTBEAT_SECONDS, self._heartbeat)
         self._router.refill()
+        self._courier.refill()
         self._sync.refill()
         self._doorman.review()
         self._reachability.review()
+        self._puncher.review()
         self._neighbourhood.watch(self._recovery.complaint, self._census.look_for)
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))

@@ -7,6 +7,7 @@ from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.neighbourhood import Neighbourhood
+from swarmgrad.protocol.net.courier import Courier
 from swarmgrad.protocol.net.doorman import Doorman
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.routing import Router
@@ -29,6 +30,7 @@ class Services:
     census: Census
     recovery: Recovery
     router: Router
+    courier: Courier
     sync: Sync
     petitions: Petitions
     departures: Departures

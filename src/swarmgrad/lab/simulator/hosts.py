@@ -62,6 +62,8 @@ class Host:
     """The hosts whose last link with it was of their dialling."""
     wanted: dict[int, str] = field(default_factory=dict)
     """The address at which it dials each host."""
+    punching: dict[int, float] = field(default_factory=dict)
+    """When it last dialled each host to punch a link."""
     queues: defaultdict[Queue, list[tuple[bool, int, fx.Perform]]] = field(
         default_factory=lambda: defaultdict(list)
     )

@@ -5,7 +5,9 @@ import random
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from functools import partial
+from math import inf
 
+from swarmgrad.lab.links import lets_through
 from swarmgrad.lab.simulator.hosts import Action, Clock, Host
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.types.blocks import encode
@@ -13,8 +15,14 @@ from swarmgrad.protocol.types.run import PeerId
 
 DEAD_LINK_SECONDS = 10.0
 REDIAL_SECONDS = 0.5
+PUNCH_SECONDS = 2.0
+"""Two dials that begin within this time of each other can meet."""
 CONTACTS = 3
 PROBER = PeerId(-1 << 32)
+
+
+def _order(send: fx.Send) -> float:
+    return (send.expires or 0) if send.urgency == "step" else inf
 
 
 class Wires:
@@ -59,6 +67,7 @@ class Wires:
         """A killed process closes its links. A machine without power leaves them to time out."""
         host.wanted.clear()
         host.uploads.clear()
+        host.punching.clear()
         for number, serial in list(host.links.items()):
             self._drop(host, self.hosts[number], serial)
             drop = partial(self._drop, self.hosts[number], host, serial)
@@ -109,10 +118,31 @@ class Wires:
             self._dialling.add(pair)
             self._clock.at(delay + 2 * (a.profile.delay_seconds + b.profile.delay_seconds), self._link, a, b)
 
-    def _answers(self, a: Host, b: Host, address: str) -> bool:
+    def _hear(self, a: Host, b: Host) -> bool:
         cut = (a.number, b.number) in self.cut or (b.number, a.number) in self.cut
-        running = b.peer is not None and a.paused is None and b.paused is None
-        return running and not cut and b.takes_calls and address == b.address
+        return b.peer is not None and a.paused is None and b.paused is None and not cut
+
+    def _answers(self, a: Host, b: Host, address: str) -> bool:
+        return self._hear(a, b) and b.takes_calls and address == b.address
+
+    def open_port(self, host: Host, peer: PeerId) -> None:
+        """It takes three round trips to call a neighbour and hear where the call came from."""
+        opened = fx.PortOpen(peer, (f"router{host.number}:{host.port}",))
+        self._clock.later(host, 6 * host.profile.delay_seconds, self._feed, host, opened)
+
+    def punch(self, a: Host, peer: PeerId) -> None:
+        def meet(b: Host) -> None:
+            if b.number not in a.links and self._hear(a, b):
+                self._join(a, b, called=False)
+
+        if b := self._host_of(a, peer):
+            a.punching[b.number] = now = self._clock.now
+            ends = (a, b), (b, a)
+            passable = all(
+                lets_through(x.profile.punch_odds, x.identity.key, y.identity.key) for x, y in ends
+            )
+            if passable and now < b.punching.get(a.number, -inf) + PUNCH_SECONDS:
+                self._clock.later(a, 2.5 * (a.profile.delay_seconds + b.profile.delay_seconds), meet, b)
 
     def probe(self, host: Host, request: fx.Probe) -> None:
         def call(other: Host) -> None:
@@ -134,15 +164,18 @@ class Wires:
             if a.paused is None:
                 self._feed(a, fx.LinkDown(self._name(a, b)))
             self._dial(a, b, REDIAL_SECONDS)
-            return
+        else:
+            self._join(a, b, called=True)
+
+    def _join(self, a: Host, b: Host, *, called: bool) -> None:
         if a.number in b.links:
             self._drop(b, a, b.links[a.number])
         a.links[b.number] = b.links[a.number] = next(self._serials)
         a.callers.discard(b.number)
-        b.callers.add(a.number)
+        (b.callers.add if called else b.callers.discard)(a.number)
         for one, other in (a, b), (b, a):
             one.names[other.number] = self._name(one, other)
-            self._feed(one, fx.LinkUp(one.names[other.number], other.identity.key, one is b))
+            self._feed(one, fx.LinkUp(one.names[other.number], other.identity.key, called and one is b))
 
     def _unlink(self, a: Host, b: Host) -> None:
         if serial := a.links.get(b.number):
@@ -167,9 +200,9 @@ class Wires:
             if send.blob is None:
                 self._transmit(host, other.number, serial, send)
             else:
-                # Behind the blob that is being sent, and as on a real link ahead of the background's.
+                # Behind the blob that is being sent.
                 place = len(host.uploads)
-                while send.urgency == "step" and place > 1 and host.uploads[place - 1][2].urgency != "step":
+                while place > 1 and _order(send) < _order(host.uploads[place - 1][2]):
                     place -= 1
                 host.uploads.insert(place, (other.number, serial, send))
                 if len(host.uploads) == 1:

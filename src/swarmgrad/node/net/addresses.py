@@ -97,14 +97,25 @@ class GuardedLoop(uvloop.Loop):
         self.seen_as: dict[bytes, IPv4Address] = {}
         """This machine's address, according to each peer that it has dialled."""
 
-    async def create_connection(self, factory: Any, host: str, port: int) -> Any:  # type: ignore[override]
-        found = [host] if _is_ip(host) else await self._resolver.resolve(host)
-        if not (ips := [ip for ip in found if belongs(network_of(ip), self._network)]):
-            raise LinkError(Cause.OUTSIDE_NETWORK)
-        stream = await first_of(partial(self._connect, port=port), ips[:MAX_IPS_OF_A_NAME])
-        return await super().create_connection(factory, sock=stream)
+    async def create_connection(  # type: ignore[override]
+        self, factory: Any, host: str = "", port: int = 0, *, sock: socket.socket | None = None
+    ) -> Any:
+        """Whoever connects a `sock` of its own must `vet` the address first."""
+        if sock is None:
+            found = [host] if _is_ip(host) else await self._resolver.resolve(host)
+            if not (ips := [ip for ip in found if belongs(network_of(ip), self._network)]):
+                raise LinkError(Cause.OUTSIDE_NETWORK)
+            sock = await first_of(partial(self._connect, port=port), ips[:MAX_IPS_OF_A_NAME])
+        return await super().create_connection(factory, sock=sock)
 
     async def _connect(self, ip: str, port: int) -> socket.socket:
+        await self.vet(ip, port)
+        return await open_socket(ip, port)
+
+    async def vet(self, ip: str, port: int) -> None:
+        """Raises `LinkError` if this must not be dialled."""
+        if not belongs(network_of(ip), self._network):
+            raise LinkError(Cause.OUTSIDE_NETWORK)
         address = _unwrapped(ip)
         # Neither sign would do alone: a peer can lie, and some networks pass any packet in one hop.
         suspect = address in self.seen_as.values() or time.monotonic() < self._started + REPORTS_DUE_S
@@ -113,7 +124,6 @@ class GuardedLoop(uvloop.Loop):
         )
         if routed and await answers_at_first_hop(str(address), port):
             raise LinkError(Cause.OWN_ROUTER)
-        return await open_socket(ip, port)
 
 
 def runner(network: Network) -> asyncio.Runner:

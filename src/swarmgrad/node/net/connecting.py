@@ -61,12 +61,16 @@ async def first_of(connect: Callable[[str], Awaitable[socket.socket]], ips: Sequ
                 attempt.result().close()
 
 
-async def open_socket(ip: str, port: int, options: Sequence[tuple[int, int, Any]] = ()) -> socket.socket:
+async def open_socket(
+    ip: str, port: int, options: Sequence[tuple[int, int, Any]] = (), from_port: int = 0
+) -> socket.socket:
     stream = socket.socket(socket.AF_INET6 if ":" in ip else socket.AF_INET)
     try:
         stream.setblocking(False)
         for option in options:
             stream.setsockopt(*option)
+        if from_port:
+            stream.bind(("", from_port))
         await asyncio.get_running_loop().sock_connect(stream, (ip, port))
     except BaseException:
         stream.close()

@@ -78,7 +78,7 @@ class Dialer:
             dial.ended.set_result(reason)
 
     def call_back(self, key: bytes, address: str, account: bytes) -> None:
-        """Greet a peer once and hang up. A new key keeps the call from displacing our link."""
+        """Greet a peer once and hang up."""
         if key not in self._call_backs and self._backoff.wait_s(account, address, inf) <= 0:
             self._backoff.failed(account, address)
             task = asyncio.get_running_loop().create_task(self._greet(key, address, account))
@@ -88,8 +88,7 @@ class Dialer:
     async def _greet(self, key: bytes, address: str, account: bytes) -> None:
         ended = asyncio.Event()
         hub = replace(
-            self._hub,
-            credentials=Credentials(Identity(secrets.token_bytes(32)), self._hub.credentials.run_id),
+            anonymous(self._hub),
             greeted=lambda link: link.dismiss(Farewell.UNWANTED),
             closed=lambda *_: ended.set(),
         )
@@ -144,6 +143,12 @@ class Dialer:
             link.close(error)
         except (OSError, UnicodeError) as error:
             link.close(from_socket(error))
+
+
+def anonymous(hub: Hub) -> Hub:
+    """For a call that carries no messages. Its new key keeps it from displacing our link to that peer."""
+    credentials = Credentials(Identity(secrets.token_bytes(32)), hub.credentials.run_id)
+    return replace(hub, credentials=credentials, received=lambda *_: None)
 
 
 def _split(address: str) -> tuple[str, int]:

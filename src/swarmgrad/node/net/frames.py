@@ -123,7 +123,9 @@ class Outbox:
         records: list[tuple[int, Buffer]] = []
         batch: list[Buffer] = []
         if self._signals:
-            batch += (_FRAME.pack(*which, value, 0) for which, value in self._signals.items())
+            batch += (
+                _FRAME.pack(*which, value % 2**32, value >> 32) for which, value in self._signals.items()
+            )
             self._signals.clear()
         room, frames = piece_bytes, len(batch)
         for lane in range(last_lane + 1):
@@ -208,7 +210,7 @@ class Inbox:
             elif kind == _CANCEL and lane in self.unfinished:
                 del self.unfinished[lane]
             elif kind in _SIGNALS:
-                self._on_signal(Signal(kind), header_size)
+                self._on_signal(Signal(kind), blob_size << 32 | header_size)
             else:
                 raise Invalid("a frame is unknown or out of place")
         return frames

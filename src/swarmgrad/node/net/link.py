@@ -43,6 +43,8 @@ _UNWANTED_TICKS = 5
 _DEAD_TICKS = 14
 _FAREWELLS = {farewell.value: Cause[farewell.name] for farewell in Farewell}
 
+Endpoint = tuple[str, int]
+
 
 @dataclass(frozen=True)
 class Hub:
@@ -61,7 +63,7 @@ class Hub:
     """Where a link waits that we have not asked for."""
     opened: Callable[["Link"], None]
     """A large message has begun to arrive."""
-    seen_as: Callable[[bytes, IPv4Address], None]
+    seen_as: Callable[[bytes, Endpoint], None]
     """A peer that we have dialled says where the call came from."""
 
 
@@ -70,7 +72,9 @@ class Link(asyncio.BufferedProtocol):
         self.key = dialled_key or b""
         self.dialled = dialled_key is not None
         self.greeting = Greeting(hub.credentials, dialled_key)
-        self.host = ""
+        self.punched = False
+        """Both ends have dialled, and `dialled` says only which of them greets first."""
+        self.host, self.port = "", 0
         self.outbox = Outbox()
         self.inbox = Inbox(self._limits, self._on_message, self._on_signal, self._on_open)
         self.up = self.writable = self.wanted = self.wanted_by_peer = False
@@ -91,8 +95,8 @@ class Link(asyncio.BufferedProtocol):
         self._frame_pace, self._wanted_at = frame_pace, self._ticks
         if not self.dialled:
             self.signal(Signal.ACCEPT, next(self._hub.credentials.serials))
-            if self.host and ":" not in self.host and (caller := IPv4Address(self.host)).is_global:
-                self.signal(Signal.SEEN, int(caller))
+            if self.host and ":" not in self.host:
+                self.signal(Signal.SEEN, self.port << 32 | int(IPv4Address(self.host)))
 
     def set_wanted(self, wanted: bool) -> None:
         if wanted != self.wanted:
@@ -146,7 +150,7 @@ class Link(asyncio.BufferedProtocol):
         if self.reason or address is None or address == stream.get_extra_info("sockname"):
             stream.abort()
             return
-        self.host = address[0]
+        self.host, self.port = address[:2]
         self.writable = True
         stream.set_write_buffer_limits(0)
         self._set_piece_bytes(self._piece_bytes)
@@ -295,7 +299,7 @@ class Link(asyncio.BufferedProtocol):
             self.wanted_by_peer = bool(value)
         elif kind is Signal.SEEN:
             if self.dialled:
-                self._hub.seen_as(self.key, IPv4Address(value))
+                self._hub.seen_as(self.key, (str(IPv4Address(value % 2**32)), (value >> 32) % 2**16))
         elif self.up or self.reason:
             raise Invalid("the link was accepted twice")
         else:

@@ -4,7 +4,7 @@ import asyncio
 import errno
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from ipaddress import IPv4Address
 from typing import Protocol
 
@@ -20,8 +20,9 @@ from swarmgrad.node.net.dialer import Dialer
 from swarmgrad.node.net.failures import Cause, LinkError, from_socket
 from swarmgrad.node.net.frames import Farewell, Lane, Signal
 from swarmgrad.node.net.greeting import Credentials
-from swarmgrad.node.net.link import FRAME_BURST_S, FRAMES_PER_S, SCRATCH_BYTES, Hub, Link
+from swarmgrad.node.net.link import FRAME_BURST_S, FRAMES_PER_S, SCRATCH_BYTES, Endpoint, Hub, Link
 from swarmgrad.node.net.pacing import Pace, Uplink
+from swarmgrad.node.net.punching import Puncher
 
 __all__ = ["Handler", "Lane", "Shaper", "Transport"]
 
@@ -103,6 +104,7 @@ class Transport:
             _seen_as,
         )
         self._dialer = Dialer(self._hub, self._wrap, handler.dial_failed)
+        self._puncher = Puncher(self._hub, self._wrap, self._callees)
         self._callers: dict[Link, None] = {}
         """Incoming connections that are still being greeted, oldest first."""
         self._frame_paces: dict[bytes, Pace] = {}
@@ -155,8 +157,22 @@ class Transport:
             account = link.host.encode() if self._crowd.is_visitor(key) else key
             self._dialer.call_back(key, address, account)
 
+    def open_port(self, key: bytes, then: Callable[[tuple[str, ...]], None]) -> None:
+        """Prepare to `punch`. `then` gets the endpoints to tell the peer, which may be none."""
+        if not self._closing:
+            self._puncher.open_port(key, then)
+
+    def punch(self, key: bytes, endpoints: Sequence[str]) -> None:
+        """Dial a wanted peer that is dialling us at the same moment. Only success is reported."""
+        if key in self._wanted and key not in self._links and not self._closing:
+            self._puncher.punch(key, endpoints)
+
+    def _callees(self) -> list[Link]:
+        return [link for link in self._links.values() if link.dialled and not link.punched]
+
     def is_incoming(self, key: bytes) -> bool:
-        return key in self._links and not self._links[key].dialled
+        link = self._links.get(key)
+        return link is not None and not (link.dialled or link.punched)
 
     def send(
         self,
@@ -207,6 +223,7 @@ class Transport:
         for server in self._servers:
             server.close()
         self._dialer.stop_all()
+        self._puncher.stop()
         for link in list(self._callers):
             link.close(Cause.LOCAL)
         await _linger(lambda: all(link.outbox.first_lane() is None for link in self._links.values()))
@@ -314,9 +331,9 @@ class Transport:
                 del self._frame_paces[key]
 
 
-def _seen_as(key: bytes, address: IPv4Address) -> None:
+def _seen_as(key: bytes, endpoint: Endpoint) -> None:
     if isinstance(loop := asyncio.get_running_loop(), GuardedLoop):
-        loop.seen_as[key] = address
+        loop.seen_as[key] = IPv4Address(endpoint[0])
 
 
 async def _linger(done: Callable[[], bool]) -> None:

@@ -132,10 +132,12 @@ class Stage:
         """Only the first time counts, so a later round does not move a mark."""
         self.marks.setdefault(name, self.elapsed)
 
-    def post(self, to: Iterable[PeerId], message: Message, blob: Blob | None = None) -> None:
+    def post(
+        self, to: Iterable[PeerId], message: Message, blob: Blob | None = None, *, relay: bool = False
+    ) -> None:
         """Send now, and again to any of these peers that reconnects within the height."""
         peers, expires = list(to), expiry(self.height, planned=False)
-        self.ctx.send(peers, message, blob, expires=expires if blob else None)
+        self.ctx.send(peers, message, blob, expires=expires if blob else None, relay=relay)
         for peer in peers:
             self._outbox[peer].append((message, blob, expires))
 

@@ -69,7 +69,7 @@ class Petitions:
         ctx, view, state = self._ctx, self._ctx.view, self._ctx.view.state
         unseen = state.height - state.seen[ctx.me] >= clock.absence_blocks(view.run.rules, state) // 2
         return (
-            state.members[ctx.me].address != ctx.presence.address
+            membership.changes_terms(state, ctx.me, ctx.presence)
             or membership.changes_standing(state, ctx.me, ctx.presence)
             or membership.owes_answer(view, ctx.me)
             or (unseen and not ctx.leaving and ctx.me not in state.waiting)

@@ -15,6 +15,7 @@ from swarmgrad.protocol.types.run import PeerId
 
 PICKY_SWEEPS = 4
 """Silent peers are asked in only one of so many sweeps."""
+DIRECT_SWEEPS = 2
 ROUND_TRIP_BYTES = 1 << 18
 """Added to each size, so that one estimate of seconds for a byte fits small blobs as well as large ones."""
 SLOW_SECONDS_PER_BYTE = 1e-6
@@ -188,6 +189,15 @@ class Fetcher:
         busy = Counter(other.source for pulls in self._pulls.values() for other in pulls if other.scope.open)
         return min(ctx.random.sample(choices, min(3, len(choices))), key=busy.__getitem__, default=None)
 
+    def _choose_distant(self, pull: _Pull) -> PeerId | None:
+        """As a last resort, each sweep ends with one holder that only a relay can reach."""
+        ctx = self._ctx
+        patient = pull.sweeps < DIRECT_SWEEPS and not ctx.links.isdisjoint(pull.preferred)
+        if not pull.exclusive or patient or not pull.tried <= ctx.links:
+            return None
+        distant = sorted(set(pull.preferred) - ctx.links - ctx.down - {ctx.me})
+        return ctx.random.choice(distant) if distant else None
+
     def _is_responsive(self, peer: PeerId) -> bool:
         return self._ctx.is_lively(peer) and not self._ctx.strikes["fetch", peer]
 
@@ -199,7 +209,8 @@ class Fetcher:
 
     def _ask(self, pull: _Pull) -> None:
         ctx = self._ctx
-        source = pull.source = self._choose(pull)
+        source = self._choose(pull)
+        source = pull.source = self._choose_distant(pull) if source is None else source
         if source is None:
             pull.tried.clear()
             pull.sweeps += 1
@@ -207,7 +218,7 @@ class Fetcher:
         pull.tried.add(source)
         pull.asked_at, pull.asked_after = ctx.now, self._bulk_bytes
         self.asked.add(source)
-        ctx.send([source], Want(pull.digest))
+        ctx.send([source], Want(pull.digest), relay=True)
         return self._retry(pull, self._timeout(pull))
 
     def _timeout(self, pull: _Pull) -> float:

@@ -21,6 +21,8 @@ LOSS_ODDS = 0.05
 MIN_RELAYS, MAX_RELAYS = 2, 16
 TEAMS = 64
 """Pairs of peers share so many independent draws of relays, so that an unlucky draw cuts off few."""
+TRIAL_PARTNERS = 4
+"""On each side of a member in the ring of those behind NAT. They show it whether it can punch."""
 
 
 @cache
@@ -32,8 +34,8 @@ def relays_needed(hostile: int, dialable: int) -> int:
 class Routes:
     """In a *star*, every dialable member is linked to all. Otherwise links follow the rows and columns.
 
-    There a cell has *gateways*: its owner, and the next dialable voters of its column. They are linked to
-    the cell's row and column.
+    There a cell has *gateways*: dialable voters of its column, starting with its owner if that is one. They
+    are linked to the cell's row and column.
     """
 
     def __init__(self, grid: Grid, dialable: frozenset[PeerId], hostile: int, mesh_peers: int) -> None:
@@ -44,7 +46,9 @@ class Routes:
         """How many relays a message takes, while all are running."""
         # A column with few dialable voters may have no honest one, and a star then costs few more links.
         few = len(self._relays) <= 2 * (self.width - 1) * grid.columns
-        self.star = few or len(grid.place) <= mesh_peers
+        self._meshed = len(grid.place) <= mesh_peers
+        self.star = few or self._meshed or any(map(dialable.isdisjoint, grid.column_voters))
+        self._hidden = {peer: i for i, peer in enumerate(sorted(grid.place.keys() - dialable))}
         self._gateways = [] if self.star else [self._choose_gateways(c) for c in range(grid.columns)]
         self._rows_served: defaultdict[PeerId, list[int]] = defaultdict(list)
         for column in self._gateways:
@@ -60,8 +64,8 @@ class Routes:
         ring = [peer for peer in grid.column_voters[column] if peer in self._dialable]
         cells = []
         for row in range(grid.rows):
-            owner, start = grid.owner(row, column), row % max(1, len(ring))
-            cells.append({owner, *[peer for peer in ring[start:] + ring[:start] if peer != owner][:spares]})
+            owner, start = grid.owner(row, column), row % len(ring)
+            cells.append(set(sorted(ring[start:] + ring[:start], key=owner.__ne__)[: 1 + spares]))
         return cells
 
     def _place(self, peer: PeerId) -> tuple[int, int]:
@@ -74,18 +78,26 @@ class Routes:
         return set().union(*self._gateways[column], *(gateways[row] for gateways in self._gateways))
 
     def links(self, peer: PeerId) -> frozenset[PeerId]:
-        """Whom a member keeps links to, whether it has a seat or waits for one."""
+        """Whom a member dials or is dialled by, whether it has a seat or waits for one."""
         if peer not in self._links:
             grid = self._grid
             if self.star:
                 peers = set(grid.place)
             else:
-                peers = self._hubs(peer)
+                peers = self._hubs(peer).union(grid.neighbours(peer) if peer in grid.place else ())
                 for row in self._rows_served.get(peer, ()):
                     peers.update(grid.row_members[row], grid.column_members[self._place(peer)[1]])
             open_door = peer in self._dialable and peer in grid.place
             self._links[peer] = frozenset(peers if open_door else peers & self._dialable) - {peer}
         return self._links[peer]
+
+    def partners(self, peer: PeerId) -> set[PeerId]:
+        """The members behind NAT with which another such member tries to punch links."""
+        if peer not in self._hidden:
+            return set()
+        ring, start = list(self._hidden), self._hidden[peer]
+        near = {ring[(start + offset) % len(ring)] for offset in range(-TRIAL_PARTNERS, TRIAL_PARTNERS + 1)}
+        return near.union(ring if self._meshed else self._grid.neighbours(peer) - self._dialable) - {peer}
 
     def _width(self, is_up: Callable[[PeerId], bool]) -> int:
         """The fewer relays are running, the larger the hostile share of them may be."""
@@ -100,8 +112,14 @@ class Routes:
         """The voters, linked to both, that a message goes through. `is_up` is as the sender sees it."""
         if self.star:
             return self._team((sender + receiver) % TEAMS, self._width(is_up), is_up)
+        return list(filter(is_up, self.between(sender, receiver)))
+
+    def between(self, sender: PeerId, receiver: PeerId) -> list[PeerId]:
+        """All the voters that are linked to both."""
+        if self.star:
+            return self._relays
         (row, column), (far_row, far_column) = self._place(sender), self._place(receiver)
-        return sorted(filter(is_up, self._gateways[far_column][row] | self._gateways[column][far_row]))
+        return sorted(self._gateways[far_column][row] | self._gateways[column][far_row])
 
     def audience(self, relay: PeerId, origin: PeerId, is_up: Callable[[PeerId], bool]) -> set[PeerId]:
         """The peers to which `relay`, which may be the origin itself, passes a broadcast."""

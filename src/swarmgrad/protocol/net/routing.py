@@ -30,6 +30,14 @@ class Router:
         """The neighbours through which I first try to reach a peer."""
         return self.routes.relays(self._ctx.me, peer, self._ctx.links.__contains__)
 
+    def all_relays(self, peer: PeerId) -> list[PeerId]:
+        """All my neighbours that should have a link to a peer."""
+        return [relay for relay in self.routes.between(self._ctx.me, peer) if relay in self._ctx.links]
+
+    def is_dialled(self, peer: PeerId) -> bool:
+        """Whether one of us keeps dialling the other."""
+        return peer in self.routes.links(self._ctx.me)
+
     def refill(self) -> None:
         self._used.clear()
 
@@ -48,16 +56,16 @@ class Router:
         ctx = self._ctx
         if routed.to == ctx.me or routed.to in ctx.links:
             ctx.send([routed.to], routed.signed)
-        elif ctx.seated and self._serves(routed.to):
+        elif ctx.seated and self.serves(routed.to):
             ctx.send(self.relays(routed.to), routed)
 
-    def _serves(self, peer: PeerId) -> bool:
+    def serves(self, peer: PeerId) -> bool:
         """A coming voter has no place yet, but must be able to answer polls."""
         return peer in self._ctx.view.grid.place or self._ctx.view.awaits_seat(peer)
 
     def relay(self, sender: PeerId, routed: Routed) -> None:
         ctx, own = self._ctx, routed.signed.signer == sender
-        if not self._serves(sender):
+        if not self.serves(sender):
             return
         # Others decide how much a neighbour passes on, and how many polls it answers. Neither those nor
         # its own polls may use up the quota for its votes.

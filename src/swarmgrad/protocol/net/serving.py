@@ -84,9 +84,9 @@ class Server:
             if blob and self._has_ration(sender) and (repeatable or self.allow(sender, digest)):
                 self._spent[sender] += blob.size
                 lane: Urgency = self.lane(sender) if fresh else "background"
-                ctx.send([sender], Give(), blob, "step" if awaited else lane)
+                ctx.send([sender], Give(), blob, "step" if awaited else lane, relay=True)
             else:
-                ctx.send([sender], Lack(digest))
+                ctx.send([sender], Lack(digest), relay=True)
 
         def read(blobs: list[Blob | None]) -> None:
             self._reading -= Counter([sender])

@@ -24,6 +24,7 @@ from swarmgrad.protocol.types.statements import AnyStatement, Certified, Fingerp
 MAX_MESSAGE_BYTES = 2 * MAX_BLOCK_BYTES + (1 << 16)
 MAX_COMMITS = 64
 MAX_REASON = 200
+MAX_ENDPOINTS = 3
 MAX_SEEDS = 16
 Name = Annotated[bytes, Meta(max_length=32)]
 """Of a blob within a height: its digest, or its place."""
@@ -41,6 +42,40 @@ class Bounce(Record, tag="bounce", frozen=True):
     """I have lost my link to the peer that you asked me to reach."""
 
     peer: PeerId
+
+
+class Parcel(Record, tag="parcel", frozen=True):
+    """Please pass this letter or receipt on, with the blob."""
+
+    to: PeerId
+    signed: Signed
+    expires: Count | None = None
+
+
+class Returned(Record, tag="returned", frozen=True):
+    """I cannot pass this letter on."""
+
+    letter: Digest
+
+
+class Letter(Statement, frozen=True):
+    """A message for a member that I have no link to."""
+
+    to: PeerId
+    serial: Count
+    message: bytes
+    blob: Digest | None
+
+
+class Receipt(Statement, frozen=True):
+    letter: Digest
+
+
+class Meet(Record, tag="meet", frozen=True):
+    """Let us punch a link. This is how my port looks from outside."""
+
+    endpoints: Annotated[tuple[Address, ...], Meta(min_length=1, max_length=MAX_ENDPOINTS)]
+    answer: bool
 
 
 class Abstain(Record, tag="abstain", frozen=True):
@@ -174,15 +209,21 @@ class Commits(Record, tag="commits", frozen=True):
 Message = (
     Signed | Certified | Routed | Bounce | Abstain | Inspect | Offer | Push | WantTile | Want | Give | Lack
     | WantHeader | Submit | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
+    | Parcel | Returned | Meet
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | Standing] = msgspec.msgpack.Decoder(
     AnyStatement | Poll | Standing
 )
+_LETTER: msgspec.msgpack.Decoder[Letter | Receipt] = msgspec.msgpack.Decoder(Letter | Receipt)
 
 
 def decode_message(data: bytes) -> Message:
     return parse(_MESSAGE, data)
+
+
+def read_letter(signed: Signed) -> Letter | Receipt:
+    return parse(_LETTER, signed.body)
 
 
 def read_sent(signed: Signed) -> AnyStatement | Poll | Standing:

@@ -1,0 +1,190 @@
+"""Delivering a message, and its blob, to a member that I have no link to, through one relay at a time.
+
+The sender signs a *letter* and the receiver a receipt, so a relay can only drop or delay. Most relays may be
+hostile, so a sender keeps to those that have delivered, and tries another when a receipt is overdue.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from itertools import count
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.effects import Send, Urgency, expiry
+from swarmgrad.protocol.net.routing import QUOTA_BYTES, Router
+from swarmgrad.protocol.types.blocks import encode, require
+from swarmgrad.protocol.types.messages import (
+    Letter,
+    Message,
+    Parcel,
+    Receipt,
+    Returned,
+    decode_message,
+    read_letter,
+)
+from swarmgrad.protocol.types.run import PeerId
+
+MAX_COPIES = 4
+"""Of one letter. A receiver that sends no receipts can cost its sender no more."""
+LIFE_BLOCKS = 2
+"""A letter from further back or ahead is ignored, which bounds what a receiver must remember."""
+JITTER_SECONDS = 0.05
+PARCEL_QUOTA = 96
+"""Parcels that I pass on for one neighbour in each height or heartbeat."""
+URGENT_SLICES, MOST_GRADIENTS = 2, 4
+"""What I pass on for one neighbour in a height: along with my own step's blobs, and in all."""
+
+
+@dataclass(eq=False)
+class _Delivery:
+    height: int
+    parcel: Parcel
+    send: Send
+    then: Callable[[float], None] | None
+    sent_at: dict[PeerId, float] = field(default_factory=dict)
+    """By relay, in the order tried."""
+
+    @property
+    def kind(self) -> str:
+        """The name of its pace."""
+        return "parcel" if self.send.blob else "letter"
+
+
+class Courier:
+    def __init__(self, ctx: Context, router: Router) -> None:
+        self._ctx, self._router = ctx, router
+        self._serials = count()
+        self._open: dict[bytes, _Delivery] = {}
+        self._usual: dict[PeerId, PeerId] = {}
+        """For each receiver, the relay that last delivered in good time."""
+        self._proven: set[PeerId] = set()
+        self._failures: Counter[PeerId] = Counter()
+        """How often each relay has failed with a letter that another then delivered, less its successes."""
+        self._opened: dict[bytes, int] = {}
+        """The height of each letter that I have received."""
+        self._passed: Counter[PeerId] = Counter()
+        self._passed_bytes: Counter[PeerId] = Counter()
+
+    def send(self, send: Send, then: Callable[[float], None] | None = None) -> None:
+        """`then` gets the seconds that a receipt took to come."""
+        ctx, digest = self._ctx, send.blob.digest if send.blob else None
+        # A peer that one of us should have dialled is out of reach.
+        for peer in (p for p in send.to if min(p, ctx.me) >= 0 and not self._router.is_dialled(p)):
+            letter = Letter(ctx.view.height, peer, next(self._serials), encode(send.message), digest)
+            parcel = Parcel(peer, ctx.sign(letter), send.expires)
+            self._open[parcel.signed.digest] = delivery = _Delivery(letter.height, parcel, send, then)
+            self._try(delivery)
+
+    def _choose(self, delivery: _Delivery) -> PeerId | None:
+        """Small letters cost little to lose, so they try out the relays that blobs will take."""
+        ctx, peer = self._ctx, delivery.parcel.to
+        relays = [relay for relay in self._router.all_relays(peer) if relay not in delivery.sent_at]
+        bulky = delivery.send.blob is not None
+        if bulky and self._usual.get(peer) in relays:
+            return self._usual[peer]
+        cautious = bulky or bool(delivery.sent_at)
+        ctx.random.shuffle(relays)
+
+        def doubts(relay: PeerId) -> tuple[int, bool]:
+            return self._failures[relay], cautious and relay not in self._proven
+
+        return min(relays, key=doubts, default=None)
+
+    def _try(self, delivery: _Delivery) -> None:
+        ctx, send, name = self._ctx, delivery.send, delivery.parcel.signed.digest
+        if len(delivery.sent_at) == MAX_COPIES or (relay := self._choose(delivery)) is None:
+            return
+        delivery.sent_at[relay] = ctx.now
+        ctx.send([relay], delivery.parcel, send.blob, send.urgency, send.expires)
+        guess = ctx.step_seconds / 2 if send.blob else 0.5
+        patience = JITTER_SECONDS + 2 * ctx.pace.typical(delivery.kind, guess)
+        ctx.forever.after(patience, lambda: self._give_up_on(relay, name))
+
+    def _give_up_on(self, relay: PeerId, name: bytes) -> None:
+        if (delivery := self._open.get(name)) and relay == next(reversed(delivery.sent_at), None):
+            if delivery.send.blob and self._usual.get(delivery.parcel.to) == relay:
+                del self._usual[delivery.parcel.to]
+            self._try(delivery)
+
+    def on_returned(self, relay: PeerId, returned: Returned) -> None:
+        self._give_up_on(relay, returned.letter)
+
+    def on_parcel(self, relay: PeerId, parcel: Parcel, blob: Blob | None) -> Message | None:
+        """Returns the message inside, if it is for me and new."""
+        ctx, signed = self._ctx, parcel.signed
+        if parcel.to != ctx.me:
+            self._pass_on(relay, parcel, blob)
+            return None
+        content = read_letter(signed)
+        fresh = abs(content.height - ctx.view.height) <= LIFE_BLOCKS
+        if not fresh or signed.signer == ctx.me or signed.signer in ctx.view.state.banned:
+            return None
+        if isinstance(content, Receipt):
+            self._on_receipt(relay, parcel, content)
+            return None
+        require((content.to, content.blob) == (ctx.me, blob.digest if blob else None), "an altered letter")
+        ctx.view.check_signed(signed)
+        self._heard_from(signed.signer)
+        ctx.send([relay], Parcel(signed.signer, ctx.sign(Receipt(ctx.view.height, signed.digest))))
+        if signed.digest in self._opened:
+            return None
+        self._opened[signed.digest] = content.height
+        message = decode_message(content.message)
+        require(not isinstance(message, Parcel), "a parcel in a letter")
+        return message
+
+    def _on_receipt(self, relay: PeerId, parcel: Parcel, receipt: Receipt) -> None:
+        ctx, peer, delivery = self._ctx, parcel.signed.signer, self._open.get(receipt.letter)
+        if delivery is None or peer != delivery.parcel.to or relay not in delivery.sent_at:
+            return
+        ctx.view.check_signed(parcel.signed)
+        self._heard_from(peer)
+        del self._open[receipt.letter]
+        seconds = ctx.now - delivery.sent_at[relay]
+        ctx.pace.record(delivery.kind, seconds)
+        # Only now do I know that the receiver was not to blame.
+        earlier = [other for other, at in delivery.sent_at.items() if at < delivery.sent_at[relay]]
+        self._failures.update(earlier)
+        self._failures -= Counter([relay])
+        self._proven = self._proven.difference(earlier) | {relay}
+        if delivery.send.blob:
+            self._usual[peer] = relay
+        if delivery.then:
+            delivery.then(seconds)
+
+    def _heard_from(self, peer: PeerId) -> None:
+        """A punched link may fail for good while both ends run."""
+        if not self._router.is_dialled(peer):
+            self._ctx.down.discard(peer)
+
+    def _pass_on(self, sender: PeerId, parcel: Parcel, blob: Blob | None) -> None:
+        """The signature is left to the receiver, since the link shows who sent this."""
+        ctx, view = self._ctx, self._ctx.view
+        if sender != parcel.signed.signer or not self._router.serves(sender):
+            return
+        self._passed[sender] += 1 + len(parcel.signed.body) // QUOTA_BYTES
+        if self._passed[sender] > PARCEL_QUOTA:
+            return
+        urgency: Urgency = "control"
+        if blob:
+            before, size = self._passed_bytes[sender], view.codec().size("input")
+            self._passed_bytes[sender] += blob.size
+            urgency = "step" if before < URGENT_SLICES * size else "background"
+        if parcel.to not in ctx.links or (blob and before > MOST_GRADIENTS * view.grid.columns * size):
+            ctx.send([sender], Returned(parcel.signed.digest))
+        else:
+            # The sender may be a height ahead of me.
+            latest = expiry(view.height + 1, planned=True)
+            expires = min(parcel.expires or latest, latest) if blob else None
+            ctx.send([parcel.to], parcel, blob, urgency, expires)
+
+    def refill(self) -> None:
+        self._passed.clear()
+
+    def on_commit(self) -> None:
+        oldest = self._ctx.view.height - LIFE_BLOCKS
+        self._passed.clear()
+        self._passed_bytes.clear()
+        self._opened = {name: height for name, height in self._opened.items() if height >= oldest}
+        self._open = {name: sent for name, sent in self._open.items() if sent.height >= oldest}
