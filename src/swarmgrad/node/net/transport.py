@@ -332,8 +332,9 @@ class Transport:
 
 
 def _seen_as(key: bytes, endpoint: Endpoint) -> None:
-    if isinstance(loop := asyncio.get_running_loop(), GuardedLoop):
-        loop.seen_as[key] = IPv4Address(endpoint[0])
+    loop, address = asyncio.get_running_loop(), IPv4Address(endpoint[0])
+    if isinstance(loop, GuardedLoop) and address.is_global:
+        loop.seen_as[key] = address
 
 
 async def _linger(done: Callable[[], bool]) -> None:
