@@ -1,6 +1,6 @@
 """The state that all peers share, and the optimizer that advances it to the same bytes everywhere."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -9,13 +9,18 @@ from blake3 import blake3
 from swarmgrad.crypto.hashing import Buffer, digest
 from swarmgrad.numeric import _kernels
 from swarmgrad.numeric.codec import Aggregate, Codec, Floats, Radii
+from swarmgrad.numeric.muon import Arithmetic, orthogonalized
 from swarmgrad.numeric.rates import learning_rate as learning_rate
 from swarmgrad.numeric.rates import momentum, span_rates
 from swarmgrad.numeric.specs import OptimizerSpec
 
 PIECE_FLOATS = 1 << 16
-SMALLEST_AVERAGE = 2.0**-100
-"""Smaller ones become zero, so that it does not matter whether a processor flushes subnormal numbers."""
+MEAN_BITS = np.uint32(0xFFFF0000)
+"""Of a word of AdamW's moments."""
+SMALLEST = 2.0**-100
+"""Smaller values become zero, so that it does not matter whether a processor flushes subnormal numbers."""
+
+Spans = tuple[tuple[int, float, float], ...]
 
 
 class Update(NamedTuple):
@@ -24,7 +29,7 @@ class Update(NamedTuple):
     aggregate: Aggregate
     settings: tuple[bool, bool, float, float, float, float]
     """Whether this is AdamW, whether SGD looks ahead, momentum, beta2, epsilon and the gradient's factor."""
-    spans: tuple[tuple[int, float, float], ...]
+    spans: Spans
     """Where each stretch of the trained floats stops, with its rate and weight decay."""
     step: int
     trainable: int
@@ -85,7 +90,7 @@ class Model:
             piece = average[start : start + PIECE_FLOATS]
             with np.errstate(all="ignore"):
                 piece += (self.parameters[start : start + len(piece)] - piece) * share
-            piece[~(np.abs(piece) >= SMALLEST_AVERAGE)] = 0
+            _flush(piece)
 
     def apply(self, codec: Codec, slices: Sequence[Buffer], radii: Radii) -> bytes:
         """Take one step with the committed aggregate, in place, and return the new state hash."""
@@ -122,10 +127,40 @@ class Model:
         settings = *kind, momentum(spec, self.step), spec.beta2, spec.epsilon, gain
         state = self.step + 1, self.trainable, self.parameters, self._moments
         spans = span_rates(spec, self.trainable, self.step)
+        matrices = list(self._muon_moves(aggregate, gain, spans)) if spec.name == "muon" else []
+        if matrices:  # The kernel keeps their momentum, and at a rate of 0 leaves their weights.
+            pairs = zip(spec.spans, spans, strict=True)
+            spans = tuple((span.stop, 0.0, 0.0) if span.rows else rates for span, rates in pairs)
         update, hasher = Update(aggregate, settings, spans, *state, out, moves_moments), blake3()
         _kernels.update((*self._owed, update), hasher.update)
         self._owed = ()
-        return update, hasher.digest()
+        for place, weights in matrices:
+            out[place] = weights
+        return update, _hash_of(out) if matrices else hasher.digest()
+
+    def _muon_moves(self, aggregate: Aggregate, gain: float, rates: Spans) -> Iterator[tuple[slice, Floats]]:
+        """Each hidden matrix's place and new weights."""
+        self.settle()
+        spec, start, gradient = self.spec, 0, np.empty_like(self.parameters)
+        _kernels.aggregate(aggregate, gradient)
+        kept = momentum(spec, self.step)
+        for span, (stop, rate, decay) in zip(spec.spans, rates, strict=False):
+            place, start = slice(start, stop), stop
+            if span.rows:
+                mean = (self._moments[place].view(np.uint32) & MEAN_BITS).view(np.float32)
+                ahead = mean * (kept * kept) + gradient[place] * (gain * (1 - kept * kept))
+                move = orthogonalized(ahead.reshape(span.rows, -1), Arithmetic()).ravel()
+                weights = self.parameters[place] * (1 - rate * decay) - move * (rate * spec.muon_gain)
+                yield place, _flush(weights)
 
     def state_hash(self) -> bytes:
-        return digest(self.parameters.view(np.uint8).data)
+        return _hash_of(self.parameters)
+
+
+def _hash_of(parameters: Floats) -> bytes:
+    return digest(parameters.view(np.uint8).data)
+
+
+def _flush(values: Floats) -> Floats:
+    values[~(np.abs(values) >= SMALLEST)] = 0
+    return values

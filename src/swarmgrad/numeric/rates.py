@@ -11,12 +11,12 @@ from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Group, OptimizerSpec, Points, Span, TensorSpec
 
 
-def learning_rate(spec: OptimizerSpec, step: float) -> float:
-    """The rate after `step` steps."""
+def learning_rate(spec: OptimizerSpec, step: float, stride: float = 1.0) -> float:
+    """The rate after `step` steps. A local step's `stride` is a fraction of one."""
     if not isinstance(spec.schedule, str):
         return spec.learning_rate * along(spec.schedule, step)
     if step < spec.warmup_steps:
-        return spec.learning_rate * min(step + 1, spec.warmup_steps) / spec.warmup_steps
+        return spec.learning_rate * min(step + stride, spec.warmup_steps) / spec.warmup_steps
     if spec.decay_steps == 0:
         return spec.learning_rate
     start = spec.warmup_steps
@@ -55,7 +55,7 @@ def for_tensor(spec: OptimizerSpec, tensor: TensorSpec) -> OptimizerSpec:
 
 
 def with_spans(spec: OptimizerSpec, table: Sequence[TensorSpec]) -> OptimizerSpec:
-    """Find the stretches of the vector that the groups name."""
+    """Find the stretches of the vector that the groups name, and those that Muon moves."""
     trained = [tensor for tensor in table if tensor.role == "trained" and tensor.size]
     for pattern in (pattern for group in spec.groups for pattern in group.tensors):
         if not any(_is_named(tensor, [pattern]) for tensor in trained):
@@ -67,9 +67,10 @@ def with_spans(spec: OptimizerSpec, table: Sequence[TensorSpec]) -> OptimizerSpe
     stop = 0
     for tensor in trained:
         stop, kind = stop + tensor.size, _kind(spec, tensor)
-        if spans and (spans[-1].group, spans[-1].decays) == kind:
+        rows = tensor.shape[0] if spec.name == "muon" and tensor.hidden else 0
+        if spans and not rows and spans[-1] == Span(spans[-1].stop, *kind):
             spans.pop()
-        spans.append(Span(stop, *kind))
+        spans.append(Span(stop, *kind, rows))
     return replace(spec, spans=() if spans == [Span(stop)] else tuple(spans))
 
 

@@ -76,12 +76,14 @@ class Span(Struct, frozen=True, array_like=True):
     stop: int
     group: Annotated[int, Meta(ge=0)] | None = None
     decays: bool = True
+    rows: Annotated[int, Meta(ge=0)] = 0
+    """Unless it is 0, the stretch is one matrix for Muon, with so many rows."""
 
 
 class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """The rate rises over `warmup_steps`, then falls to `final_rate_share` of its peak at `decay_steps`."""
 
-    name: Literal["adamw", "sgd"] = "adamw"
+    name: Literal["adamw", "sgd", "muon"] = "adamw"
     learning_rate: Annotated[float, Meta(gt=0)] = 1e-3
     momentum: Fraction = 0.9
     beta2: Fraction = 0.95

@@ -12,6 +12,7 @@ from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import TensorSpec
 from swarmgrad.protocol.types.run import FULL_EFFORT
+from swarmgrad.tasks.workspace import Workspace
 
 Vector = NDArray[np.float32]
 HELD_OUT = b"held out"
@@ -49,6 +50,8 @@ class Task(ABC):
     """True promises the same bytes from `initial` on every machine, so that nobody need store them."""
     lenient: bool = False
     """Set for a migrated task, as in `TaskSpec`."""
+    between_steps: Callable[[], None] = staticmethod(lambda: None)
+    """A round calls this before each local step. Its peer may replace it, and raise to abandon the round."""
 
     @abstractmethod
     def initial(self) -> Vector:
@@ -61,11 +64,18 @@ class Task(ABC):
         The result may be a buffer that the next call overwrites.
         """
 
-    def contribution(self, parameters: Vector, seed: bytes, effort: int) -> Vector:
-        """What a peer sends: a part of a batch counts for that part, or its noise would outweigh its use."""
+    def contribution(self, parameters: Vector, seed: bytes, effort: int, step: int = 1) -> Vector:
+        """What a peer sends at the swarm's `step`.
+
+        A part of a batch counts for that part, or its noise would outweigh its use.
+        """
         share = effort / FULL_EFFORT
         gradient = self.gradient(parameters, seed, share)
         return gradient if share == 1 else gradient * np.float32(share)
+
+    def workspace(self) -> Workspace:
+        """Where a round of local steps is to run."""
+        return Workspace(self.gradient)
 
     @abstractmethod
     def loss(self, parameters: Vector) -> float:

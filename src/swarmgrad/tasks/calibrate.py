@@ -67,7 +67,7 @@ def calibrate(
         raise UserError("the task writes to the parameters that it is given: make it work on a copy")
     seen = _check_repeats(task, initial, _batch(seed, 0), gradients[0], twin)
 
-    radius = _radius([gradient.sketch for gradient in gradients])
+    radius = first_radius([gradient.sketch for gradient in gradients])
     if not task.bit_reproducible:
         _check_rounding(task, initial, trainable, _batch(seed, 0), seen)
     probes = gradients[0], _gradient(task, _weathered(initial, trainable), _batch(seed, 0))
@@ -198,7 +198,7 @@ def _check_repeats(task: Task, initial: Vector, batch: bytes, first: Summary, tw
     raise UserError(f"auditors could not repeat this task, because {cause}")
 
 
-def _radius(gradients: list[Sketch]) -> float:
+def first_radius(gradients: list[Sketch]) -> float:
     """Wide enough for honest noise, and for a noise-free gradient to fit in the ball of half of it."""
     mean = np.mean(gradients, axis=0)
     # Each gradient pulls the mean of so few towards itself.

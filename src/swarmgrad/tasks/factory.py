@@ -11,7 +11,7 @@ from msgspec import Struct
 from swarmgrad.crypto import merkle
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
-from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, Dataset
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, LOCAL_STEP_BYTES, Dataset
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.shards import whole_files
 from swarmgrad.tasks.sources import Source
@@ -44,8 +44,8 @@ class Setup:
         batch = dataset.batch(seed)
         part = batch if self.machine.content else batch.within(dataset.shard_level)
         leaf = merkle.leaf_of(self.machine.read(part.name), batch.number - (part.number << part.level))
-        # One leaf holds the batches of all local steps. `LocalSteps` says which is meant.
-        step = int.from_bytes(seed[:-BATCH_NUMBER_BYTES][-1:]) % self.local_steps
+        # One leaf holds the batches of all local steps. `Rounds` says which is meant.
+        step = int.from_bytes(seed[:-BATCH_NUMBER_BYTES][-LOCAL_STEP_BYTES:]) % self.local_steps
         size = len(leaf) // self.local_steps
         return leaf[step * size : (step + 1) * size]
 

@@ -23,7 +23,8 @@ REHEARSAL_BATCHES = 48
 REHEARSAL_SECONDS = 20.0
 """A slow task rehearses fewer batches."""
 
-Gradient = Callable[[Vector, bytes, float], Vector]
+Gradient = Callable[..., Vector]
+"""From the parameters, a seed, a share, and for a round its step."""
 
 
 def guard(task: Task, package: str) -> None:
@@ -33,9 +34,9 @@ def guard(task: Task, package: str) -> None:
     """
     gradient, loss = task.gradient, task.loss
 
-    def seeded_gradient(parameters: Vector, seed: bytes, share: float) -> Vector:
+    def seeded_gradient(parameters: Vector, seed: bytes, *rest: float) -> Vector:
         with seeded_generators(seed):
-            return gradient(parameters, seed, share)
+            return gradient(parameters, seed, *rest)
 
     def seeded_loss(parameters: Vector) -> float:
         with seeded_generators(HELD_OUT):
@@ -52,22 +53,22 @@ class _Watch:
         self._task, self._package, self._gradient = task, package, gradient
         self._caches: set[str] = set()
 
-    def __call__(self, parameters: Vector, seed: bytes, share: float) -> Vector:
+    def __call__(self, parameters: Vector, seed: bytes, *rest: float) -> Vector:
         before, given = snapshot(self._task, self._package), _checksum(parameters)
-        result = self._gradient(parameters, seed, share)
+        result = self._gradient(parameters, seed, *rest)
         if _checksum(parameters) != given:
             raise HiddenState("the task writes to the parameters that it is given: make it work on a copy")
         after = snapshot(self._task, self._package, result)
         if not (changed := [name for name in changes(before, after) if name not in self._caches]):
             return result
         first = np.array(result)
-        result = self._gradient(parameters, seed, share)
+        result = self._gradient(parameters, seed, *rest)
         moving = changes(after, snapshot(self._task, self._package, result))
         if not moving and _same(first, result):
             self._caches.update(changed)
             return result
         cause = f"it keeps state between calls in `{(moving or changed)[0]}`"
-        if not moving and not _same(np.array(result), self._gradient(parameters, seed, share)):
+        if not moving and not _same(np.array(result), self._gradient(parameters, seed, *rest)):
             cause = "its gradient uses unseeded randomness or earlier calls"
         raise HiddenState(
             f"auditors could not repeat this task, because {cause}: use the arguments and their seed alone"

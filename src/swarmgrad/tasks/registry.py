@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 from tqdm import tqdm
 
 from swarmgrad.crypto.hashing import derive
@@ -18,7 +19,7 @@ from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.generators import seeded_generators
 from swarmgrad.tasks.guard import guard
 from swarmgrad.tasks.hf import HF
-from swarmgrad.tasks.local_steps import LocalSteps, outer_optimizer
+from swarmgrad.tasks.rounds import Rounds
 from swarmgrad.tasks.shards import write_data
 from swarmgrad.tasks.sources import find_files
 from swarmgrad.tasks.synthetic import SYNTHETIC
@@ -86,23 +87,21 @@ def load_task(spec: TaskSpec, machine: Machine) -> Task:
     task.lenient = spec.lenient
     if spec.arithmetic == "exact":
         task.set_arithmetic(exact=True)
-    if custom:
-        guard(task, package=spec.name.partition(":")[0].partition(".")[0])
     if spec.tensors:
         adopt_table(spec, task, machine.read)
-    if spec.local_steps == 1:
-        return task
-    return LocalSteps(
-        task, spec.local_steps, spec.local_optimizer.learning_rate if spec.local_optimizer else 0
-    )
+    if spec.has_rounds:
+        task = Rounds(task, spec.local_steps, spec.local_optimizer or default_optimizer(spec, 0))
+    if custom:
+        guard(task, package=spec.name.partition(":")[0].partition(".")[0])
+    return task
 
 
 def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
-    """Settings that suit a built-in task, and cautious ones for any other."""
+    """What follows the gradients: settings that suit a built-in task, and cautious ones for any other."""
     plain = OptimizerSpec(warmup_steps=steps // 20, decay_steps=steps)
     if spec.name in BUILT_IN:
         plain = BUILT_IN[spec.name].optimizer(_own_options(spec), steps)
-    return outer_optimizer(plain) if spec.local_steps > 1 else plain
+    return replace(plain, name="muon", final_rate_share=0.0) if spec.has_rounds else plain
 
 
 def least_floats(spec: TaskSpec) -> int:

@@ -4,9 +4,9 @@ import math
 import warnings
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Generic, TypeVar, get_args
 
 import numpy as np
@@ -24,6 +24,8 @@ from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.torch_random import seeded
 from swarmgrad.tasks.torch_roles import find_roles
 from swarmgrad.tasks.torch_state import Slot, find_slots, hidden_matrices, raw_bytes, tensor_digest
+from swarmgrad.tasks.torch_workspace import TorchWorkspace
+from swarmgrad.tasks.workspace import Workspace
 
 Model = TypeVar("Model", bound=nn.Module)
 SAME_VERSIONS = "use the founder's files and library versions"
@@ -123,10 +125,25 @@ class TorchTask(Task, Generic[Model]):
             prove(self.device)
 
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
-        gradients = self._views(self._output.zero_())
-        with self.model_at(parameters):
+        self._write_gradient(_share_memory(parameters).to(self.device), seed, share, self._output)
+        return self._output.cpu().numpy()
+
+    def workspace(self) -> Workspace:
+        if type(self).gradient is not TorchTask.gradient:
+            return super().workspace()
+        return TorchWorkspace(self._write_gradient, self.device, self._floats)
+
+    def _write_gradient(self, point: Tensor, seed: bytes, share: float, out: Tensor) -> None:
+        """If `out` is not on the device, each tensor's gradient leaves for it as soon as it is made."""
+        gradients = self._views(out.zero_())
+        with self._holding(point), ExitStack() as hooks:
             for entry in self._with_role("trained"):
-                self._slots[entry.name].tensor.grad = gradients[entry.name]
+                weight, total = self._slots[entry.name].tensor, gradients[entry.name]
+                if is_beside(total, weight):
+                    weight.grad = total
+                else:
+                    hook = weight.register_post_accumulate_grad_hook(partial(_hand_over, total))  # type: ignore[no-untyped-call]
+                    hooks.enter_context(hook)
             with (
                 seeded(seed, self.device),
                 torch.enable_grad(),
@@ -134,13 +151,12 @@ class TorchTask(Task, Generic[Model]):
             ):
                 for part in self._loss_parts(seed, share):
                     torch.autograd.backward(part)
-            before = self._views(_share_memory(parameters))
+            before = self._views(point)
             for entry in self._with_role("averaged"):
                 after = self._slots[entry.name].current()
                 if after is None or after.shape != entry.shape:
                     raise HiddenState(f"a batch changed the shape of {entry.name!r}: keep it the same")
-                torch.sub(before[entry.name].to(self.device), after, out=gradients[entry.name])
-        return self._output.cpu().numpy()
+                gradients[entry.name].copy_(before[entry.name] - after)
 
     def loss(self, parameters: Vector) -> float:
         """In plain arithmetic, where a token's scores owe nothing to later ones, not even rounding."""
@@ -152,10 +168,13 @@ class TorchTask(Task, Generic[Model]):
         with self.model_at(parameters) as model:
             return {name: tensor.cpu().contiguous().numpy() for name, tensor in model.state_dict().items()}
 
-    @contextmanager
-    def model_at(self, parameters: Vector) -> Iterator[Model]:
+    def model_at(self, parameters: Vector) -> AbstractContextManager[Model]:
         """The model with these parameters, in evaluation mode and without autograd."""
-        values = self._views(_share_memory(parameters).to(self.device))
+        return self._holding(_share_memory(parameters).to(self.device))
+
+    @contextmanager
+    def _holding(self, point: Tensor) -> Iterator[Model]:
+        values = self._views(point)
         self._untouched = False
         for entry in self._with_role("averaged", "scratch"):
             start = values.get(entry.name, self._built[entry.name]).clone()
@@ -223,10 +242,13 @@ class TorchTask(Task, Generic[Model]):
         with seeded(HELD_OUT, self.device), torch.no_grad():
             return float(self._held_out_loss(self._model.eval()))
 
+    @property
+    def _floats(self) -> int:
+        return sum(entry.size for entry in self._with_role("trained", "averaged"))
+
     @cached_property
     def _output(self) -> Tensor:
-        floats = sum(entry.size for entry in self._with_role("trained", "averaged"))
-        return torch.empty(floats, device=self.device)
+        return torch.empty(self._floats, device=self.device)
 
     def _build_on_cpu(self) -> Model:
         with seeded(self._build_seed, torch.device("cpu")):
@@ -236,6 +258,16 @@ class TorchTask(Task, Generic[Model]):
         entries = self._with_role("trained", "averaged")
         parts = torch.split(vector, [entry.size for entry in entries])
         return {entry.name: part.view(entry.shape) for entry, part in zip(entries, parts, strict=True)}
+
+
+def is_beside(one: Tensor, other: Tensor) -> bool:
+    return one.device == other.device
+
+
+def _hand_over(total: Tensor, weight: Tensor) -> None:
+    if weight.grad is not None:
+        total += weight.grad.to(total.device)
+        weight.grad = None
 
 
 def _form(name: str, slot: Slot) -> tuple[tuple[int, ...], str, tuple[str, ...]]:

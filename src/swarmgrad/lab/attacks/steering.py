@@ -60,7 +60,9 @@ class CherryPick(Attack):
         direction, seed = drift_direction(scene.view.run), scene.spec.batch_seed
 
         def leaning(effort: int) -> float:
-            return float(scene.engine.task.contribution(scene.parameters, seed, effort) @ direction)
+            return float(
+                scene.engine.task.contribution(scene.parameters, seed, effort, scene.step) @ direction
+            )
 
         allowed = [e for e in efforts.LEVELS if efforts.may_change(scene.view.state, scene.me, e)]
         due = allowed and scene.step % self.interval == 0

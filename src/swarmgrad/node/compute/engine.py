@@ -83,7 +83,7 @@ class Engine:
         while True:
             try:
                 with self._in_task():
-                    gradient = self.task.contribution(parameters, spec.batch_seed, spec.effort)
+                    gradient = self.task.contribution(parameters, spec.batch_seed, spec.effort, spec.step)
             except Exception:
                 if self._data_was_sound():
                     raise

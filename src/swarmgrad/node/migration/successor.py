@@ -4,6 +4,7 @@ It follows from the old run's last step, its members and its bans, so peers that
 found the same one without talking to each other.
 """
 
+import dataclasses
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
@@ -21,16 +22,19 @@ from swarmgrad.node.migration.format3.folder import Folder, State
 from swarmgrad.node.migration.format3.ledger import Ledger
 from swarmgrad.node.setup.founding import Charter, Inheritance, found
 from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types.run import Member, Origin, PeerId, Rules, Run, TaskSpec
 from swarmgrad.tasks.base import Machine, Task, Vector
 from swarmgrad.tasks.registry import load_task
+from swarmgrad.tasks.rounds import OUTER
 
 S = TypeVar("S", bound=Struct)
 
 IN_VECTOR = ("trained", "averaged")
 DEFAULT_BITS = {"input_bits": 3, "tile_bits": 3, "slice_bits": 4}
 """Format 3's own. A run that kept them gets today's."""
+OLD_ROUND_GAIN = 2
 
 
 def _carried(kind: type[S], fields: dict[str, Any]) -> S:
@@ -46,7 +50,12 @@ def _charter(old: Folder, shards: Path) -> Charter:
     task, optimizer = _carried(TaskSpec, run.task | {"lenient": True}), _carried(OptimizerSpec, run.optimizer)
     if task.name == "hf":
         task = replace(task, shards=hf_shards.converted(task.shards, shards))
-    return Charter(run.name, run.seed, run.steps, task, optimizer, precision, _carried(Rules, run.rules))
+    charter = Charter(run.name, run.seed, run.steps, task, optimizer, precision, _carried(Rules, run.rules))
+    if not task.has_rounds:
+        return charter
+    # Its local steps were RMSprop's, and the swarm's optimizer applied the rate to twice their sum.
+    local = replace(optimizer, name="adamw", momentum=0.0)
+    return dataclasses.replace(charter, optimizer=local, outer=replace(OUTER, momentum=optimizer.momentum))
 
 
 def _members(ledger: Ledger) -> list[Member]:
@@ -57,9 +66,18 @@ def latest_state(old: Folder, shards: Path, floats: int | None) -> State | None:
     """`floats` is the length of the successor's vector, if that is known without loading the task."""
     task = cache(lambda: load_task(_charter(old, shards).task, Machine(Shelf(shards).path)))
     state = old.latest(lambda: task().initial())
+    if state and old.run.task.get("local_steps", 1) > 1:
+        state = state._replace(moments=_as_distance(state, _carried(OptimizerSpec, old.run.optimizer)))
     if state is None or floats == len(state.parameters):
         return state
     return state._replace(parameters=_with_every_buffer(state.parameters, task()))
+
+
+def _as_distance(state: State, optimizer: OptimizerSpec) -> Vector:
+    """Today a round sends a distance, so the swarm's momentum includes the rate. AdamW's has no such form."""
+    if optimizer.name != "sgd":
+        return np.zeros_like(state.moments)
+    return state.moments * np.float32(learning_rate(optimizer, state.step) / OLD_ROUND_GAIN)
 
 
 def _with_every_buffer(parameters: Vector, task: Task) -> Vector:
@@ -76,7 +94,7 @@ def _with_every_buffer(parameters: Vector, task: Task) -> Vector:
     places = np.repeat(np.array(known), [row.size for row in rows])
     if places.sum() != len(parameters):
         raise UserError("the task has another size here than in the run: install the founder's versions")
-    whole[places] = parameters
+    whole[: len(places)][places] = parameters  # A run of rounds has its shared moments after these.
     return whole
 
 

@@ -17,7 +17,8 @@ from swarmgrad.protocol.types.run import Run
 
 WORKING_BYTES_PER_FLOAT = 16
 """Beside the state: the next parameters, a gradient, an audit's, and the quantized slices in flight."""
-LOCAL_STEPS_BYTES_PER_FLOAT = 12
+ROUND_BYTES_PER_FLOAT = 8
+"""A round's own point and momentum."""
 IN_MEMORY = ("tmpfs", "ramfs", "devtmpfs")
 SYSTEMD = Path("/run/systemd/system")
 """It exists where systemd runs, which cleans /tmp."""
@@ -32,7 +33,7 @@ def _state_bytes(run: Run) -> int:
 
 
 def memory_needed(run: Run) -> int:
-    working = WORKING_BYTES_PER_FLOAT + LOCAL_STEPS_BYTES_PER_FLOAT * (run.task.local_steps > 1)
+    working = WORKING_BYTES_PER_FLOAT + ROUND_BYTES_PER_FLOAT * run.task.has_rounds
     return _state_bytes(run) + working * run.calibration.floats
 
 

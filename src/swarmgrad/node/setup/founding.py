@@ -25,6 +25,7 @@ from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.extras import loaded_versions
 from swarmgrad.tasks.guard import rehearse
 from swarmgrad.tasks.registry import BUILT_IN, least_floats, load_task
+from swarmgrad.tasks.rounds import OUTER
 from swarmgrad.tasks.table import with_table
 from swarmgrad.tasks.twin import Twin
 
@@ -38,8 +39,17 @@ class Charter:
     steps: int
     task: TaskSpec
     optimizer: OptimizerSpec
+    """What follows the gradients. In a run of rounds each peer runs it by itself."""
     precision: Precision = field(default_factory=Precision)
     rules: Rules = field(default_factory=Rules)
+    outer: OptimizerSpec = OUTER
+    """What follows the mean of the rounds, if there are any."""
+
+    @property
+    def swarms_optimizer(self) -> OptimizerSpec:
+        if not self.task.has_rounds:
+            return self.optimizer
+        return replace(self.outer, average_decay=self.outer.average_decay or self.optimizer.average_decay)
 
 
 class Inheritance(NamedTuple):
@@ -75,14 +85,15 @@ def found(
 ) -> tuple[Run, list[Blob]]:
     """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored."""
     _check_memory(least_floats(charter.task))
-    spec = replace(charter.task, local_optimizer=charter.optimizer if charter.task.local_steps > 1 else None)
+    spec = replace(charter.task, local_optimizer=charter.optimizer if charter.task.has_rounds else None)
     task = load_task(spec, Machine(Shelf(shards).path))
     initial = inherited.parameters if inherited else task.initial()
     _check_memory(len(initial))
     spec = with_table(spec, task, shards)
     if inherited and inherited.tensors and inherited.tensors != spec.tensors:
         raise UserError("this task has another model than the run that it is to continue: keep the model")
-    optimizer = with_spans(charter.optimizer, spec.tensors)
+    with_spans(charter.optimizer, spec.tensors)  # It refuses a group that names no tensor.
+    optimizer = with_spans(charter.swarms_optimizer, spec.tensors)
     by_each_member = bool(inherited and inherited.by_each_member)
     custom = spec.name not in BUILT_IN
 
@@ -106,7 +117,8 @@ def found(
         spec = replace(spec, data_bytes=room_for(files), plain_bytes=room_for(plain))
     origin, inviter = (inherited.origin, inherited.inviter) if inherited else (None, founders[0].key)
     blobs = checkpoints.initial(initial, *((inherited.origin.step, inherited.moments) if inherited else ()))
-    precision = charter.precision.for_floats(len(initial), buffers=calibration.trainable < len(initial))
+    averaged = any(tensor.role == "averaged" for tensor in spec.tensors)
+    precision = charter.precision.for_floats(len(initial), buffers=averaged)
     run = Run(
         FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, optimizer,
         precision, charter.rules, blobs[0].digest, inviter,

@@ -17,6 +17,7 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types.run import Rules, TaskSpec
 from swarmgrad.tasks.hf import HfOptions
 from swarmgrad.tasks.registry import ARITHMETIC, LOCAL_STEPS, default_optimizer, prepare_task
+from swarmgrad.tasks.rounds import OUTER
 from swarmgrad.tasks.synthetic import SyntheticOptions
 from swarmgrad.tasks.text import TextOptions
 
@@ -53,6 +54,7 @@ class _Document(Struct, frozen=True):
     task: dict[str, Any] | None = None
     seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
     optimizer: dict[str, Any] = {}
+    outer: dict[str, Any] = {}
     precision: dict[str, Any] = {}
     rules: dict[str, Any] = {}
 
@@ -77,8 +79,10 @@ class RunFile:
         rules = self._table(document.rules, Rules, "rules")
         precision = self._table(document.precision, Precision, "precision")
         self._table(document.optimizer, OptimizerSpec, "optimizer")
+        outer = self._table(structs.asdict(OUTER) | document.outer, OptimizerSpec, "outer")
         try:
             check_choices(document.optimizer, precision, rules)
+            check_choices(document.outer, precision, rules)
         except ValueError as error:
             raise UserError(f"{self.path}: {error}") from error
         if rules.sources != Rules().sources:
@@ -93,7 +97,9 @@ class RunFile:
             spec = prepare_task(name, options, data, shards, document.seed, report)
         chosen = structs.asdict(default_optimizer(spec, document.steps)) | document.optimizer
         optimizer = self._table(chosen, OptimizerSpec, "optimizer")
-        return Charter(document.name, document.seed, document.steps, spec, optimizer, precision, rules)
+        if document.outer and not spec.has_rounds:
+            raise UserError(f"{self.path}: [outer] follows rounds, and this run has none: set {LOCAL_STEPS}")
+        return Charter(document.name, document.seed, document.steps, spec, optimizer, precision, rules, outer)
 
     def _read(self) -> dict[str, Any]:
         try:

@@ -11,14 +11,15 @@ from swarmgrad.protocol.types.run import Run, name_peers
 def _settings(run: Run) -> dict[str, Any]:
     tables = {
         "task": run.task.options,
-        "optimizer": run.optimizer,
+        "optimizer": run.task.local_optimizer or run.optimizer,
+        "outer": run.optimizer if run.task.has_rounds else {},
         "precision": run.precision,
         "rules": run.rules,
     }
     flat = {"name": run.name, "steps": run.steps, "task.name": run.task.name}
     for title, table in tables.items():
         flat |= {f"{title}.{key}": value for key, value in msgspec.to_builtins(table).items()}
-    del flat["optimizer.spans"]
+    flat = {key: value for key, value in flat.items() if not key.endswith(".spans")}
     return flat | {"task.local_steps": run.task.local_steps}
 
 

@@ -49,9 +49,13 @@ def found_successor(old: Home, home: Home, charter: Charter, address: str, witho
         raise UserError(
             f"the run has taken {model.step:,} steps already: raise `steps`, which counts them all"
         )
-    if charter.optimizer.name != run.optimizer.name:
+    if charter.task.has_rounds != run.task.has_rounds:
+        kept = "over 1" if run.task.has_rounds else "at 1"
+        raise UserError(f"rounds can neither begin nor end during training: keep `local_steps` {kept}")
+    optimizer = charter.swarms_optimizer
+    if optimizer.name != run.optimizer.name:
         raise UserError(f"the optimizer's state is that of {run.optimizer.name}: keep that optimizer")
-    if bool(charter.optimizer.average_decay) != bool(run.optimizer.average_decay):
+    if bool(optimizer.average_decay) != bool(run.optimizer.average_decay):
         raise UserError("a moving average can neither begin nor end during training: keep `average_decay`")
     if not all((home.shards / name.hex()).exists() for name in charter.task.shard_names):
         raise UserError(f"{old.path} holds only part of the data: name all of it under [task]")

@@ -14,7 +14,8 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
 FORMAT = 4
 FULL_EFFORT = 8
 """A contribution covers `effort` eighths of a batch."""
-MAX_LOCAL_STEPS = 8
+MAX_LOCAL_STEPS = 4096
+LOCAL_STEP_BYTES = 2
 HOSTILE_PERCENT = 15
 MAX_SOURCES = 16
 MAX_SHARD_BYTES = 4_000_000

@@ -84,8 +84,8 @@ def mean(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
     return sums.mul_(sums.numel() / x.numel())
 
 
-def product(left: Tensor, right: Tensor, start: Tensor | None = None) -> Tensor:
-    """`left @ right + start`, for matrices."""
+def product(left: Tensor, right: Tensor, start: Tensor | None = None, *, parts: int = 0) -> Tensor:
+    """`left @ right + start`, for matrices. `parts` insists on so many int8 products."""
     (rows, inner), columns = left.shape, right.shape[1]
     operands = (left, right) if start is None else (left, right, start)
     if len(right) != inner or right.device != left.device or any(x.dtype != torch.float32 for x in operands):
@@ -94,7 +94,7 @@ def product(left: Tensor, right: Tensor, start: Tensor | None = None) -> Tensor:
     if inner == 1:
         return (left * right if start is None else left * right + start).contiguous()
     left, right = (x if 1 in x.stride() else x.contiguous() for x in (left, right.T))
-    out, kernels, parts = left.new_empty(rows, columns), kernels_for(left), _parts(left, columns)
+    out, kernels, parts = left.new_empty(rows, columns), kernels_for(left), parts or _parts(left, columns)
     if start is not None:
         start = start.to(out.device).expand(rows, columns)
         start = start if start.stride(1) == 1 else start.contiguous()

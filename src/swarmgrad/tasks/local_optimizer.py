@@ -1,0 +1,136 @@
+"""The optimizer of one round. It begins with no past but the moments that the swarm shares.
+
+An embedding's rows get gradients of very different sizes, and an AdamW that forgot this at each exchange
+would take full steps on rare tokens' noise. So for each such matrix the vector ends with the root of its
+second moments' mean in each row and each column. They give only proportions. The level comes from the
+round's first gradient. journal/local-steps.md has what that gains.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from swarmgrad.numeric.muon import LEAST_SQUARE, MATRIX, Array, orthogonalized
+from swarmgrad.numeric.rates import for_tensor, learning_rate, momentum
+from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
+from swarmgrad.tasks.workspace import Workspace
+
+LEAST_PROPORTION = 1e-6
+"""Of a row's second moment to the mean row's. It is added to all, so that zeros mean equal rows."""
+
+
+class Place(NamedTuple):
+    """Where a tensor lies in the vector. One with more than two axes is a matrix with long rows."""
+
+    tensor: TensorSpec
+    span: slice
+    shared: slice
+    """Its rows' moments and then its columns', if it shares any."""
+
+    @property
+    def rows(self) -> int:
+        return self.tensor.shape[0] if len(self.tensor.shape) > 1 else 1
+
+    def matrix(self, vector: Array) -> Array:
+        return vector[..., self.span].reshape(*vector.shape[:-1], self.rows, -1)
+
+
+def places_of(table: Sequence[TensorSpec]) -> Iterator[Place]:
+    tensors = [tensor for tensor in table if tensor.role in ("trained", "averaged") and tensor.size]
+    start, shared = 0, sum(tensor.size for tensor in tensors)
+    for tensor in tensors:
+        rows = tensor.shape[0] if len(tensor.shape) > 1 else 1
+        shares = tensor.role == "trained" and not tensor.hidden and 1 < rows < tensor.size
+        count = rows + tensor.size // rows if shares else 0
+        yield Place(tensor, slice(start, start + tensor.size), slice(shared, shared + count))
+        start, shared = start + tensor.size, shared + count
+
+
+class LocalOptimizer:
+    """Moves `point`, which holds the whole vector, one tensor at a time."""
+
+    def __init__(
+        self, spec: OptimizerSpec, places: Sequence[Place], space: Workspace, point: Array, *, exact: bool
+    ) -> None:
+        """Unless gradients are `exact`, a step must not magnify the differences between honest machines."""
+        self._spec, self._places, self._space, self._point, self._exact = spec, places, space, point, exact
+        self._specs = [for_tensor(spec, place.tensor) for place in places]
+        self._sums: dict[int, Array] = {}
+        """Each tensor's momentum."""
+        self._squares: dict[int, Array] = {}
+        self._forgotten = 1.0
+        """The weight that a momentum still gives to its start at zero."""
+
+    def step(self, gradient: Array, time: float | None, stride: float) -> None:
+        """`time` and `stride` count the swarm's steps. Without a time, every rate is at its peak."""
+        kept = self._spec.momentum if time is None else momentum(self._spec, time)
+        self._forgotten *= kept
+        excess = self._excess(gradient) if self._spec.clip_norm else None
+        for number, (place, spec) in enumerate(zip(self._places, self._specs, strict=True)):
+            weights, slope = place.matrix(self._point), self._space.fetch(place.matrix(gradient))
+            if place.tensor.role == "averaged":
+                weights -= slope
+                continue
+            rate = spec.learning_rate if time is None else learning_rate(spec, time, stride)
+            move = self._direction(number, slope if excess is None else slope / excess, kept) * rate
+            if spec.weight_decay:
+                weights *= 1 - rate * spec.weight_decay
+            weights -= move
+
+    def _excess(self, gradient: Array) -> Array:
+        """How many times longer than `clip_norm` the gradient is, and at least 1."""
+        square: Array = 0.0
+        for place in self._places:
+            if place.tensor.role == "trained":
+                slope = self._space.fetch(place.matrix(gradient))
+                square = self._space.mean(slope * slope, MATRIX) * place.tensor.size + square
+        return (self._space.sqrt(square) * (1 / self._spec.clip_norm)).clip(min=1)
+
+    def _direction(self, number: int, slope: Array, kept: float) -> Array:
+        spec, space = self._spec, self._space
+        earlier = space.fetch(self._sums[number]) if number in self._sums else 0.0
+        total = earlier * kept + slope
+        self._sums[number] = space.stow(total)
+        if spec.name == "sgd":
+            return total * kept + slope if spec.nesterov else total
+        if spec.name == "muon" and self._places[number].tensor.hidden and self._exact:
+            return orthogonalized(total * kept + slope, space) * spec.muon_gain
+        return total / self._spread(number, slope) * ((1 - kept) / (1 - self._forgotten))
+
+    def _spread(self, number: int, slope: Array) -> Array:
+        """AdamW's divisor."""
+        spec, space, square = self._spec, self._space, slope * slope
+        if number in self._squares:
+            earlier = space.fetch(self._squares[number])
+        else:
+            earlier = space.mean(square, MATRIX) * self._proportions(self._places[number])
+        square *= 1 - spec.beta2
+        square += earlier * spec.beta2
+        self._squares[number] = space.stow(square)
+        if not self._exact:
+            square = square + space.mean(square, MATRIX)
+        return space.sqrt(square) + spec.epsilon
+
+    def _proportions(self, place: Place) -> Array:
+        if place.shared.start == place.shared.stop:
+            return 1.0
+        factors = []
+        for roots in self._shared(place):
+            squares = roots * roots + LEAST_SQUARE
+            factors.append(squares / self._space.mean(squares, (-1,)) + LEAST_PROPORTION)
+        return factors[0][..., :, None] * factors[1][..., None, :]
+
+    def _shared(self, place: Place) -> tuple[Array, Array]:
+        roots = self._point[..., place.shared]
+        return roots[..., : place.rows], roots[..., place.rows :]
+
+    def share_moments(self) -> None:
+        """Write them to the point. A typical one is as large as the rate, so it is clipped like a weight."""
+        space = self._space
+        for number, stowed in self._squares.items():
+            place = self._places[number]
+            if place.shared.start < place.shared.stop:
+                square = space.fetch(stowed)
+                lines = space.mean(square, (-1,))[..., 0], space.mean(square, (-2,))[..., 0, :]
+                for roots, means in zip(self._shared(place), lines, strict=True):
+                    proportions = means / (space.mean(means, (-1,)) + LEAST_SQUARE)
+                    roots[...] = space.sqrt(proportions) * self._spec.learning_rate

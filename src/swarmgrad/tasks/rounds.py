@@ -1,0 +1,135 @@
+"""Several optimizer steps for each exchange: a task whose "gradient" is the distance that they cover.
+
+A round follows from the committed vector, its seed and its step alone, so an auditor repeats it like any
+other gradient. docs/local-steps.md describes it.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from pathlib import Path
+
+import numpy as np
+
+from swarmgrad.crypto.hashing import Buffer, derive
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, LOCAL_STEP_BYTES
+from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.tasks.local_optimizer import LocalOptimizer, Place, places_of
+
+OUTER = OptimizerSpec("sgd", learning_rate=1.0, momentum=0.7, weight_decay=0.0, nesterov=True)
+"""The swarm's step along the mean of the rounds. They have followed the schedule already."""
+TRIAL_STEPS = 2
+"""Enough to use every operation of a round."""
+MAX_INEXACT_STEPS = 8
+"""Each step widens the gap between two honest machines, which audits must allow for."""
+
+
+def seed_of_step(seed: bytes, number: int) -> bytes:
+    """It names the same batch of the dataset, and before that the local step's own part of it."""
+    ending = number.to_bytes(LOCAL_STEP_BYTES) + seed[-BATCH_NUMBER_BYTES:]
+    return derive("local step", seed, number)[: -len(ending)] + ending
+
+
+class Rounds(Task):
+    """The vector is the model's, and then the moments that the local optimizer shares."""
+
+    def __init__(self, inner: Task, length: int, optimizer: OptimizerSpec) -> None:
+        self.inner, self._length, self._optimizer = inner, length, optimizer
+        self.bit_reproducible, self.portable_initial = inner.bit_reproducible, inner.portable_initial
+        self.lenient = inner.lenient
+
+    def contribution(self, parameters: Vector, seed: bytes, effort: int, step: int = 1) -> Vector:
+        share = effort / FULL_EFFORT
+        distance = self.gradient(parameters, seed, share, step)
+        return distance if share == 1 else np.multiply(distance, np.float32(share), out=distance)
+
+    def gradient(self, parameters: Vector, seed: bytes, share: float, step: int | None = None) -> Vector:
+        """The distance that `share` of a round covers at the swarm's `step`.
+
+        Without a step this is a trial, for founding and for testing a machine, which need not take as long
+        as a round: a few steps at the peak rate, stretched to a round's length.
+        """
+        if not self.bit_reproducible and self._length > MAX_INEXACT_STEPS:
+            raise UserError(
+                f"this task's gradients are not exact, and audits could not follow {self._length} steps of "
+                f"them: set local_steps to {MAX_INEXACT_STEPS} or less"
+            )
+        if step is None:
+            count = TRIAL_STEPS if self.bit_reproducible else self._length
+            distance = self._travel(parameters, seed, share, [None] * count)
+            distance[..., : self._trainable] *= np.float32(self._length / count)
+            return distance
+        count = math.ceil(self._length * share)
+        # A shorter round passes through the same stretch of the schedule in fewer steps.
+        times = [step - 1 + number / count for number in range(count)]
+        return self._travel(parameters, seed, self._length * share / count, times)
+
+    def _travel(self, parameters: Vector, seed: bytes, share: float, times: Sequence[float | None]) -> Vector:
+        space = self.inner.workspace()
+        point = space.load(parameters)
+        optimizer = LocalOptimizer(self._optimizer, self._places, space, point, exact=self.bit_reproducible)
+        with np.errstate(all="ignore"):  # The caller looks for values that are not finite.
+            for number, time in enumerate(times):
+                self.between_steps()
+                model = point[..., : self._floats]
+                optimizer.step(space.gradient(model, seed_of_step(seed, number), share), time, 1 / len(times))
+            optimizer.share_moments()
+            del optimizer
+            end = space.unload(point)
+            return np.subtract(parameters, end, out=end)
+
+    @cached_property
+    def _places(self) -> list[Place]:
+        return list(places_of(self.inner.table()))
+
+    @property
+    def _floats(self) -> int:
+        """The model's."""
+        return int(self._places[-1].span.stop)
+
+    @property
+    def _moment_floats(self) -> int:
+        return int(self._places[-1].shared.stop) - self._floats
+
+    @property
+    def _trainable(self) -> int:
+        return self._floats - self.inner.buffer_floats
+
+    @property
+    def buffer_floats(self) -> int:
+        return self._moment_floats + self.inner.buffer_floats
+
+    def initial(self) -> Vector:
+        model = self.inner.initial()
+        return np.pad(model, (0, self._moment_floats)) if self._moment_floats else model
+
+    def set_arithmetic(self, *, exact: bool) -> None:
+        self.inner.set_arithmetic(exact=exact)
+        self.bit_reproducible = self.inner.bit_reproducible
+
+    def test_device(self) -> None:
+        self.inner.test_device()
+
+    def table(self) -> tuple[TensorSpec, ...]:
+        return self.inner.table()
+
+    def fixed_bytes(self) -> Iterator[Buffer]:
+        return self.inner.fixed_bytes()
+
+    def loss(self, parameters: Vector) -> float:
+        return self.inner.loss(parameters[: self._floats])
+
+    def tensors(self, parameters: Vector) -> dict[str, Vector]:
+        return self.inner.tensors(parameters[: self._floats])
+
+    def sample(self, parameters: Vector) -> str | None:
+        return self.inner.sample(parameters[: self._floats])
+
+    @property
+    def exports_folder(self) -> bool:
+        return self.inner.exports_folder
+
+    def export(self, parameters: Vector, folder: Path) -> None:
+        self.inner.export(parameters[: self._floats], folder)

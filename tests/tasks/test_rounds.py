@@ -1,0 +1,212 @@
+"""Rounds of local steps: what they compute, that every machine gets the same bytes, and their audits."""
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.errors import UserError
+from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.lab.simulator.fakes import FakeIdentity
+from swarmgrad.node.setup.founding import found
+from swarmgrad.node.setup.runfile import RunFile
+from swarmgrad.numeric.specs import Group, OptimizerSpec, TensorSpec
+from swarmgrad.protocol.types.run import decode_run
+from swarmgrad.protocol.types.signing import member_of
+from swarmgrad.tasks import Machine, Setup, Task, torch_task, torch_workspace
+from swarmgrad.tasks.exact.compute import fastest, using
+from swarmgrad.tasks.exact.kernels import Kernels
+from swarmgrad.tasks.rounds import OUTER, Rounds, seed_of_step
+from swarmgrad.tasks.torch_task import TorchTask
+
+TINY = {"width": 16, "layers": 1, "context": 16, "batch": 4, "micro_batch": 2}
+TINY_TEXT = 'name = "text"\n' + "".join(f"{key} = {value}\n" for key, value in TINY.items())
+SGD = OptimizerSpec("sgd", learning_rate=0.1, momentum=0.0, weight_decay=0.0)
+ADAM = OptimizerSpec(learning_rate=0.1, weight_decay=0.0)
+DEVICES = ["cpu", *["cuda"] * torch.cuda.is_available()]
+
+
+class Slope(Task):
+    """The same gradient everywhere."""
+
+    bit_reproducible = True
+
+    def __init__(self, slope):
+        self.slope, self.calls = np.float32(slope), []
+
+    def initial(self):
+        return np.zeros(self.slope.size, np.float32)
+
+    def table(self):
+        return (TensorSpec("weights", self.slope.shape, "trained"),)
+
+    def gradient(self, parameters, seed, share):
+        self.calls.append((parameters.copy(), seed, share))
+        return self.slope.ravel()
+
+    def loss(self, parameters):
+        return float(parameters @ self.slope.ravel())
+
+
+def travel(task, effort=8, step=1, start=None):
+    start = task.initial() if start is None else start
+    start.flags.writeable = False
+    return task.contribution(start, bytes(32), effort, step)
+
+
+def found_run(folder, task, rest=""):
+    (folder / "run.toml").write_text(f'name = "n"\nsteps = 10\n[task]\n{task}\n{rest}')
+    charter = RunFile(folder / "run.toml").charter(folder / "shards")
+    return decode_run(found(charter, folder / "shards", [member_of(FakeIdentity(bytes(32)), "")])[0].encode())
+
+
+def test_each_step_takes_a_new_batch_from_where_the_last_one_led():
+    inner = Slope([3, -4, 0])
+    distance = travel(Rounds(inner, 300, SGD))
+    points, seeds, shares = zip(*inner.calls, strict=True)
+    assert len(set(seeds)) == 300 and set(shares) == {1}
+    assert np.allclose(points[2], -0.2 * inner.slope) and np.allclose(distance, 30 * inner.slope, rtol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("length", "effort", "shares"), [(16, 2, [1] * 4), (4, 1, [0.5]), (3, 4, [0.75] * 2)]
+)
+def test_a_slow_machine_takes_fewer_steps_and_counts_by_its_tokens(length, effort, shares):
+    inner = Slope([1])
+    distance = travel(Rounds(inner, length, SGD), effort)
+    assert [share for *_, share in inner.calls] == shares
+    assert np.allclose(distance, 0.1 * len(shares) * effort / 8)
+
+
+def test_the_schedule_moves_within_a_round():
+    inner = Slope([1])
+    task = Rounds(inner, 4, replace(SGD, warmup_steps=1, decay_steps=3, final_rate_share=0.0))
+    rates = []
+    for step in 1, 2, 3:
+        inner.calls.clear()
+        end = -travel(task, step=step)
+        rates += list(-np.diff([*(point[0] for point, *_ in inner.calls), end[0]]))
+    assert np.allclose(rates, 0.1 * np.array([2, 4, 6, 8, 8, 7, 6, 5, 4, 3, 2, 1]) / 8)
+
+
+def test_groups_and_clipping_apply_to_each_local_step():
+    spec = replace(SGD, clip_norm=1.0, groups=(Group(("weights",), learning_rate=0.5),))
+    assert np.allclose(travel(Rounds(Slope([3, -4]), 2, spec)), [0.6, -0.8])
+
+
+def test_a_gradient_of_zero_leads_nowhere():
+    assert not travel(Rounds(Slope(np.zeros((3, 4))), 2, ADAM)).any()
+
+
+def test_shared_moments_spare_the_next_round_from_learning_each_rows_size_anew():
+    task = Rounds(Slope(np.outer([1, 1e-2, 1e-1], [1, -2, 3, 4])), 4, ADAM)
+    assert (len(task.initial()), task.buffer_floats) == (12 + 7, 7)
+    point = task.initial()
+    assert np.abs(travel(task, start=point)[4:8]).max() < 0.02
+    for _ in range(80):
+        point = point - travel(task, start=point)
+    assert np.allclose(np.abs(travel(task, start=point)[:12]), 4 * 0.1, rtol=0.02)
+
+
+@pytest.mark.parametrize("lie", [0, -1, 1e-30, 1e12])
+def test_false_moments_lengthen_no_step_past_adams_own_bound(lie):
+    task = Rounds(Slope(np.outer([1, 1e-2, 1e-1], [1, -2, 3, 4])), 2, ADAM)
+    for place in range(12, 19):
+        point = task.initial() + np.float32(0.1)
+        point[place] = lie
+        end = point - travel(task, start=point)
+        assert np.abs(end - point)[:12].max() <= 2 * 0.1 / np.sqrt(1 - ADAM.beta2)
+
+
+def test_an_abandoned_round_leaves_no_trace(founder):
+    task = founder.task("text", **TINY, local_steps=3, arithmetic="exact")
+    whole, turns = travel(task), iter([None])
+    task.between_steps = lambda: next(turns)
+    with pytest.raises(StopIteration):
+        travel(task)
+    del task.between_steps
+    assert travel(task).tobytes() == whole.tobytes()
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("how", ["fastest", "specification", "short of memory"])
+def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, device, how):
+    if how == "short of memory":
+        monkeypatch.setattr(torch_workspace, "is_roomy", lambda *_: False)
+        monkeypatch.setattr(torch_task, "is_beside", lambda *_: False)
+    spec = founder.prepare("text", **TINY, local_steps=3, arithmetic="exact")
+    optimizer = OptimizerSpec("muon", 0.01, clip_norm=0.5, warmup_steps=1, decay_steps=4)
+    task = founder.load(replace(spec, local_optimizer=optimizer), device=device)
+    point = task.initial()
+    with using(Kernels() if how == "specification" else fastest(torch.device(device))):
+        for step in 1, 2:
+            point = point - travel(task, step=step, start=point)
+    assert task.loss(point) < task.loss(task.initial())
+    assert digest(point.tobytes()).hex()[:16] == "bf2d9bf6e8817b08"
+
+
+def test_muon_takes_the_hidden_matrices_alone(founder):
+    hidden = {
+        tensor.name.split(".", 2)[-1] for tensor in founder.task("text", **TINY).table() if tensor.hidden
+    }
+    assert hidden == {
+        f"{name}.weight" for name in ["query_key_value", "attention_out", "feed_forward.1", "feed_forward.3"]
+    }
+
+
+def test_running_statistics_move_as_in_pytorch():
+    def build():
+        return nn.Sequential(nn.BatchNorm1d(3), nn.Linear(3, 1))
+
+    def loss(model, batch=None):
+        return model(torch.full((8, 3), 5.0) + torch.randn(8, 3) / 100).square().mean()
+
+    inner = TorchTask(Setup({}, 0, (), Machine(None)), build, loss, loss)
+    inner.set_arithmetic(exact=True)
+    task = Rounds(inner, 10, OptimizerSpec("muon"))
+    end = task.tensors(task.initial() - travel(task))
+    assert np.allclose(end["0.running_mean"], 5 * (1 - 0.9**10), rtol=0.01)
+    assert np.allclose(end["0.running_var"], 0.9**10, rtol=0.01)
+
+
+def test_every_step_of_a_long_round_reads_its_own_part_of_the_data(founder, tmp_path):
+    (tmp_path / "numbers.txt").write_text(" ".join(map(str, range(20_000))))
+    spec = founder.prepare("text", tmp_path / "numbers.txt", **TINY, local_steps=300)
+    setup = Setup({}, 0, (), Machine(founder.fetch), spec.dataset, 300)
+    assert len({setup.batch(seed_of_step(bytes(32), number)) for number in range(300)}) == 300
+
+
+def test_the_run_file_sets_the_length_and_both_optimizers(tmp_path):
+    tables = "[optimizer]\nlearning_rate = 0.002\naverage_decay = 0.5\n[outer]\nmomentum = 0.5"
+    run = found_run(tmp_path, f"{TINY_TEXT}local_steps = 3", tables)
+    local = run.task.local_optimizer
+    assert (run.task.local_steps, local.name, local.learning_rate) == (3, "muon", 0.002)
+    assert run.optimizer == replace(OUTER, momentum=0.5, average_decay=0.5)
+    assert run.calibration.floats - run.calibration.trainable == 2 * (256 + 16)
+
+
+def test_an_outer_optimizer_without_rounds_is_refused(tmp_path):
+    with pytest.raises(UserError, match=r"\[outer\] follows rounds"):
+        found_run(tmp_path, 'name = "synthetic"', "[outer]\nmomentum = 0.5")
+
+
+@pytest.mark.parametrize("count", ["0", "4097", "2.5", "true", '"4"'])
+def test_a_bad_count_is_refused(tmp_path, count):
+    with pytest.raises(UserError, match="whole number from 1 to 4096"):
+        found_run(tmp_path, f'name = "synthetic"\nlocal_steps = {count}')
+
+
+def test_a_task_that_is_not_exact_may_take_only_a_few_steps(tmp_path):
+    assert not found_run(tmp_path, f'{TINY_TEXT}arithmetic = "plain"\nlocal_steps = 8').calibration.exact
+    with pytest.raises(UserError, match="set local_steps to 8 or less"):
+        found_run(tmp_path, f'{TINY_TEXT}arithmetic = "plain"\nlocal_steps = 9')
+
+
+def test_auditors_and_jurors_repeat_the_steps():
+    options = {"floats": 300, "local_steps": 3}
+    skirmish = Skirmish("sign-flip", 14, steps=100, task_options=options).run_until_caught()
+    assert skirmish.banned.keys() == skirmish.attackers >= skirmish.suspended.keys()
+    task, model = skirmish.simulation.task, skirmish.simulation.hosts[0].engine.model
+    assert isinstance(task, Rounds) and task.loss(model.parameters) < task.loss(task.initial())
