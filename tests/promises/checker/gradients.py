@@ -62,20 +62,20 @@ class Notes:
         with open_records(swarm.directory) as records:
             # A newcomer's place in the ledger need not be its folder's number, but it is below their count.
             self._batches = _batches(swarm, records, range(max(pids.values()) + 1))
+        self._lives = {life.start["pid"]: life for life in history.each_life()}
         self.all = [
-            note | {"peer": pids[note["pid"]]} | self._batch_of(note, history)
+            note | {"peer": pids[note["pid"]]} | self._batch_of(note)
             for note in notes
             if note["pid"] in pids and note["seed"] not in rehearsed
         ]
         self._founders = history.founders
 
-    def _batch_of(self, note: Event, history: History) -> Event:
+    def _batch_of(self, note: Event) -> Event:
         """An unused batch is due at several steps: this is the one for its parameters, or for its time."""
         place, steps = self._batches.get(note["seed"], (None, {0}))
         fitting = [step for step in steps if note["parameters"] == self.hashes.get(step - 1)]
-        if not fitting:
-            lives = [life for life in history.each_life() if life.start["pid"] == note["pid"]]
-            fitting = [step for life in lives for step in steps if _step_at(life, note["time"]) == step - 2]
+        if not fitting and (life := self._lives.get(note["pid"])):
+            fitting = [step for step in steps if _step_at(life, note["time"]) == step - 2]
         return {"step": min(fitting or steps), "place": place}
 
     def of(self, life: Life) -> list[Event]:
@@ -126,7 +126,10 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
         computers[note["step"]][note["place"]].setdefault(note["peer"], note["time"])
     for step, applied in sorted(history.earliest("step", *HOLDING).items()):
         audited.expect(
-            any(sum(time < applied for time in peers.values()) > 1 for peers in computers[step].values()),
+            any(
+                sum(time < applied + history.skew for time in peers.values()) > 1
+                for peers in computers[step].values()
+            ),
             f"step {step} was applied before any peer had recomputed another's gradient",
         )
     return [trained, ahead, audited]

@@ -39,6 +39,8 @@ class Swarm:
     """The last 15% of the founders attack. Seven is the fewest among whom that is one."""
 
     founders = 7
+    skew = 0.0
+    """The most that two peers' clocks differ, in seconds."""
 
     def __init__(self, folder: Path, build: Path | None = None) -> None:
         """`build` holds another copy of the package for the peers. The checker's commands never use it."""
@@ -63,9 +65,10 @@ class Swarm:
     def attackers(self) -> set[int]:
         return set(range(self.founders - self.founders * 15 // 100, self.founders))
 
-    def _environment(self, *paths: Path | None) -> dict[str, str]:
+    def environment(self, *paths: Path | None, archived: bool = False) -> dict[str, str]:
         search = [*paths, TASKS, os.environ.get("PYTHONPATH")]
         return os.environ | {
+            "WITNESS_STATES": str(self.states) if archived else "",
             "PYTHONPATH": os.pathsep.join(str(path) for path in search if path),
             "WITNESS_FILE": str(self.witness_file),
         }
@@ -86,11 +89,10 @@ class Swarm:
         if archive:
             self.archives = set(range(self.founders))
             self.states.mkdir()
-            environment = (environment or {}) | {"WITNESS_STATES": str(self.states)}
         with (self.folder / "output.log").open("ab") as output:
             self._launcher = psutil.Popen(
                 [sys.executable, "-m", "swarmgrad", "local", *arguments],
-                env=self._environment(self.build) | (environment or {}),
+                env=self.environment(self.build, archived=archive) | (environment or {}),
                 stdout=output,
                 stderr=subprocess.STDOUT,
             )
@@ -98,7 +100,7 @@ class Swarm:
     def command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         return subprocess.run(
             [sys.executable, "-m", "swarmgrad", *map(str, arguments)],
-            env=self._environment(),
+            env=self.environment(),
             capture_output=True,
             text=True,
             timeout=PATIENCE_S,
@@ -123,7 +125,7 @@ class Swarm:
 
     def history(self) -> History:
         history = read_local(self.directory, self.founders, self.attackers)
-        history.down, history.crashes = self.down, self.crashes
+        history.down, history.crashes, history.skew = self.down, self.crashes, self.skew
         return history
 
     def pids(self) -> dict[int, int]:

@@ -17,8 +17,7 @@ STRIPES = ("[task]", {"floats": 2_200_000}), ("[rules]", {"checkpoint_steps": 16
 """A checkpoint of three stripes, taken over three steps."""
 
 
-def conclude(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
-    swarm.finish()
+def judge(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
     history = swarm.history()
     return [
         *check_logs(history),
@@ -26,19 +25,26 @@ def conclude(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
         *stores.exports(swarm, history),
         *stores.ledgers(swarm, history),
         *(gradients.witnessed(swarm, history) if witnessed else ()),
-        stores.report(swarm, history),
     ]
 
 
-def conclude_archived(swarm: Swarm) -> list[Verdict]:
-    verdicts, history = conclude(swarm), swarm.history()
+def judge_archives(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
+    history = swarm.history()
     return [
-        *verdicts,
         *stores.archives(swarm, history),
         *stores.limits(swarm, history),
-        gradients.signed(swarm, history),
+        *([gradients.signed(swarm, history)] if witnessed else ()),
         gradients.efforts(swarm),
     ]
+
+
+def conclude(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
+    swarm.finish()
+    return [*judge(swarm, witnessed=witnessed), stores.report(swarm, swarm.history())]
+
+
+def conclude_archived(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
+    return [*conclude(swarm, witnessed=witnessed), *judge_archives(swarm, witnessed=witnessed)]
 
 
 def _paused(history: History, peer: int) -> bool:
@@ -202,7 +208,7 @@ def local_steps(swarm: Swarm) -> list[Verdict]:
     """The task sees each peer's own parameters between exchanges, so its notes prove nothing here."""
     faults = fault("restart", 3, 0.03, 1), fault("pause", 6, 0.03, 2), fault("resume", 6, 1, 2)
     swarm.start(40, "sign-flip", ("[task]", {"local_steps": 4}), *faults, archive=True)
-    return [*conclude(swarm, witnessed=False), *stores.archives(swarm, swarm.history())]
+    return conclude_archived(swarm, witnessed=False)
 
 
 def _archived(swarm: Swarm, attack: str, founders: int = 8, steps: int = 40) -> list[Verdict]:

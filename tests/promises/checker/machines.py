@@ -1,0 +1,131 @@
+"""Swarms that are spread over machines: what each is made of, and how its parts become one record again."""
+
+import json
+import shutil
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+
+from checker.history import read_events
+from checker.swarm import Swarm, Table, fault
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+
+PIDS = 10**8
+"""More than one machine has, so that a machine's index and a process id make one number."""
+
+
+@dataclass(frozen=True)
+class Design:
+    """Two honest peers in three are behind NAT, and so are newcomers. Attackers can always be dialled."""
+
+    founders: int
+    steps: int
+    gradient_seconds: float
+    attacks: str
+    """Their names, which the attackers take in turn."""
+    more: tuple[Table, ...] = ()
+    archived: bool = True
+    """Tiles are checked from their owners' archives, so a swarm that loses disks has none."""
+    task: str = "witness:make"
+    witnessed: bool = True
+
+    @property
+    def tables(self) -> list[Table]:
+        hostile, names = self.founders * 15 // 100, self.attacks.split()
+        # Peer i is on machine i modulo their number, so a plain i % 3 could leave machines with no address.
+        hidden = [peer for peer in range(1, self.founders - hostile) if (peer + peer // 12) % 3]
+        hidden += [
+            peer for _, event in self.more if event.get("action") == "join" for peer in event["numbers"]
+        ]
+        return [
+            ("[[peer]]", {"gradient_seconds": self.gradient_seconds}),
+            ("[[peer]]", {"numbers": hidden, "nat": True}),
+            *(
+                ("[[attack]]", {"name": names[n % len(names)], "first_step": 2 + 7 * n})
+                for n in range(hostile)
+            ),
+            *self.more,
+        ]
+
+
+def _churn(founders: int) -> tuple[Table, ...]:
+    return (
+        fault("join", 20, 0, founders, founders + 1),
+        fault("kill", 30, 0.05, 4),
+        fault("leave", 45, 0, 5),
+        fault("restart", 60, 0.1, 4),
+        fault("join", 90, 0, founders + 2),
+        fault("leave", 120, 0, 9),
+        ("[[peer]]", {"numbers": [7, 8], "slowdown": 5}),
+    )
+
+
+DISKS = (
+    fault("copy-disk", 12, 0.02, 1, 6),
+    fault("lose-disk", 35, 0.01, 2, 3),
+    fault("restore-disk", 70, 0.03, 1, 6),
+    fault("truncate-disk", 100, 0.05, 10),
+    fault("corrupt-disk", 130, 0.02, 11),
+    fault("lose-disk", 160, 0.01, 12),
+)
+EVERY_ROLE = (
+    "sign-flip bad-tile cry-wolf two-blocks drift bad-slice stall silent drop-inputs purge withhold "
+    "false-history censor lurk selective greedy twin-blocks hoard last-moment"
+)
+DESIGNS = {
+    "large": Design(132, 220, 0.3, EVERY_ROLE, _churn(132)),
+    "churn": Design(24, 460, 0.15, "sign-flip two-blocks lurk", _churn(24)),
+    "disks": Design(
+        40, 420, 0.15, "false-history cry-wolf bad-slice stall drift silent", DISKS + _churn(40), False
+    ),
+    "unpaced": Design(24, 600, 0, "bad-tile twin-blocks withhold"),
+    "wide": Design(
+        24, 280, 0.2, "false-history drift bad-tile", (("[task]", {"floats": 2_200_000}), *DISKS), False
+    ),
+}
+
+
+class Gathered(Swarm):
+    """The machines' parts of one swarm, copied into a folder such as `swarmgrad local` leaves."""
+
+    def __init__(self, folder: Path, design: Design, parts: list[Path]) -> None:
+        super().__init__(folder)
+        self.founders = design.founders
+        self.archives = set(range(design.founders)) if design.archived else set()
+        self.states.mkdir(parents=True)
+        homes = {home: index for index, part in enumerate(parts) for home in part.glob("run/peers/[0-9]*")}
+        places = _places(list(homes))
+        for home, index in homes.items():
+            if home not in places:
+                self.crashes.append(f"newcomer {home.name} was never admitted")
+                continue
+            copy = shutil.copytree(home, self.home(places[home]))
+            (copy / "pid").unlink(missing_ok=True)
+            (copy / "events.jsonl").write_text(_renumbered(home / "events.jsonl", index))
+            if places[home] not in self.attackers and "Traceback" in (home / "output.log").read_text():
+                self.crashes.append(f"see {home / 'output.log'}")
+        self.witness_file.write_text(
+            "".join(_renumbered(p / "witness.jsonl", i) for i, p in enumerate(parts))
+        )
+        (self.directory / "faults.jsonl").write_text(
+            "".join(_renumbered(p / "faults.jsonl", 0) for p in parts)
+        )
+        for state in (state for part in parts for state in part.glob("states/*")):
+            shutil.copy(state, self.states)
+        # A launcher never starts a peer again that was told to leave.
+        self.down = {peer for _, e in design.more if e.get("action") == "leave" for peer in e["numbers"]}
+        self.archives -= self.down
+
+
+def _places(homes: list[Path]) -> dict[Path, int]:
+    """Each peer's number in the ledger. Newcomers get theirs in the order that they were admitted."""
+    with closing(Reader(Home(min(homes, key=lambda home: int(home.name))))) as reader:
+        places = {member.key: place for place, member in enumerate(reader.view().state.members)}
+    keys = {home: Home(home).identity().key for home in homes if (home / "key").exists()}
+    return {home: places[key] for home, key in keys.items() if key in places}
+
+
+def _renumbered(log: Path, machine: int) -> str:
+    events = (e | {"pid": machine * PIDS + e["pid"]} if "pid" in e else e for e in read_events(log))
+    return "".join(json.dumps(event) + "\n" for event in events)
