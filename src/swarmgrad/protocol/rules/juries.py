@@ -67,18 +67,19 @@ def decides(case: Case, signers: set[PeerId]) -> bool:
     if not case.panels:
         return len(signers.intersection(case.examiners)) >= EXAMINER_VOTES
     return any(
-        _carries(signers, panel, needs.votes, needs)
-        or _carries(signers, panel[:BENCH_SIZE], needs.bench_votes, needs)
+        _has_votes(signers, panel, needs) and _has_seniors(signers, set(panel) - needs.newcomers)
         for panel, needs in zip(case.panels, case.thresholds, strict=True)
     )
 
 
-def _carries(signers: set[PeerId], jurors: tuple[PeerId, ...], votes: int, needs: Threshold) -> bool:
+def _has_votes(signers: set[PeerId], panel: tuple[PeerId, ...], needs: Threshold) -> bool:
+    bench = signers.intersection(panel[:BENCH_SIZE])
+    return len(signers.intersection(panel)) >= needs.votes or len(bench) >= needs.bench_votes
+
+
+def _has_seniors(signers: set[PeerId], seniors: set[PeerId]) -> bool:
     """Whoever admits members could otherwise make a jury of its own, before anybody had noticed them."""
-    seniors = set(jurors) - needs.newcomers
-    return len(signers.intersection(jurors)) >= votes and (
-        not seniors or 3 * len(signers & seniors) > len(seniors)
-    )
+    return not seniors or 3 * len(signers & seniors) > len(seniors)
 
 
 def is_urgent(state: State, case: Case) -> bool:
