@@ -73,15 +73,16 @@ class TwoVersions(Attack):
     """Signs a second version of each input and tile."""
 
     def sends(self, send: Send) -> Iterable[Send]:
-        statement = statement_in(send.message)
-        if isinstance(statement, Input):
-            other = self.ctx.sign(structs.replace(statement, effort=statement.effort % 8 + 1))
+        statement, blob = statement_in(send.message), send.blob
+        if isinstance(statement, Input) and blob:
+            blob = Blob.of(bytes(blob.data)[::-1])
+            other = self.ctx.sign(structs.replace(statement, digest=blob.digest))
         elif isinstance(statement, Tile):
             other = self.ctx.sign(structs.replace(statement, bundle=bytes(32)))
         else:
             return [send]
         self.lied = True
-        return [send, replace(send, message=other)]
+        return [send, replace(send, message=other, blob=blob)]
 
 
 class _Persistent(_Unprovable):
