@@ -1,6 +1,7 @@
 """What a swarm does not wait for. All times are simulated."""
 
 from collections import Counter
+from statistics import median
 
 import pytest
 
@@ -8,27 +9,32 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.effects import Received, Tick
+from swarmgrad.protocol.effects import Note, Received, Tick
 from swarmgrad.protocol.types.messages import Give, Lack
 from swarmgrad.protocol.types.statements import Attestation
 
 
 def test_a_resting_leader_is_passed_over_before_the_tiles_are_in():
     swarm = WatchedSwarm(20, hostile=[17, 18, 19], attack="lurk", delay=0.03)
-    skipped = set()
+    skipped, passed_at = set(), {}
 
-    def observe(host, _):
-        view = host.peer.ctx.view
-        if view.leader(0) in view.state.resting and view.leader(1) < 17:
+    def observe(host, effect):
+        view, resting = host.peer.ctx.view, host.peer.ctx.view.state.resting
+        if view.leader(0) in resting and view.leader(1) not in {*resting, 17, 18, 19}:
             skipped.add(view.height)
+        if host.number == 0 and isinstance(effect, Note) and effect.event == "round":
+            passed_at.setdefault(view.height, host.peer._height.stage.elapsed)
 
     swarm.observers.append(observe)
     swarm.advance(60)
+    assert swarm.run_until(lambda: len(skipped) >= 3, 120)
+    swarm.advance(1, swarm.hosts[:1])
     blocks = [block for block in swarm.noted("committed", swarm.hosts[0]) if block["height"] in skipped]
     assert len(blocks) >= 3
     for block in blocks:
         assert block["round"] == 1
-        assert block["marks"]["plan"] - block["marks"]["tiles"] < 0.25
+        assert passed_at[block["height"]] < block["marks"]["tiles"]
+    assert median(block["marks"]["plan"] - block["marks"]["tiles"] for block in blocks) < 0.125
 
 
 def test_nobody_waits_for_the_tiles_of_a_dead_row():
