@@ -89,6 +89,7 @@ def in_simulator(cell: Cell, folder: Path) -> Outcome:
     skirmish = Skirmish(
         None if name == CALM else name, cell.peers, cell.max_steps, cell.seed, settings,
         gradient_seconds=cell.gradient_seconds, task_options={"floats": cell.floats}, archive=True,
+        true_id=True,
     )  # fmt: skip
 
     liars: set[int] = set()

@@ -79,7 +79,7 @@ def recording():
         )
         hostile = property(lambda host: ADDRESS if host.number == 1 else address(host))
         patch.setattr(simulator.Host, "address", hostile)
-        recording = Recording(simulation := Simulation(profiles, seed=1, steps=1000))
+        recording = Recording(simulation := Simulation(profiles, seed=1, steps=1000, true_id=True))
     assert simulation.run_until(lambda: recording.state.banned == set(ATTACKS), 120)
     _equivocate(simulation)
     assert simulation.run_until(lambda: TWO_FACED in recording.state.banned, 60)

@@ -33,6 +33,8 @@ class Skirmish:
     task: str = "synthetic"
     task_options: dict[str, Any] | None = None
     archive: bool = False
+    true_id: bool = False
+    """See `Simulation`."""
     machines: list[Profile] | None = None
     """One for each peer, in place of `gradient_seconds`."""
     scale: float = 1.0
@@ -60,7 +62,7 @@ class Skirmish:
             )
         self.simulation = Simulation(
             profiles, self.seed, steps=self.steps, rules=self.rules, task=self.task,
-            options=self.task_options, scale=self.scale, archive=self.archive,
+            options=self.task_options, scale=self.scale, archive=self.archive, true_id=self.true_id,
         )  # fmt: skip
         self.simulation.observers.append(self._observe)
         self.checker = Checker(self.simulation, frozenset(self.attackers))

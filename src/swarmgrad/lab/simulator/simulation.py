@@ -13,6 +13,8 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
+from msgspec import structs
+
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.lab.simulator.hosts import Action, Clock, Host, Profile
@@ -53,8 +55,13 @@ class Simulation:
         scale: float = 1.0,
         archive: bool = False,
         precision: Precision = LARGE_MODEL_PRECISION,
+        true_id: bool = False,
     ) -> None:
-        """`scale` makes each blob take as long to send as one that many times larger."""
+        """`scale` makes each blob take as long to send as one that many times larger.
+
+        Every draw follows from the run's id, so that is made of the seed alone, and a new field or library
+        changes no draw. With `true_id` it is the run's hash, as commands that read a peer's folder expect.
+        """
         self.random, self.seed, self.archive = random.Random(seed), seed, archive
         self._clock = Clock()
         self._job_order = itertools.count()
@@ -75,8 +82,9 @@ class Simulation:
         charter = Charter(
             "simulation", seed, steps, spec, default_optimizer(spec, steps), precision, rules or Rules()
         )
-        self.run, _ = found(charter, shards, [member_of(host.identity, host.address) for host in self.hosts])
-        self.run_id = digest(self.run.encode())
+        run, _ = found(charter, shards, [member_of(host.identity, host.address) for host in self.hosts])
+        self.run = structs.replace(run, libraries={})  # These depend on what the process has imported.
+        self.run_id = digest(self.run.encode()) if true_id else derive("simulated run", seed)
         self.task = Shelf(shards).load_task(self.run.task)
         if not self.run.task.shard_names:
             # Otherwise it goes at exit, which a pool's worker or a killed process never reaches.
