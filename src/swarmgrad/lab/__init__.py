@@ -1,6 +1,7 @@
 """Two ways to run a swarm for a test, and the attackers that join either.
 
 local, links                    real processes, as `swarmgrad local` starts them, and their slow or cut links
+internet                        houses behind real kernel NAT, with shaped lines, in network namespaces
 simulator                       the same protocol in one process, on a seeded clock
 schedules, mishaps, promises    random faults in the simulator, and a check of each promise under them
 watched                         a simulated swarm under that check, for faults that a test scripts
