@@ -43,6 +43,8 @@ class Checker:
         """Hosts that were given an old disk, and so cannot always know that they have voted before."""
         self._tips: list[bytes] = []
         self._hashes: dict[int, str] = {}
+        self._checked: set[tuple[int, int]] = set()
+        """The step and trainer of each round that an honest host has repeated."""
         self._lives: dict[int, tuple[int, int]] = {}
         """Each host's current life, and the step that was saved when it began."""
         self._signed: defaultdict[int, dict[tuple[object, ...], object]] = defaultdict(dict)
@@ -75,6 +77,8 @@ class Checker:
         if note.event == "applied" and host.number not in self.corrupted:
             self._check_hash(fields["step"], fields["state_hash"], who)
             _expect(fields["step"] <= self.view.state.step, f"{who} applied a step that is not committed")
+        elif note.event == "checked":
+            self._checked.add((fields["step"], fields["peer"]))
         elif note.event == "loaded":
             self.corrupted.discard(host.number)
         elif note.event == "resumed":
@@ -100,7 +104,10 @@ class Checker:
                 _expect(
                     2 * len(signers & set(column)) > len(column), f"step {block.step} has an unaudited slice"
                 )
-            _expect(block.work.audits, f"step {block.step} has no audited gradient")
+            if self._simulation.run.task.has_rounds:
+                self._check_rounds(block)
+            else:
+                _expect(block.work.audits, f"step {block.step} has no audited gradient")
         self._check_hash(block.hashed_step, block.state_hash.hex(), f"block {block.height}")
         self.view = ledger.extend(self.view, commit.block)
         self._tips.append(tip)
@@ -112,6 +119,18 @@ class Checker:
         seated = sum(self.view.state.members[peer].key in hostile for peer in voters)
         if len(self.hostile) <= self._most_hostile():
             _expect(3 * seated < len(voters), f"the hostile hold {seated} of {len(voters)} seats")
+
+    def _check_rounds(self, block: Block) -> None:
+        """Each round was repeated by an honest host. Only an honest trainer's may be left to the hostile."""
+        members, hosts = self.view.state.members, self._simulation.hosts
+        numbers = {host.identity.key: host.number for host in hosts}
+        alone = len(self.view.grid.voters - self.view.state.unfit - self.view.state.away) == 1
+        for column, result in enumerate(block.work.slices if block.work and not alone else ()):
+            for peer in bitmap.unpack(result.contributors):
+                debt = self.view.dues.debts(peer).get(column)
+                honest = numbers[members[peer].key] not in self.hostile and bool(self.hostile)
+                checked = (debt.step if debt else block.step, peer) in self._checked
+                _expect(checked or honest, f"step {block.step} holds an unchecked round of peer {peer}")
 
     def _most_hostile(self) -> int:
         """Of all hosts and the invited. A test that takes members off the roll must keep this share."""

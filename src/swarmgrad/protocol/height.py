@@ -32,8 +32,10 @@ from swarmgrad.protocol.types.statements import (
     Attestation,
     AuditNote,
     Certified,
+    Checked,
     Claim,
     Complaint,
+    Confirmations,
     Docket,
     Holdings,
     Input,
@@ -123,6 +125,8 @@ class Height:
             case Complaint():
                 self._leader.on_complaint(signed, statement)
                 self.dirty = True
+            case Checked() | Confirmations() if self._cell.checker:
+                self._cell.checker.hear(signed, statement)
             case AuditNote():
                 self._leader.on_note(signed, statement)
                 self.dirty = True
@@ -247,6 +251,8 @@ class Height:
         if agreement.candidate:
             return EMPTY_PREPARE
         if self._plan and self._plan[1].round == stage.round:
+            if checker := self._cell.checker:
+                return None if checker.awaited else AUDITS
             return AUDITS if self.auditor.may_overrun else "proposal"
         if not stage.training:
             return None if stage.settled and not stage.round else "idle proposal"
@@ -302,6 +308,7 @@ class Height:
         forfeit |= hurried and services.departures.outlasted(stage.round, self._round_began)
         self._pacemaker.check_round(sitting_out, forfeit=forfeit)
         self._leader.offer(services.departures.notices)
+        self._leader.offer(self._cell.checker.confirmed.values() if self._cell.checker else ())
         if stage.training and services.departures.calls_for_handover(stage.round):
             self._leader.hand_over()
         self._leader.review()

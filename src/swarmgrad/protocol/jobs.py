@@ -1,5 +1,6 @@
 """Slow work that the protocol asks its host to do: arithmetic and disk."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import ClassVar, Generic, TypeVar
@@ -64,6 +65,20 @@ class Recompute(Job[dict[int, Expected] | None]):
     spec: GradientSpec
     column: int | None
     columns: int
+
+
+@dataclass(frozen=True)
+class Repeat(Job[tuple[bytes, float] | None]):
+    """Compute another peer's round, for its `Digests` and the seconds that it took. None as for `Recompute`.
+
+    It is abandoned between two local steps once it is no longer `wanted`.
+    """
+
+    queue = Queue.MODEL
+    deferrable = True
+    spec: GradientSpec
+    columns: int
+    wanted: Callable[[], bool]
 
 
 @dataclass(frozen=True)

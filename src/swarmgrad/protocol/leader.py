@@ -11,7 +11,7 @@ from swarmgrad.protocol.consensus.agreement import Agreement, prevote_phase
 from swarmgrad.protocol.consensus.pacemaker import idle_seconds
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
-from swarmgrad.protocol.rules import cases, evidence, juries, ledger
+from swarmgrad.protocol.rules import cases, confirmations, evidence, juries, ledger
 from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.step.complaints import Complaints
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
@@ -196,8 +196,12 @@ class Leader:
             self._plan()
         elif slices := self.planner.slices(self._keys):
             entries, news = ledger.select_entries(stage.view, self._entries) if self._entries else ((), [])
-            if cases.justifies_veto(stage.view, news):
+            confirmed = confirmations.allow_step(stage.view, entries, slices, stage.model.state_hash)
+            if cases.justifies_veto(stage.view, news, confirmed=confirmed):
                 self._propose(None, entries)
+            elif stage.view.lineup:
+                if confirmed:
+                    self._propose(Work(stage.view.radii, slices, ()), entries)
             elif audits := self._audits():
                 self._propose(Work(stage.view.radii, slices, audits), entries)
         elif self.planner.is_thin(self._keys):
@@ -220,7 +224,9 @@ class Leader:
             return
         self._considered = len(self._entries)
         _, news = ledger.select_entries(view, self._entries)
-        vetoes = (item.case for item in news if item.case and cases.justifies_veto(view, [item]))
+        vetoes = (
+            item.case for item in news if item.case and cases.justifies_veto(view, [item], confirmed=True)
+        )
         # It must outlast this height and reach a jury, or an accuser could end my round at no risk.
         if grounds := [case for case in vetoes if _dated(case) >= view.state.height]:
             self._carry(grounds[0].accusation)
@@ -309,7 +315,7 @@ class Leader:
     @property
     def starved(self) -> bool:
         """Only audits are lacking, and none has come. If nobody was drawn, the next round draws more."""
-        leading = self._proposed < self._planned == self._stage.round
+        leading = self._proposed < self._planned == self._stage.round and not self._stage.view.lineup
         return leading and not self._notes and self.planner.slices(self._keys) is not None
 
     def resign(self) -> None:

@@ -37,6 +37,8 @@ from swarmgrad.tasks.registry import default_optimizer, prepare_task
 
 STATEMENTS_PER_HOST = 4
 """The size of the caches of statements that all hosts share."""
+ROUND_PARTS = 16
+"""A round that nobody wants any more is abandoned after the next of so many parts."""
 LARGE_MODEL_PRECISION = Precision().for_floats(1 << 30)
 """Simulated vectors are short, but stand for long ones."""
 
@@ -248,10 +250,18 @@ class Simulation:
         host.working[job.queue] = request
         seconds = host.profile.disk_seconds if job.queue is jobs.Queue.DISK else 0.001
         cached = isinstance(job, jobs.Contribute) and host.engine and host.engine.prepared(job)
-        if isinstance(job, jobs.Contribute | jobs.Recompute | jobs.Confirm) and not cached:
+        if isinstance(job, jobs.Contribute | jobs.Recompute | jobs.Confirm | jobs.Repeat) and not cached:
             effort = job.effort if isinstance(job, jobs.Contribute) else job.spec.effort
             seconds = host.profile.gradient_seconds * effort / FULL_EFFORT
-        self._clock.later(host, seconds * self.random.uniform(0.9, 1.2), self._finish, host, request)
+        parts = min(self.run.task.local_steps, ROUND_PARTS) if isinstance(job, jobs.Repeat) else 1
+        seconds *= self.random.uniform(0.9, 1.2) / parts
+        self._clock.later(host, seconds, self._go_on, host, request, seconds, parts - 1)
+
+    def _go_on(self, host: Host, request: fx.Perform, seconds: float, parts: int) -> None:
+        if parts and request.wanted():
+            self._clock.later(host, seconds, self._go_on, host, request, seconds, parts - 1)
+        else:
+            self._finish(host, request)
 
     def _finish(self, host: Host, request: fx.Perform) -> None:
         try:

@@ -84,6 +84,15 @@ class Calculator:
         inputs = codec.encode(gradient, spec.rounding_key)
         return {index: digest(inputs[index]) for index in wanted}
 
+    def digests(self, parameters: Vector, spec: GradientSpec, columns: int) -> bytes | None:
+        """Of all inputs, in order. Empty if the batch has none, and None if memory ran out."""
+        try:
+            gradient = self.gradient(parameters, spec)
+        except NoGradient as error:
+            return None if error.failure.for_memory else b""
+        inputs = Codec(len(gradient), columns, self._run.precision).encode(gradient, spec.rounding_key)
+        return b"".join(map(digest, inputs))
+
     def confirm(self, parameters: Vector, claim: Claim) -> Finding | Unsteady | None:
         """Compute a gradient again whose input has failed `claims.check`, before anybody acts on that."""
         signed, first = claim.accusation.statement, claim.expected

@@ -35,6 +35,10 @@ SNAPSHOT_BLOCKS = 32
 R = TypeVar("R")
 
 
+class Abandoned(BaseException):
+    """Nobody wants this round any more. It is no failure, so whatever catches a task's errors lets it by."""
+
+
 class Engine:
     def __init__(
         self,
@@ -138,6 +142,24 @@ class Engine:
     def _recompute(self, job: jobs.Recompute) -> dict[int, claims.Expected] | None:
         expect = self._calculator.expect
         return self._at_origin(job.spec, lambda at: expect(at, job.spec, job.columns, job.column))
+
+    @perform.register
+    def _repeat(self, job: jobs.Repeat) -> tuple[bytes, float] | None:
+        def go_on() -> None:
+            if not job.wanted():
+                raise Abandoned
+
+        task, start = self.task, time.monotonic()
+        task.between_steps = go_on
+        try:
+            digests = self._at_origin(
+                job.spec, lambda at: self._calculator.digests(at, job.spec, job.columns)
+            )
+        except Abandoned:
+            return None
+        finally:
+            del task.between_steps
+        return None if digests is None else (digests, time.monotonic() - start)
 
     @perform.register
     def _check(self, job: jobs.Check) -> Finding | jobs.Unsteady:

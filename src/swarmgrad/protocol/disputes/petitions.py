@@ -6,7 +6,16 @@ from functools import partial
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.rules import clock, ledger, membership
-from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Entry, Equivocation, Lapse, Signed, Verdict, encode
+from swarmgrad.protocol.types.blocks import (
+    MAX_ENTRIES,
+    Confirmed,
+    Entry,
+    Equivocation,
+    Lapse,
+    Signed,
+    Verdict,
+    encode,
+)
 from swarmgrad.protocol.types.messages import Submit
 from swarmgrad.protocol.types.statements import Accusation, Invitations, read
 
@@ -33,7 +42,7 @@ class Petitions:
     def submit(self, entry: Entry) -> None:
         """My room goes by a block's order of entries, so frequent announcers cannot keep anything out."""
         if (
-            isinstance(entry, Verdict | Lapse)
+            isinstance(entry, Verdict | Lapse | Confirmed)
             or entry in self._waiting
             or len(encode(entry)) > MAX_CARRIED_BYTES
         ):

@@ -61,7 +61,7 @@ def drawn(run: Run, state: State, peer: PeerId) -> bytes:
 
 def strike_off(state: State, dues: Dues) -> None:
     """Take the batches of a step out of the hands, except those that its settled lane keeps for later."""
-    for peer in dues.members if state.hands else ():
+    for peer in dues.members - dues.idle if state.hands else ():
         if peer in state.hands and peer not in state.lanes[-1].kept and peer not in dues.repeats:
             hand, number = state.hands[peer], dues.batch(peer).draw[-_NUMBER.itemsize :]
             at = hand.find(number)

@@ -1,11 +1,11 @@
 """Ledger rules for accusations, verdicts and punishments."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import evidence, fitness, juries
+from swarmgrad.protocol.rules import confirmations, evidence, fitness, juries
 from swarmgrad.protocol.rules.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.state import Case, News, State
 from swarmgrad.protocol.rules.view import View
@@ -59,9 +59,13 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     accused = evidence.check_form(view, accusation)
 
     step = state.step if isinstance(subject, Recipe) else subject.step
+    if accusation.charge is Charge.GRADIENT and confirmations.contradicts(
+        view, state.rounds, accusation.statement
+    ):
+        return _refute(view, state, Case(signed, Charge.GRADIENT, False, accused, step, state.height))
     # A charge of poison acts before its trial, if it comes from a peer that has never lost a case.
     poison = accusation.gross and accusation.charge in (Charge.GRADIENT, Charge.TILE)
-    credible = poison and term is None
+    credible = poison and term is None and not (view.lineup and view.lineup.is_certain)
     moot = accusation.charge is Charge.GRADIENT and target in view.benched
     # Not `view.trusting`: a verdict earlier in this very block may have ended the trust.
     heeded = credible and view.state.height >= state.wary_until and not moot
@@ -77,6 +81,28 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
         # A step that is redone needs no new gradients, so this one block of audits is nearly free.
         state.alert_until = max(state.alert_until, state.height + 1)
     return [News("accused", target, _NAMES[accusation.charge], case)]
+
+
+def _refute(view: View, state: State, case: Case) -> list[News]:
+    """The input contradicts a confirmed round, so its trainer sits out. Only a jury is enough to ban it.
+
+    Where machines may round differently no jury could tell more, and it sits out for ever longer terms.
+    """
+    case, trainer = replace(case, hearing=Finding.GUILTY, refuted=True), case.accused[0]
+    if view.run.calibration.exact:
+        others = (other for other in state.cases.values() if other.upheld)
+        require(all(other.matter != case.matter for other in others), "this trainer sits out already")
+        state.cases[case.accusation.digest] = case
+        return [News("accused", trainer, _NAMES[case.charge], case)]
+    term = state.suspensions.get("trainer", {}).get(trainer)
+    require(term is None or term.until <= _dated(case), "this round has been punished")
+    state.suspend(trainer, "trainer")
+    return [News("suspended", trainer, "trainer: its checkers got other bytes", case)]
+
+
+def _dated(case: Case) -> int:
+    """The height of the accused work."""
+    return evidence.subject_of(accusation_of(case)).height
 
 
 def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> None:
@@ -95,8 +121,14 @@ def _punished(state: State, peer: PeerId, height: int) -> bool:
     return height <= state.judged.get(peer, 0)
 
 
-def justifies_veto(view: View, news: Iterable[News]) -> bool:
-    """Whether a block's new cases are grounds to drop the step at hand and redo it without the accused."""
+def justifies_veto(view: View, news: Sequence[News], *, confirmed: bool = False) -> bool:
+    """Whether a block's new cases are grounds to drop the step at hand and redo it without the accused.
+
+    A refuted round is no ground if the step's inputs are all `confirmed`, since it is then not among them.
+    """
+    fresh_cases = [item.case for item in news if item.case and item.case.opened == view.height]
+    if not confirmed and any(case.refuted and _dated(case) == view.height for case in fresh_cases):
+        return True
     opened = [item.case for item in news if item.event == "accused" and item.case]
     # An audit often ends just after its step, and a steady liar is then in the step at hand as well.
     oldest = {Charge.GRADIENT: view.state.step, Charge.TILE: view.state.step + 1}
@@ -106,7 +138,7 @@ def justifies_veto(view: View, news: Iterable[News]) -> bool:
 
 def _step_used(view: View, case: Case) -> int:
     """The earliest step that the accused work may have been sent to. A slice can be older than that."""
-    blocks = view.height - evidence.subject_of(accusation_of(case)).height
+    blocks = view.height - _dated(case)
     return max(case.step, view.state.step + 1 - blocks)
 
 
@@ -229,10 +261,10 @@ def _expire(state: State, case: Case) -> list[News]:
 def _is_settled(run: Run, state: State, case: Case) -> bool:
     """Another case has brought all that this one asks for."""
     peer = case.accused[0]
-    grave = case.gross and proves_intent(run, case.charge, Finding.GUILTY)
+    grave = (case.gross or case.refuted) and proves_intent(run, case.charge, Finding.GUILTY)
     if peer in state.banned or grave or peer not in state.judged:
         return peer in state.banned
-    return _punished(state, peer, evidence.subject_of(accusation_of(case)).height)
+    return _punished(state, peer, _dated(case))
 
 
 def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[News]:

@@ -79,16 +79,26 @@ class Dues:
     """
 
     def __init__(
-        self, lane: Lane, step: int, draw: bytes, grid: Grid, number: Callable[[PeerId], bytes] | None = None
+        self,
+        lane: Lane,
+        step: int,
+        draw: bytes,
+        grid: Grid,
+        number: Callable[[PeerId], bytes] | None = None,
+        idle: frozenset[PeerId] = frozenset(),
     ) -> None:
+        self.idle = idle
+        """Members that were not drawn to train. They owe only their debts, and their kept batches wait."""
         self._step, self._grid, self._usual = step, grid, Batch(step, draw, ())
         self._number, self.members = number, grid.place.keys()
         # Slices cut for another number of columns fit no tile.
         self._lane = lane if lane.columns == grid.columns else Lane()
-        self.unusual = self._lane.kept.keys() | self._lane.debts.keys()
+        self.unusual = self._lane.kept.keys() | self._lane.debts.keys() | idle
         """Everybody else owes the whole of a new batch to the owners of its own row."""
 
     def batch(self, peer: PeerId) -> Batch:
+        if peer in self.idle:
+            return Batch(self._step, self._usual.draw, tuple(range(self._grid.columns)))
         if old := self._lane.kept.get(peer) or self.repeats.get(peer):
             return old
         debts, ending = self._lane.debts.get(peer, ()), self._number(peer) if self._number else b""
@@ -100,7 +110,7 @@ class Dues:
         lane, columns = self._lane, range(self._grid.columns)
         waiting = sorted(
             (oldest.step, peer, oldest)
-            for peer in (lane.debts.keys() & self.members) - lane.kept.keys()
+            for peer in (lane.debts.keys() & self.members) - lane.kept.keys() - self.idle
             if self._step - (oldest := min(lane.debts[peer].values(), key=attrgetter("step"))).step
             > RESEND_STEPS
         )
@@ -145,7 +155,7 @@ class Dues:
         senders = self._grid.senders(tile, column)
         for peer, row in self._guests_by_column.get(column, ()):
             senders.add(peer) if row == tile else senders.discard(peer)
-        return senders
+        return senders - {peer for peer in senders & self.idle if column not in self.debts(peer)}
 
     @cached_property
     def _guests_by_column(self) -> dict[int, list[tuple[PeerId, int]]]:
@@ -177,7 +187,8 @@ class Dues:
             unused, batch, factor = missed.get(peer, set()), self.batch(peer), 1 << doublings.get(peer, 0)
             owed = {column: debt for column, debt in debts.pop(peer, {}).items() if column in unused}
             fresh = set(columns).difference(batch.displaced)
-            kept.pop(peer, None)
+            if peer not in self.idle:
+                kept.pop(peer, None)
             # A repeated batch always makes debts, since only those move on to other owners.
             if not fresh <= unused or peer in self.repeats:
                 source = Source(self._step, state_hash, efforts[peer], batch.draw, batch.step)

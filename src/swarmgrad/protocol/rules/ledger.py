@@ -10,6 +10,7 @@ from swarmgrad.protocol.rules import (
     batches,
     cases,
     clock,
+    confirmations,
     efforts,
     fitness,
     forfeits,
@@ -29,6 +30,7 @@ from swarmgrad.protocol.types.blocks import (
     Application,
     Block,
     Commit,
+    Confirmed,
     Entry,
     Equivocation,
     Lapse,
@@ -108,6 +110,9 @@ def _enter(view: View, state: State, entry: Entry) -> list[News]:
     if isinstance(entry, Lapse):
         resting.lapse(view, state, entry)
         return []
+    if isinstance(entry, Confirmed):
+        confirmations.enter(view, state, entry)
+        return []
     if isinstance(entry, Application):
         return admission.admit(view, state, entry)
     statement = read(entry)
@@ -130,7 +135,7 @@ def check_entry(view: View, entry: Entry) -> None:
 
 def priority(view: View, entry: Entry) -> tuple[int, int]:
     """Presences cost nothing and could fill every block. So they wait, and frequent ones wait longest."""
-    if isinstance(entry, Verdict | Equivocation | Lapse):
+    if isinstance(entry, Verdict | Equivocation | Lapse | Confirmed):
         return 0, 0
     if isinstance(entry, Application):
         return 2, 0
@@ -184,18 +189,24 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     audits = work.audits
     notes = [read_as(a, AuditNote) for a in audits] if vouched else view.check_audits(audits, block.round)
     targets = {note.target for note in notes}
+    if view.lineup:
+        require(
+            confirmations.cover(view, state.rounds, work.slices, block.state_hash), "an unconfirmed round"
+        )
+        targets = set(view.lineup.trainers)
 
     state.radii = radius.follow(view.gauges, calibration, view.sampled, work.slices, state.beacon)
     state.step, state.redraws, state.vetoes = state.step + 1, 0, 0
     state.carries = state.carries.after(grid, state.step, work)
     turnout = sum(bitmap.count(result.contributors) for result in work.slices) / grid.columns
-    usual = view.divisor(round(turnout))
+    usual = view.usual_inputs(round(turnout))
     state.turnout = usual + (turnout - usual) / min(state.step - view.run.start, TURNOUT_STEPS)
     seated = {peer: view.effort(peer) for peer in grid.place}
     settled, waived = view.dues.settle(work, block.state_hash, seated, state.waivers)
     state.lanes, state.draw = (*state.lanes[1:], settled), state.beacon[:DRAW_BYTES]
     forfeits.count(state.waivers, sorted(waived))
     batches.strike_off(state, view.dues)
+    confirmations.prune(state, work)
     resting.note_deliveries(view, state, work)
     return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
 

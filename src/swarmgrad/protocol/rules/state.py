@@ -13,7 +13,7 @@ from swarmgrad.protocol.types.blocks import Finding, Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT, Member, PeerId
 from swarmgrad.protocol.types.statements import Charge
 
-Role = Literal["contributor", "owner", "accuser", "challenger"]
+Role = Literal["contributor", "trainer", "owner", "accuser", "challenger"]
 FIRST_SUSPENSION_BLOCKS = 16
 
 
@@ -50,6 +50,8 @@ class Case(Struct, frozen=True):
     """A gross charge of poison, by an accuser with a clean record."""
     heeded: bool = False
     """It acts in full before its trial: it is credible, and was made while accusers were trusted."""
+    refuted: bool = False
+    """The accused input contradicts a confirmed round."""
 
     @property
     def accuser(self) -> PeerId:
@@ -68,6 +70,14 @@ class Case(Struct, frozen=True):
     @property
     def upheld(self) -> bool:
         return self.hearing in (Finding.UNCOMPUTABLE, Finding.GUILTY)
+
+
+class TrueRound(Struct, frozen=True):
+    """What the checkers of a round have confirmed."""
+
+    trainer: PeerId
+    step: int
+    digests: bytes
 
 
 class Suspension(Struct, frozen=True):
@@ -149,6 +159,8 @@ class State(Struct, kw_only=True):
     lost_turns: dict[PeerId, int] = {}
     """How often each member has led a round whose block did not commit."""
     carries: Carries = Carries()
+    rounds: dict[bytes, TrueRound] = {}
+    """By name, the confirmed rounds that no step has used in full."""
     turnout: float = 0.0
     """How many inputs a slice has lately had."""
 

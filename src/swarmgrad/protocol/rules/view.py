@@ -13,9 +13,10 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol.rules import batches, forfeits, radius, roll
 from swarmgrad.protocol.rules.debts import Dues
 from swarmgrad.protocol.rules.grid import Grid, Layout, grid_of, majority, quorum, tolerated
+from swarmgrad.protocol.rules.rounds import Lineup
 from swarmgrad.protocol.rules.state import News, State
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed, require
+from swarmgrad.protocol.types.blocks import Certificate, Confirmed, Phase, Signed, require
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId, Run
 from swarmgrad.protocol.types.signing import NO_SUBJECT, Domain
 from swarmgrad.protocol.types.statements import AuditNote, Certified, Charge, read_as
@@ -65,6 +66,7 @@ class View:
     proven: set[tuple[Phase, bytes, Certificate]] = field(default_factory=set)
     parent_proofs: set[tuple[Phase, bytes, Certificate]] = field(default_factory=set)
     """The previous view's `proven`, which spares a second check of the parent's certificate."""
+    proven_rounds: set[Confirmed] = field(default_factory=set)
 
     @property
     def height(self) -> int:
@@ -153,7 +155,7 @@ class View:
     @cached_property
     def sampled(self) -> list[PeerId]:
         """The members whose inputs the radii follow."""
-        return radius.sample(self.gauges, self.grid.place)
+        return radius.sample(self.gauges, self.lineup.trainers if self.lineup else self.grid.place)
 
     @property
     def settled(self) -> bool:
@@ -179,7 +181,7 @@ class View:
             if case.benches
             and ((case.heeded and self.trusting) or self.height <= case.opened + BRIEF_BENCH_BLOCKS)
         }
-        suspended = self.state.suspended("contributor")
+        suspended = self.state.suspended("contributor") | self.state.suspended("trainer")
         return frozenset(presumed | self._upheld(Charge.GRADIENT) | suspended | self.state.unfit)
 
     def _upheld(self, charge: Charge) -> set[PeerId]:
@@ -189,19 +191,41 @@ class View:
         }
 
     @cached_property
+    def lineup(self) -> Lineup | None:
+        """Who trains and who checks, in a run of rounds."""
+        run, state = self.run, self.state
+        if not run.task.has_rounds:
+            return None
+        return Lineup(
+            state.layout,
+            state.draw,
+            limit=run.rules.trainers,
+            steps=max(run.steps, state.step + 1) - run.start,
+            unable=state.banned | state.away | state.unfit,
+            benched=self.benched,
+        )
+
+    @cached_property
     def dues(self) -> Dues:
         number = cache(partial(batches.drawn, self.run, self.state)) if self.run.task.dataset else None
-        return Dues(self.state.lanes[0], self.state.step + 1, self.state.draw, self.grid, number)
+        idle = frozenset(self.grid.place.keys() - self.lineup.trainers if self.lineup else ())
+        return Dues(self.state.lanes[0], self.state.step + 1, self.state.draw, self.grid, number, idle)
 
     @cached_property
     def later_dues(self) -> Dues:
         """Those of the step after, as far as they are known: its new batches are not drawn yet."""
         return Dues(self.state.lanes[1], self.state.step + 2, b"", self.grid)
 
+    def usual_inputs(self, inputs: int) -> float:
+        """What a slice's inputs count as. A plain mean would favour what attackers put in thin steps."""
+        most = self.lineup.size if self.lineup else len(self.grid.place)
+        return float(min(max(self.state.turnout or most, inputs / MAX_STEP_GAIN), most))
+
     def divisor(self, inputs: int) -> float:
-        """Of a slice's sum. A plain mean would favour the slices that attackers put in thin steps."""
-        usual = self.state.turnout or len(self.grid.place)
-        return float(min(max(usual, inputs / MAX_STEP_GAIN), len(self.grid.place)))
+        """Of a slice's sum. A shorter round is scaled by its share of the tokens, and counts as that."""
+        trainers = self.lineup.trainers if self.lineup else ()
+        share = sum(map(self.effort, trainers)) / (FULL_EFFORT * len(trainers)) if trainers else 1
+        return self.usual_inputs(inputs) * share
 
     def effort(self, peer: PeerId) -> int:
         return self.state.effort_of(peer)[0]
@@ -209,7 +233,8 @@ class View:
     @cached_property
     def min_contributors(self) -> int:
         """More than twice the hostile share, so that fast attackers are never most of a slice."""
-        return len(self.grid.voters) // 3 + 1
+        voters = len(self.grid.voters)
+        return (min(voters, self.lineup.size) if self.lineup else voters) // 3 + 1
 
     @cached_property
     def _leaders(self) -> tuple[list[PeerId], list[PeerId]]:
@@ -263,7 +288,7 @@ class View:
 
         They outnumber the hostile, or are so many that all of them being hostile is out of reach.
         """
-        if not self.meshed:
+        if self.lineup or not self.meshed:
             return frozenset()
         voters, seed = self.grid.voters, derive("duty", self.state.beacon)
 
@@ -282,6 +307,9 @@ class View:
 
     @property
     def min_audits(self) -> int:
+        """The notes of sampled audits that a step needs. A step of rounds has stronger proofs."""
+        if self.lineup:
+            return 0
         return max(1, min(MAX_REQUIRED_AUDITS, int(self.audit_share(0) * len(self.grid.voters)) // 4))
 
     @property
@@ -299,7 +327,8 @@ class View:
             require(self.is_drawn(signed.signer, note.ticket, round), "an audit by a peer that was not drawn")
             self.check_signed(signed)
         keys = [self.state.members[signed.signer].bls_key for signed in audits]
-        if not self.verifier.bls_verify_each(keys, self.ticket_message, [note.ticket for note in notes]):
+        tickets = [note.ticket for note in notes]
+        if keys and not self.verifier.bls_verify_each(keys, self.ticket_message, tickets):
             raise Forged("a bad BLS signature")
         return notes
 

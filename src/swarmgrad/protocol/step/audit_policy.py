@@ -43,27 +43,31 @@ class Circumstances:
 class AuditPlan:
     audits: bool
     """It recomputes another peer's gradient."""
-    drawn: bool
+    drawn: bool = False
     """A block may carry its note of a passed audit."""
-    replaces_gradient: bool
+    replaces_gradient: bool = False
     """It audits instead of contributing."""
-    starts_early: bool
+    starts_early: bool = False
     """It recomputes before its target has sent anything."""
-    replaces_next_gradient: bool
+    replaces_next_gradient: bool = False
     """Its audit begins too late to end within this step."""
-    one_gradient_fits: bool
+    one_gradient_fits: bool = False
     """The step has time for only one gradient of its own or of another's."""
-    may_overrun: bool
+    may_overrun: bool = False
     """It may compute more than that one. A failed round may have lacked nothing but audits."""
-    may_retarget: bool
+    may_retarget: bool = False
     """It chooses another target if the first has sent no input."""
-    all_columns: bool
+    all_columns: bool = False
     """It checks every slice of its first target, and not only that of its own column."""
-    tile_chance: float
+    tile_chance: float = 0.0
     """How often it also recomputes the target's tile, in case the attester was the owner's ally."""
 
 
 def audit_plan(view: View, me: Circumstances) -> AuditPlan:
+    if view.lineup:
+        # Every round is checked by its line. Where a line could be captured, secret audits make that a risk.
+        audits = not view.lineup.is_certain and me.lot < view.run.rules.audit_rate
+        return AuditPlan(audits, may_retarget=True, all_columns=True, tile_chance=1.0)
     voters, on_duty = view.grid.voters, me.peer in view.on_duty
     slow = view.effort(me.peer) < FULL_EFFORT
 

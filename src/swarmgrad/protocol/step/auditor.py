@@ -93,7 +93,7 @@ class Auditor:
         stage, wide = self._stage, self.plan.all_columns
         # Beyond a mesh, I have links to all the owners of my own row only.
         reachable = stage.grid.row_members[stage.row] if wide and not stage.view.meshed else stage.grid.place
-        peers = set(reachable) - stage.view.benched
+        peers = set(reachable) - stage.view.benched - stage.view.dues.idle
         unlikely = stage.ctx.down | (
             stage.view.on_duty | stage.view.quiet if self.plan.replaces_gradient else set()
         )

@@ -9,6 +9,7 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.step.auditor import Auditor
+from swarmgrad.protocol.step.checker import Checker
 from swarmgrad.protocol.step.column import Column
 from swarmgrad.protocol.step.complaints import Complainant
 from swarmgrad.protocol.step.contributor import Contributor
@@ -41,6 +42,8 @@ class Cell:
         self.owned = {row: maker for tile, maker in self._makers.items() for row in covered[tile]}
         """Where each row's inputs go: my own row's, and those of members that I stand in for."""
         self.auditor = Auditor(stage, self.column, contributor, court, fetcher)
+        lineup = stage.view.lineup
+        self.checker = Checker(stage, lineup, court, on_change) if lineup and stage.training else None
         self._hurried = self._timed = self._sampled = False
 
     @property
@@ -69,7 +72,10 @@ class Cell:
         self.auditor.judging = one_gradient_fits and juror.busy and not auditing
 
     def _contributed(self) -> None:
-        self._arm_fallback(self._stage.ctx.step_seconds)
+        def arm() -> None:
+            self._arm_fallback(self._stage.ctx.step_seconds)
+
+        self.checker.begin(self._contributor.last, arm) if self.checker else arm()
 
     def _arm_fallback(self, guess: float) -> None:
         """Every wait has a denominator. This is the fallback for when even that is never reached.
@@ -122,6 +128,10 @@ class Cell:
     def review(self) -> None:
         stage = self._stage
         if stage.training:
+            if self.checker:
+                self.checker.review(
+                    given for held in self.column.tiles.values() for given in held.tile.inputs
+                )
             self.auditor.review()
             self.complainant.review()
             if self.column.gather.closed and not self._timed:

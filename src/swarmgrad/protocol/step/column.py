@@ -11,7 +11,7 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.rules import carries, radius
+from swarmgrad.protocol.rules import carries, confirmations, radius
 from swarmgrad.protocol.rules.evidence import bundle_size, recipe_for, split
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
 from swarmgrad.protocol.step.tiles import SMALL_TILE_BYTES
@@ -327,9 +327,11 @@ class Column:
             contributors = bitmap.pack(given.signer for tile in tiles for given in tile.inputs)
             measured = (([given.signer for given in tile.inputs], tile.outcome.lengths) for tile in tiles)
             lengths = radius.report(stage.view.sampled, measured)
+            inputs = confirmations.summary(stage.view, (given for tile in tiles for given in tile.inputs))
             result = SliceResult(
-                rows, contributors, recipe.digest, outcome, lengths, residues, afresh, bool(recipe.carry)
-            )
+                rows, contributors, recipe.digest, outcome, lengths, residues, afresh, bool(recipe.carry),
+                inputs,
+            )  # fmt: skip
             self.results[key] = recipe, result
             ctx.hold(blob, stage.height)
             stage.mark("slice")

@@ -39,6 +39,8 @@ class Contributor:
         self._misses = 0
         self.auditing_at = 0
         """A height into which an audit from the one before will run."""
+        self.last: Contribution | None = None
+        """The last that I have sent."""
         self._prepared: dict[int, float] = {}
         """The task's seconds for a gradient that I have computed ahead, under its step."""
         self._sent: dict[tuple[GradientSpec, int], Blob] = {}
@@ -62,7 +64,7 @@ class Contributor:
     def prepare(self, stage: Stage, after: View) -> None:
         """Compute my next gradient from a preview, if it fits in the voting: the commit must wait for it."""
         ctx, start = self._ctx, self._ctx.now
-        seated = ctx.me in after.grid.place and ctx.me not in after.benched
+        seated = ctx.me in after.grid.place and ctx.me not in after.benched | after.dues.idle
 
         def computed(result: Contribution | Failure | None) -> None:
             if isinstance(result, Contribution) and result.seconds:
@@ -81,14 +83,14 @@ class Contributor:
         fresh = [column for column in columns if column not in view.dues.batch(ctx.me).displaced]
         if auditing or benched or not fresh:
             # This shows that I audit, but not whom: the target may be in any row.
-            stage.post([self._owner(stage, column) for column in columns], Abstain(stage.height))
+            stage.post([self._owner(stage, column) for column in columns], Abstain(stage.height), relay=True)
             self._send(stage, debts)
             self._misses -= 1
             if auditing and not benched:
                 ctx.note("abstained", step=stage.step)
             return then()
         barren = [self._owner(stage, column) for column in set(columns).difference(fresh, debts)]
-        stage.post(barren, Abstain(stage.height))
+        stage.post(barren, Abstain(stage.height), relay=True)
         # The others go with the gradient: a tile of early inputs would hurry its column.
         overdue = [column for column, (spec, _) in debts.items() if is_overdue(spec.step, stage.step)]
         self._send(stage, {column: debts.pop(column) for column in overdue})
@@ -97,7 +99,9 @@ class Contributor:
             """I sign nothing and get no other batch, so to feign this gains no more than silence does."""
             ctx.note("skipped", step=stage.step, reason=failure.reason)
             if stage.scope.open:
-                stage.post([self._owner(stage, column) for column in fresh], Abstain(stage.height))
+                stage.post(
+                    [self._owner(stage, column) for column in fresh], Abstain(stage.height), relay=True
+                )
                 self._send(stage, debts)
                 self._misses -= 1
                 then()
@@ -112,6 +116,7 @@ class Contributor:
                 ctx.note("computed", step=stage.step, effort=result.spec.effort, seconds=seconds)
             if result and stage.scope.open:
                 stage.mark("gradient")
+                self.last = result if view.lineup else None
                 slices = {column: (result.spec, result.inputs[column]) for column in fresh}
                 self._sent |= {(spec, column): blob for column, (spec, blob) in slices.items()}
                 self._send(stage, debts | slices)
@@ -137,7 +142,7 @@ class Contributor:
     def _send(self, stage: Stage, slices: Slices) -> None:
         for column, (spec, blob) in slices.items():
             given = spec.statement(stage.height, column, stage.grid.columns, blob.digest)
-            stage.post([self._owner(stage, column)], self._ctx.sign(given), blob)
+            stage.post([self._owner(stage, column)], self._ctx.sign(given), blob, relay=True)
 
     def learn(self, work: Work) -> None:
         """Shrink my batch while computing it is what makes me late, and grow it when there is room."""

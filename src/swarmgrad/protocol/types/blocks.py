@@ -17,12 +17,15 @@ T = TypeVar("T")
 MAX_COLUMNS = 1024
 MAX_ENTRIES = 128
 MAX_BLOCK_BYTES = 1 << 20
+DIGEST_BYTES = 32
 
 Count = Annotated[int, Meta(ge=0, le=1 << 48)]
 Length = Annotated[float, Meta(ge=0, le=1e300)]
 Lengths = Annotated[bytes, Meta(max_length=8 * MAX_COLUMNS)]
 """Packed by `radius.pack_lengths`."""
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
+Digests = Annotated[bytes, Meta(max_length=DIGEST_BYTES * MAX_COLUMNS)]
+"""Of a round's input to each column, in order. Empty if its batch cannot be computed."""
 Bitmap = Annotated[bytes, Meta(max_length=1 << 14)]
 Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
 BlsSignature = Annotated[bytes, Meta(min_length=48, max_length=48)]
@@ -103,6 +106,8 @@ class SliceResult(Record, frozen=True):
     """The rows whose tiles carried no residue."""
     carried: bool = False
     """It holds the last slice's residue."""
+    inputs: Annotated[bytes, Meta(max_length=DIGEST_BYTES)] = b""
+    """In a run of rounds, the digest of the contributors' inputs' digests."""
 
 
 class Work(Record, frozen=True):
@@ -149,6 +154,15 @@ class Lapse(Record, tag="lapse", frozen=True):
     certificate: Certificate
 
 
+class Confirmed(Record, tag="confirmed", frozen=True):
+    """Enough of a trainer's line have repeated its round of this step, and got these inputs."""
+
+    trainer: PeerId
+    state_hash: Digest
+    digests: Digests
+    certificate: Certificate
+
+
 class Invitation(Record, frozen=True):
     """A one-time key that the run's inviter has signed, and that key's signature on the newcomer's."""
 
@@ -165,7 +179,7 @@ class Application(Record, tag="application", frozen=True):
     invitation: Invitation | None
 
 
-Entry = Signed | Verdict | Equivocation | Lapse | Application
+Entry = Signed | Verdict | Equivocation | Lapse | Confirmed | Application
 """A signed entry is an accusation, a presence, an effort or news of invitations."""
 
 

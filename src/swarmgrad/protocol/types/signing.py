@@ -30,6 +30,9 @@ class Domain:
     def ballot(self, case: bytes, finding: Finding) -> bytes:
         return derive("ballot", self.run_id, case, finding)
 
+    def round(self, name: bytes, digests: bytes) -> bytes:
+        return derive("round's inputs", self.run_id, name, digests)
+
     def lapse(self, height: int, owner: PeerId) -> bytes:
         return derive("lapse", self.run_id, height, owner)
 

@@ -15,8 +15,10 @@ from swarmgrad.protocol.types.blocks import (
     BlockBytes,
     BlsSignature,
     Certificate,
+    Confirmed,
     Count,
     Digest,
+    Digests,
     Entry,
     Finding,
     Length,
@@ -164,6 +166,26 @@ class AuditNote(Statement, frozen=True):
     target: PeerId
 
 
+class RoundResult(Record, frozen=True):
+    trainer: PeerId
+    digests: Digests
+    signature: BlsSignature
+    """My share of a `Confirmed`."""
+
+
+class Checked(Statement, frozen=True):
+    """The rounds of this step that I have computed."""
+
+    results: Annotated[tuple[RoundResult, ...], Meta(max_length=MAX_ENTRIES)]
+
+
+class Confirmations(Statement, frozen=True):
+    """From a leader: nobody need repeat these rounds any more."""
+
+    round: Count
+    rounds: Annotated[tuple[Confirmed, ...], Meta(max_length=MAX_ENTRIES)]
+
+
 class Plan(Statement, frozen=True):
     round: Count
     columns: Annotated[tuple[TileList, ...], Meta(max_length=MAX_COLUMNS)]
@@ -278,6 +300,8 @@ AnyStatement = (
     | Holdings
     | Complaint
     | AuditNote
+    | Checked
+    | Confirmations
     | Plan
     | Claim
     | Proposal

@@ -1,0 +1,98 @@
+"""Ledger rules by which a step of a run of rounds holds only inputs that their checkers have confirmed."""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from swarmgrad.crypto.hashing import derive, digest
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.rules import gradients
+from swarmgrad.protocol.rules.debts import RESEND_STEPS
+from swarmgrad.protocol.rules.gradients import GradientSpec
+from swarmgrad.protocol.rules.state import State, TrueRound
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Confirmed, Entry, Signed, SliceResult, Work, require
+from swarmgrad.protocol.types.statements import Input, read_as
+
+Known = Mapping[bytes, TrueRound]
+"""Confirmed rounds by name."""
+
+
+def name_of(spec: GradientSpec, columns: int) -> bytes:
+    return derive("round", spec.peer, spec.step, spec.state_hash, spec.effort, spec.draw, columns)
+
+
+def check(view: View, entry: Confirmed) -> Known:
+    """The one round that an entry proves, if it is a round of the step being decided."""
+    lineup, signers = view.lineup, set(bitmap.unpack(entry.certificate.signers))
+    if lineup is None or entry.trainer not in lineup.trainers:
+        raise Invalid("a round of a peer that does not train")
+    require(len(entry.digests) in (0, DIGEST_BYTES * view.grid.columns), "a round for another grid")
+    name = name_of(gradients.due(view, entry.trainer, entry.state_hash), view.grid.columns)
+    if entry not in view.proven_rounds:
+        require(signers <= lineup.checkers, "a round confirmed by a peer that may not")
+        require(lineup.confirms(entry.trainer, signers), "a round that too few have confirmed")
+        view.check_bls(signers, view.domain.round(name, entry.digests), entry.certificate.signature)
+        view.proven_rounds.add(entry)
+    return {name: TrueRound(entry.trainer, view.state.step + 1, entry.digests)}
+
+
+def enter(view: View, state: State, entry: Confirmed) -> None:
+    proven = check(view, entry)
+    require(state.rounds.keys().isdisjoint(proven), "a round that is confirmed already")
+    state.rounds.update(proven)
+
+
+def _true_digest(known: Known, spec: GradientSpec, column: int, columns: int) -> bytes | None:
+    """Empty if the batch has no round, and None if nothing is known of it."""
+    found = known.get(name_of(spec, columns))
+    return found.digests[DIGEST_BYTES * column :][:DIGEST_BYTES] if found else None
+
+
+def contradicts(view: View, known: Known, signed: Signed) -> bool:
+    """Whether an input differs from what the checkers of its round have got."""
+    given = read_as(signed, Input)
+    true = _true_digest(known, gradients.signed(view, signed), given.column, given.columns)
+    return true is not None and true != given.digest
+
+
+def summary(view: View, inputs: Iterable[Signed]) -> bytes:
+    """A `SliceResult.inputs`. Only a run of rounds needs one."""
+    if view.lineup is None:
+        return b""
+    ordered = sorted(inputs, key=lambda signed: signed.signer)
+    return digest(b"".join(read_as(signed, Input).digest for signed in ordered))
+
+
+def cover(view: View, known: Known, slices: Sequence[SliceResult], state_hash: bytes) -> bool:
+    """Whether every input of every slice is confirmed."""
+    for column, result in enumerate(slices):
+        digests = []
+        for peer in bitmap.unpack(result.contributors):
+            spec = peer in view.grid.place and gradients.owed(view, peer, column, state_hash)
+            if not (spec and (true := _true_digest(known, spec, column, len(slices)))):
+                return False
+            digests.append(true)
+        if digest(b"".join(digests)) != result.inputs:
+            return False
+    return True
+
+
+def allow_step(
+    view: View, entries: Iterable[Entry], slices: Sequence[SliceResult], state_hash: bytes
+) -> bool:
+    """Whether a block with these entries, which are valid, may hold these slices."""
+    known = dict(view.state.rounds)
+    for entry in entries:
+        known.update(check(view, entry) if isinstance(entry, Confirmed) else {})
+    return view.lineup is None or cover(view, known, slices, state_hash)
+
+
+def prune(state: State, work: Work) -> None:
+    """Keep the rounds of which a slice may yet be sent, or an input be accused."""
+    spent = (found for found in state.rounds.values() if found.step == state.step)
+    whole = {found for found in spent if work.share_of(found.trainer) == 1}
+    state.rounds = {
+        name: found
+        for name, found in state.rounds.items()
+        if state.step - found.step < RESEND_STEPS and found not in whole
+    }

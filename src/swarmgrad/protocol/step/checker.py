@@ -1,0 +1,196 @@
+"""Repeating the rounds of a step's trainers while the exchange runs, and gathering what others have got.
+
+The block waits for these checks and the tiles do not. So a silent checker costs time, until the next in line
+has done its work, but has no say in whose rounds count.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.consensus.tally import Tally
+from swarmgrad.protocol.context import Scope
+from swarmgrad.protocol.disputes.court import Court
+from swarmgrad.protocol.jobs import Contribution, Repeat
+from swarmgrad.protocol.rules import confirmations, gradients
+from swarmgrad.protocol.rules.gradients import GradientSpec
+from swarmgrad.protocol.rules.rounds import Lineup
+from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Confirmed, Signed
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, Confirmations, RoundResult
+
+SPARE_CHECKERS = 2
+"""So many more than a line needs are expected to step in, and give the leader time while they work."""
+
+
+class Checker:
+    """I work on the unconfirmed round in whose line I stand earliest, so substitutes need no timeout."""
+
+    def __init__(self, stage: Stage, lineup: Lineup, court: Court, on_change: Callable[[], None]) -> None:
+        self._stage, self._lineup, self._court, self._on_change = stage, lineup, court, on_change
+        self._duties = lineup.duties(stage.ctx.me)
+        self._expected = lineup.standard.needed() + SPARE_CHECKERS
+        self._horizon = 0
+        """Ranks from here on are not worth the electricity yet."""
+        self._results: dict[PeerId, RoundResult] = {}
+        self._job: tuple[int, PeerId, Scope] | None = None
+        """My rank for the round that I am repeating, and its trainer."""
+        self._after_a_round: Callable[[], None] | None = None
+
+        self.confirmed: dict[PeerId, Confirmed] = {}
+        self._known = dict(stage.view.state.rounds)
+        self._in_ledger = {
+            trainer for trainer in lineup.trainers if self._known and self._name(trainer) in self._known
+        }
+        self._announced: defaultdict[int, set[PeerId]] = defaultdict(set)
+        """For each round of voting, the trainers for whom its leader has said that it needs no more."""
+        self._tallies: dict[tuple[PeerId, bytes], Tally] = {}
+        self._counted: set[tuple[PeerId, PeerId]] = set()
+        self._accused: set[PeerId] = set()
+
+    def _spec(self, trainer: PeerId) -> GradientSpec:
+        return gradients.due(self._stage.view, trainer, self._stage.model.state_hash)
+
+    def _name(self, trainer: PeerId) -> bytes:
+        return confirmations.name_of(self._spec(trainer), self._stage.grid.columns)
+
+    def _message(self, trainer: PeerId, digests: bytes) -> bytes:
+        return self._stage.view.domain.round(self._name(trainer), digests)
+
+    def begin(self, own: Contribution | None, then: Callable[[], None]) -> None:
+        """Call once my own round is sent, if I have one. `then` runs once a round's time has passed."""
+        me = self._stage.ctx.me
+        if own and own.spec == self._spec(me) and len(own.inputs) == self._stage.grid.columns:
+            self._report(me, b"".join(blob.digest for blob in own.inputs))
+            then()
+        else:
+            self._after_a_round = then
+        self._widen()
+
+    def _widen(self) -> None:
+        self._horizon = 2 * (self._horizon or self._expected)
+        if self._duties and self._horizon <= self._duties[-1][0]:
+            self._stage.scope.after(self._stage.ctx.step_seconds, self._widen)
+        self._on_change()
+
+    @property
+    def awaited(self) -> bool:
+        """The leader may well be waiting for the round that I am repeating."""
+        return self._job is not None and self._job[0] < self._expected
+
+    def _is_open(self, trainer: PeerId) -> bool:
+        return trainer not in self._in_ledger and trainer not in self._announced[self._stage.round]
+
+    def _work(self) -> None:
+        stage = self._stage
+        if self._job and not self._is_open(self._job[1]):
+            self._job[2].close()
+            self._job = None
+        if self._in_ledger or self._announced[stage.round] or self._results:
+            then, self._after_a_round = self._after_a_round, None
+            if then:
+                stage.mark("gradient")
+                then()
+        if self._job or not self._court.health.fit:
+            return
+        for rank, trainer in self._duties:
+            if rank < self._horizon and trainer not in self._results and self._is_open(trainer):
+                self._repeat(rank, trainer)
+                return
+
+    def _repeat(self, rank: int, trainer: PeerId) -> None:
+        stage, spec, scope = self._stage, self._spec(trainer), self._stage.scope.child()
+        self._job = rank, trainer, scope
+
+        def go_on() -> None:
+            self._job = None
+            self._on_change()
+
+        def repeated(result: tuple[bytes, float] | None) -> None:
+            if result is None:
+                return scope.after(stage.ctx.step_seconds / 4, go_on)
+            digests, seconds = result
+            stage.ctx.note("checked", step=stage.step, peer=trainer, seconds=seconds)
+            self._report(trainer, digests)
+            return go_on()
+
+        scope.run(Repeat(spec, stage.grid.columns, lambda: scope.open), repeated)
+
+    def _report(self, trainer: PeerId, digests: bytes) -> None:
+        stage = self._stage
+        signature = stage.ctx.options.identity.bls_sign(self._message(trainer, digests))
+        self._results[trainer] = RoundResult(trainer, digests, signature)
+        stage.tell_leader(Checked(stage.height, tuple(self._results.values())))
+
+    def hear(self, signed: Signed, news: Checked | Confirmations) -> None:
+        self._count(signed, news) if isinstance(news, Checked) else self._follow(signed, news)
+        self._on_change()
+
+    def _count(self, signed: Signed, checked: Checked) -> None:
+        stage, lineup, checker = self._stage, self._lineup, signed.signer
+        sizes = 0, DIGEST_BYTES * stage.grid.columns
+        wanted = lineup.trainers.difference(self.confirmed, self._in_ledger)
+        news = [
+            r for r in checked.results if r.trainer in wanted and (checker, r.trainer) not in self._counted
+        ]
+        if not news or checker not in lineup.checkers:
+            return
+        stage.verify(signed, checked)
+        for trainer, digests, signature in ((r.trainer, r.digests, r.signature) for r in news):
+            if len(digests) in sizes and (checker, trainer) not in self._counted:
+                self._counted.add((checker, trainer))
+                if (trainer, digests) not in self._tallies:
+                    message, enough = self._message(trainer, digests), partial(lineup.confirms, trainer)
+                    self._tallies[trainer, digests] = Tally(stage.ctx, message, 0, enough)
+                if certificate := self._tallies[trainer, digests].add(checker, signature):
+                    entry = Confirmed(trainer, stage.model.state_hash, digests, certificate)
+                    stage.view.proven_rounds.add(entry)
+                    self._learn(entry)
+
+    def _follow(self, signed: Signed, news: Confirmations) -> None:
+        stage = self._stage
+        if not 0 <= news.round - stage.round <= 1 or signed.signer != stage.view.leader(news.round):
+            return
+        fresh = [entry for entry in news.rounds if entry.trainer not in self._announced[news.round]]
+        if fresh:
+            stage.verify(signed, news)
+            for entry in fresh:
+                self._learn(entry)
+                self._announced[news.round].add(entry.trainer)
+            stage.router.spread(signed.signer, signed)
+
+    def _learn(self, entry: Confirmed) -> None:
+        if entry.state_hash != self._stage.model.state_hash:
+            raise Invalid("a round from other parameters")
+        proven = confirmations.check(self._stage.view, entry)
+        if self.confirmed.setdefault(entry.trainer, entry) is entry:
+            self._known.update(proven)
+
+    def review(self, inputs: Iterable[Signed]) -> None:
+        """`inputs` are those in the tiles that I hold."""
+        stage, me = self._stage, self._stage.ctx.me
+        if stage.leader == me and (news := sorted(self.confirmed.keys() - self._announced[stage.round])):
+            self._announced[stage.round].update(news)
+            rounds = tuple(map(self.confirmed.__getitem__, news))
+            stage.router.spread(me, stage.ctx.sign(Confirmations(stage.height, stage.round, rounds)))
+        self._work()
+        for signed in inputs if self._known else ():
+            self.refutes(signed)
+
+    def refutes(self, signed: Signed) -> bool:
+        """Whether an input contradicts a confirmed round. If so, I accuse its sender."""
+        stage, trainer = self._stage, signed.signer
+        if not confirmations.contradicts(stage.view, self._known, signed):
+            return False
+        if trainer not in self._accused:
+            try:
+                stage.view.check_signed(signed)
+            except Invalid:
+                return True
+            self._accused.add(trainer)
+            stage.ctx.note("suspect", peer=trainer, charge="gradient")
+            # I stake nothing on it, since I may not have computed the round myself.
+            self._court.file(Accusation(stage.height, Charge.GRADIENT, signed, gross=False))
+        return True
