@@ -214,7 +214,7 @@ the other was frozen. Neither broke a verdict, and `verify` passed on all 314 ho
 15 on machines that lost a disk or went back to an old one, and 3 on machines that were only killed or frozen.
 
 Each row below is one run on 12 machines. Its swarms had 132 peers; from 9a36fdc on, 144; 24 with joins; 24 with 2.2M floats; and
-from e89cee5 on, 24 with unpaced gradients. The last three rows share [one schedule](../docs/promises.md#overlapping-faults).
+from e89cee5 on, 24 with unpaced gradients. The last three rows share [one schedule](#overlapping-faults).
 
 | Commit | Steps | Restarts | Attackers banned | Longest step, s | Honest owners suspended | Broken |
 |---|---|---|---|---|---|---|
@@ -296,7 +296,7 @@ With 14 test workers on 32 cores, two tests failed once each.
 ## Handovers, and a replaced test
 
 Another model that had written none of the code repeated the schedule once on aeb2a5d, and added eight swarms whose machines lost power as a
-crowd of newcomers was seated. No verdict broke, and the manual has both runs. The second needed two changes to the recording scripts. The ledger numbers
+crowd of newcomers was seated. No verdict broke. The second needed two changes to the recording scripts. The ledger numbers
 newcomers in the order that they join, so its news had to be renamed after their folders. And the launcher never restarts a peer that was told to
 leave, which broke `progress` in a rehearsal.
 
@@ -327,9 +327,72 @@ of a lone blob from honest but slow sources, for at most the first three blobs o
 The time to catch up was the same, but the simulator does not limit downlinks. Readers of a ledger whose writer ran at full speed and was killed
 14 times failed in none of 71,550 reads. On aeb2a5d they failed 49 times.
 
-Another model repeated both runs once on faa6853, which caches the coming voters. No verdict broke, and the manual has the figures. It read the
+Another model repeated both runs once on faa6853, which caches the coming voters. No verdict broke, and the figures follow. It read the
 change and found no new behaviour: the result depends only on a view's state and on `redraw`, and the one caller does not alter it.
 In the five swarms 16 honest owners were suspended, against 18. The longest step at a handover was 31 s, against 28, with two rounds that timed out.
+
+### Overlapping faults
+
+Five swarms of commit faa6853 ran once, together, on 12 machines with 4 cores each, in two sites 30 ms apart. No verdict
+was broken. Each machine ran a twelfth of every swarm with `benchmarks/swarm.py run`, so each fault struck all five. Near the
+end of the faults the median machine was 84% busy. Times are rough, since the virtual machines differed in speed.
+
+| Fault | Seconds from the start |
+|---|---|
+| one machine's peers are killed | 22-30, 33-34, 189-195 |
+| they are killed, and return with empty disks | 56-58, 165-167 |
+| they are killed, and return with their disks of second 33 | 101-103 |
+| they are frozen | 26-44, 108-122, 171-185 |
+| one machine loses power | 39-47, 78-84, 175-183 |
+| all lose power, and one site returns 5 s before the other | 140-148 |
+| two machines hear the others, but are not heard | 51-66 |
+| an even partition | 74-91 |
+| two machines are cut off, and then two others | 112-128 |
+| one machine loses 3% of its packets | 42-86 |
+| one disk is limited to 200 operations a second; one is full | 68-96; 98-118 |
+
+Three more peers had a corrupted or truncated disk. Both large swarms had peers behind NAT, and two swarms had slow peers.
+Logs were written where no fault reached them. Once the peers had stopped, `verify` and `export` ran on each honest folder, and the
+checker was given their output, the logs, the task's notes and the archives. The scripts that struck the machines and gathered the record
+are not in this repository.
+
+The swarms with 20,000 floats ran the checker's task, so they got the verdicts on gradients. The archived ones got those on tiles and
+slices too. `no-free-lie` was untried, because no wrong tile was committed in them.
+
+| Peers | Floats | Gradient, s | Attackers, banned | Steps | Restarts | Longest step, s | Honest owners suspended | Verdicts broken |
+|---|---|---|---|---|---|---|---|---|
+| 132, archived | 20,000 | 0.3 | 19 of 13 kinds, 13 | 240 | 197 | 21 | 3 | 0 |
+| 144, with four archives | 20,000 | 0.3 | 21 of 10 kinds, 16 | 240 | 217 | 22 | 9 | 0 |
+| 24, archived, with two joins and a leave | 20,000 | 0.15 | 3, 2 | 460 | 37 | 18 | 0 | 0 |
+| 24, archived | 20,000 | unpaced | 3, 1 | 640 | 36 | 18 | 4 | 0 |
+| 24 | 2.2M | 0.2 | 3, 2 | 320 | 37 | 19 | 0 | 0 |
+
+- `verify` passed on all 301 honest folders, and repeated each of the 34 bans. Of the 15 attackers that stayed, `hoard` was suspended
+  for unanswered challenges, and the other 14 were of kinds that leave no proof.
+- All 122 honest founders with archives and unharmed disks held every step and every ban's exhibits.
+- Among the 144, each of 12 bans for a wrong slice could be repeated on 23 to 36 of the 123 honest disks, always including the four archives.
+- Each suspension was for an unanswered challenge. No honest peer was evicted.
+- Among the 132 the longest step spans the loss of all power. In the other four swarms it spans the even partition.
+- Every swarm trained for at least 90 s after the last fault.
+
+### Power cuts at a handover
+
+Eight archived swarms of the same commit ran once on 4 machines with 8 cores each, in two sites 30 ms apart. Each had 4 founders, or 7 with
+one attacker. At step 3 came 12 to 21 newcomers, of whom a third, a half or all were behind NAT. In two swarms a founder then left.
+
+The swarms started one after another. Within a block of a crowd's seating, the peers were killed and their machines lost power: all four machines
+six times, and one site twice. Each cut also struck the earlier swarms. After one cut a site returned 6 s late, and after the last one a machine
+was cut off for 12 s.
+
+| Honest peers | Restarts | Attackers, banned | Longest step, s | Honest peers suspended or evicted | Verdicts broken |
+|---|---|---|---|---|---|
+| 168 | 635 | 4, 2 | 31 | 0 | 0 |
+
+- In four swarms, founders came back with the block that seats the crowd, and newcomers without it. The reverse, in which the new voters go on
+  alone, did not occur. Only the simulator has that.
+- The longest step was in the swarm whose crowd was seated at the last cut. It took three blocks without a step, and ended 22 s after the
+  cut-off machine was back, since two rounds each took about 10 s to time out.
+- The next longest took 20 s. It came after the first restart of the swarm with all its newcomers behind NAT, and spans the next cut.
 
 ## Wrong guesses
 
