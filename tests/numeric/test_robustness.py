@@ -80,8 +80,9 @@ def two_levels(codec, rows, radius):
 @pytest.mark.parametrize("attack", ATTACKS)
 @pytest.mark.parametrize("signal", [0.1, 1, 30])
 @pytest.mark.parametrize("placement", ["scattered", "whole rows"])
-def test_attackers_shift_a_slice_by_under_a_fifth_of_the_radius(attack, signal, placement):
-    codec, vectors = Codec(FLOATS, 1, Precision(4, 4, 4)), gradients(120, signal)
+@pytest.mark.parametrize("model_floats", [FLOATS, 1 << 30], ids=["small model", "large model"])
+def test_attackers_shift_a_slice_by_under_a_fifth_of_the_radius(attack, signal, placement, model_floats):
+    codec, vectors = Codec(FLOATS, 1, Precision().for_floats(model_floats)), gradients(120, signal)
     hostile = np.arange(120) < 18
     if placement == "scattered":
         hostile = np.random.default_rng(1).permutation(hostile)

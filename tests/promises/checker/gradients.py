@@ -19,6 +19,7 @@ from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.types.statements import DRAW_BYTES
 
 FULL_EFFORT, SETTLING_BLOCKS = 8, 64
+OLDEST_INPUT_STEPS = 16
 ROUNDS = 8
 """No trial takes more for one block."""
 
@@ -136,8 +137,11 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
 
 
 def signed(swarm: Swarm, history: History) -> Verdict:
-    """Each honest input that was used is, byte for byte, its batch's gradient on the published parameters."""
-    verdict, hashes = Verdict("signs-its-gradient"), Notes(swarm, history).hashes
+    """Each honest input that was used is, byte for byte, its batch's gradient on the published parameters.
+
+    The product's own rule says which batch is due, so this also demands that none is stale or used twice.
+    """
+    verdict, hashes, used = Verdict("signs-its-gradient"), Notes(swarm, history).hashes, set()
     with open_records(swarm.directory) as records:
         for step in records.steps():
             current = bytes.fromhex(hashes[step.step - 1])
@@ -153,6 +157,12 @@ def signed(swarm: Swarm, history: History) -> Verdict:
                             bytes(given.packed) == bytes(right) and given.statement.state_hash.hex() == state,
                             f"peer {given.peer} signed another gradient for step {step.step}",
                         )
+                        piece = spec.batch_seed, part.column, len(step.slices)
+                        verdict.expect(
+                            piece not in used and step.step - spec.step <= OLDEST_INPUT_STEPS,
+                            f"step {step.step} used a stale or spent input of peer {given.peer}",
+                        )
+                        used.add(piece)
     return verdict
 
 

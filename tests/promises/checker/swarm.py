@@ -18,6 +18,8 @@ from checker.history import History, read_events, read_local
 
 PATIENCE_S = 150
 """For each wait. It only turns a hang into a failure."""
+STALL_S = 75
+"""Without a new step. The longest outage in a trial is 20 s."""
 TASKS = Path(__file__).parent.parent
 Table = tuple[str, dict[str, Any]]
 """Of a scenario: its heading, and its keys."""
@@ -138,14 +140,20 @@ class Swarm:
         }
 
     def wait_until(self, what: str, condition: Callable[[History], object]) -> None:
-        deadline = time.monotonic() + PATIENCE_S
+        if not self._wait(condition, 0.1):
+            raise TimeoutError(f"the swarm never came to {what}:\n{self.output}")
+
+    def _wait(self, condition: Callable[[History], object], poll_s: float) -> bool:
+        """False if the swarm ends, stalls or takes too long."""
+        start, reached = time.monotonic(), {}
         while True:
-            ended = self._launcher.poll() is not None
-            if condition(self.history()):
-                return
-            if ended or time.monotonic() > deadline:
-                raise TimeoutError(f"the swarm never came to {what}:\n{self.output}")
-            time.sleep(0.1)
+            ended, history, now = self._launcher.poll() is not None, self.history(), time.monotonic()
+            if condition(history):
+                return True
+            if ended or now > min(start + PATIENCE_S, reached.setdefault(history.last_step, now) + STALL_S):
+                return False
+            with suppress(psutil.TimeoutExpired):
+                self._launcher.wait(poll_s)
 
     def wait_for_step(self, step: int) -> None:
         self.wait_until(f"step {step}", lambda history: history.last_step >= step)
@@ -156,10 +164,8 @@ class Swarm:
             ours[int((self.home(peer) / "pid").read_text())].send_signal(sign)
 
     def finish(self) -> None:
-        try:
-            status = self._launcher.wait(PATIENCE_S)
-        except psutil.TimeoutExpired:
-            status = "a hang"
+        self._wait(lambda _: False, 5)
+        status = "a hang" if self._launcher.poll() is None else self._launcher.wait()
         self.kill()
         if status:
             self.crashes.append(f"swarmgrad local ended with {status}:\n{self.output}")

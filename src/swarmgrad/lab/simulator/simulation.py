@@ -43,6 +43,10 @@ LARGE_MODEL_PRECISION = Precision().for_floats(1 << 30)
 """Simulated vectors are short, but stand for long ones."""
 
 
+def seeded_id(seed: int) -> bytes:
+    return derive("simulated run", seed)
+
+
 class Simulation:
     def __init__(
         self,
@@ -86,7 +90,7 @@ class Simulation:
         )
         run, _ = found(charter, shards, [member_of(host.identity, host.address) for host in self.hosts])
         self.run = structs.replace(run, libraries={})  # These depend on what the process has imported.
-        self.run_id = digest(self.run.encode()) if true_id else derive("simulated run", seed)
+        self.run_id = digest(self.run.encode()) if true_id else seeded_id(seed)
         self.task = Shelf(shards).load_task(self.run.task)
         if not self.run.task.shard_names:
             # Otherwise it goes at exit, which a pool's worker or a killed process never reaches.
