@@ -1,0 +1,164 @@
+"""What held-out loss do rounds of local steps reach, and with how many bytes and tokens?
+
+    python benchmarks/local_rounds.py TEXT --all task.width=96,task.batch=8 --jobs 4 \\
+        steps=600,learning_rate=0.01,bits=0  steps=20,local_steps=40,outer.momentum=0.6,bits=333
+
+Each further argument is one run: fields of `Case`, of the optimizer, of the `outer` one or of the `task`.
+One process stands for the swarm, with the real task, round, codec, clipping and optimizers. On a CPU the
+arithmetic is exact. With `--device cuda` all peers compute side by side, in bfloat16.
+"""
+
+import argparse
+import json
+import tempfile
+import time
+import tomllib
+import traceback
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, fields
+from multiprocessing import get_context
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+from precision import LAYOUT_STEPS, exchange
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.model import Model
+from swarmgrad.numeric.rates import with_spans
+from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.rules import radius
+from swarmgrad.protocol.rules.grid import column_count
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, Calibration, PeerId
+from swarmgrad.tasks import Machine, Task, Vector
+from swarmgrad.tasks.calibrate import BATCHES, RADIUS_CAP, RADIUS_FLOOR, first_radius
+from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
+from swarmgrad.tasks.rounds import OUTER
+from swarmgrad.tasks.sketch import sketch
+
+HELD_OUT_ROWS = 128
+"""The task's held-out loss covers eight times as many windows."""
+
+Work = Callable[[Vector, int], Sequence[Vector]]
+"""From the parameters and a step to what each peer sends. Step 0 asks for the founder's trials."""
+
+
+@dataclass(frozen=True)
+class Case:
+    steps: int = 20
+    local_steps: int = 1
+    peers: int = 16
+    seed: int = 0
+    bits: int = -1
+    """Of inputs, tiles and slices, such as 334. -1 is the default, and 0 the plain mean in float32."""
+    rank: int = 0
+    """With `bits=0`: send only sketches of this rank, and carry the rest over."""
+
+
+def settings(text: str) -> dict[str, Any]:
+    """From `a=1,b.c=adamw`."""
+
+    def value(word: str) -> Any:
+        try:
+            return tomllib.loads(f"x = {word}")["x"]
+        except tomllib.TOMLDecodeError:
+            return word
+
+    return {key: value(word) for key, _, word in (pair.partition("=") for pair in text.split(",") if pair)}
+
+
+def dealt(case: Case, batches: int) -> Iterator[bytes]:
+    """Seeds that name each of the dataset's batches once in an epoch, as the ledger's do."""
+    draws = np.random.default_rng(case.seed)
+    while True:
+        for number in draws.permutation(batches).tolist():
+            yield draws.bytes(32 - BATCH_NUMBER_BYTES) + number.to_bytes(BATCH_NUMBER_BYTES)
+
+
+def one_by_one(task: Task, peers: int, seeds: Iterator[bytes]) -> Work:
+    def work(parameters: Vector, step: int) -> list[Vector]:
+        if not step:
+            return [task.gradient(parameters, next(seeds), 1.0).copy() for _ in range(BATCHES)]
+        return [task.contribution(parameters, next(seeds), FULL_EFFORT, step).copy() for _ in range(peers)]
+
+    return work
+
+
+def train_in_swarm(case: Case, model: Model, work: Work) -> Vector:
+    floats, peers = len(model.parameters), [PeerId(peer) for peer in range(case.peers)]
+    width = first_radius([sketch(vector) for vector in work(model.parameters, 0)[:BATCHES]])
+    first = Calibration(floats, model.trainable, b"", width, width * RADIUS_FLOOR, width * RADIUS_CAP, 0)
+    precision = Precision(*map(int, str(case.bits))) if case.bits > 0 else Precision()
+    codec, radii = Codec(floats, column_count(case.peers, case.peers), precision), radius.first(first, b"")
+    for step in range(case.steps):
+        vectors = work(model.parameters, step + 1)
+        inputs = [codec.encode(vector, derive("input", step, peer)) for peer, vector in enumerate(vectors)]
+        radii = radius.for_layout(radii, codec.columns, step // LAYOUT_STEPS)
+        each, sampled = [gauge.radius for gauge in radii.gauges], radius.sample(radii, peers)
+        made = [
+            exchange(codec, j, inputs, gauge.reach, sampled, step) for j, gauge in enumerate(radii.gauges)
+        ]
+        model.apply(codec, [data for data, _ in made], each)
+        radii = radius.follow(radii, first, sampled, [result for _, result in made], b"%d" % step)
+    return model.parameters
+
+
+def train(arguments: argparse.Namespace, folder: Path, given: dict[str, Any]) -> float:
+    case = Case(**{field.name: given.pop(field.name) for field in fields(Case) if field.name in given})
+    options, outer = (
+        {key.removeprefix(title): given.pop(key) for key in list(given) if key.startswith(title)}
+        for title in ("task.", "outer.")
+    )
+    name, options["local_steps"] = options.pop("name", "text"), case.local_steps
+    spec = prepare_task(name, options, [arguments.text], folder, case.seed)
+    optimizer = replace(default_optimizer(spec, case.steps), **given)
+    spec = replace(spec, local_optimizer=optimizer)
+    machine = Machine(lambda digest: folder / digest.hex(), device=arguments.device)
+    task = load_task(replace(spec, arithmetic="exact"), machine)
+    seeds = dealt(case, spec.dataset.batches if spec.dataset else 1)
+    swarms = replace(OUTER, **outer) if spec.has_rounds else optimizer
+    initial = task.initial().copy()
+    model = Model(with_spans(swarms, task.table()), len(initial) - task.buffer_floats, initial)
+    if arguments.device == "cpu" and case.bits and not arguments.side_by_side:
+        parameters = train_in_swarm(case, model, one_by_one(task, case.peers, seeds))
+    else:
+        import side_by_side
+
+        if case.bits:
+            parameters = train_in_swarm(
+                case, model, side_by_side.rounds(task, case.local_steps, case.peers, seeds)
+            )
+        else:
+            parameters = side_by_side.descend(task, optimizer, case.peers, seeds, case.steps, case.rank)
+    getattr(task, "inner", task)._rows = HELD_OUT_ROWS
+    return task.loss(parameters)
+
+
+def report(arguments: argparse.Namespace, run: str) -> None:
+    start = time.monotonic()
+    with tempfile.TemporaryDirectory() as folder:
+        loss = train(arguments, Path(folder), settings(arguments.all) | settings(run))
+    seconds = round(time.monotonic() - start)
+    print(json.dumps({"all": arguments.all, "run": run, "loss": round(loss, 4), "s": seconds}), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("text", type=Path)
+    parser.add_argument("runs", nargs="+")
+    parser.add_argument("--all", default="", help="settings of every run")
+    parser.add_argument("--device", default="cpu")
+    parser.add_argument("--side-by-side", action="store_true", help="in bfloat16 on a CPU too")
+    parser.add_argument("--jobs", type=int, default=1)
+    arguments = parser.parse_args()
+    with ProcessPoolExecutor(arguments.jobs, get_context("spawn")) as pool:
+        for result in [pool.submit(report, arguments, run) for run in arguments.runs]:
+            if error := result.exception():
+                traceback.print_exception(error)
+
+
+if __name__ == "__main__":
+    main()
