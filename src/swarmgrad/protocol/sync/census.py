@@ -16,6 +16,7 @@ POLLS_PER_LINK = 10
 SEARCH_SECONDS = 3.0
 """While the ledger stands still, I ask this often after the distant voters that are silent."""
 ANSWER_LIFE_SECONDS = 60.0
+FIRST_SOUGHT = 16
 
 
 class Census:
@@ -26,8 +27,9 @@ class Census:
         self.latest: dict[PeerId, Status] = {}
         self._muted: dict[PeerId, Status] = {}
         self._heard_at: dict[PeerId, float] = {}
-        self._search: tuple[float, float] | None = None
-        """When I began to look for distant voters, and when I last asked."""
+        self._sought: dict[PeerId, float] = {}
+        """When I began to look for each distant voter."""
+        self._asked_at = 0.0
 
     def hear(self, peer: PeerId, status: Status) -> None:
         if peer >= 0:
@@ -46,21 +48,28 @@ class Census:
                 self._router.to(peer, signed, detour=detour)
 
     def look_for(self, peers: set[PeerId]) -> set[PeerId]:
-        """Call on each heartbeat with the voters to keep asking. Returns those that have failed to answer."""
-        now = self._ctx.now
-        if not peers:
-            self._search = None
-            return set()
-        began, asked = self._search or (now, now - SEARCH_SECONDS)
+        """Call on each heartbeat with the voters to keep asking. Returns those that have failed to answer.
+
+        I ask a sample, and more only while a third of it is silent. If all asked everybody whenever a step
+        was slow, the signatures alone would keep a large swarm from finishing that step.
+        """
+        ctx, now = self._ctx, self._ctx.now
+        self._sought = {peer: since for peer, since in self._sought.items() if peer in peers}
 
         def unheard(seconds: float) -> set[PeerId]:
-            return {peer for peer in peers if self._heard_at.get(peer, -inf) < max(began, now - seconds)}
+            sought, heard_at = self._sought.items(), self._heard_at
+            return {peer for peer, since in sought if heard_at.get(peer, -inf) < max(since, now - seconds)}
 
-        if now >= asked + SEARCH_SECONDS:
+        if peers and (not self._sought or now >= self._asked_at + SEARCH_SECONDS):
+            if 3 * len(unheard(ANSWER_LIFE_SECONDS)) >= len(self._sought):
+                others = sorted(peers - self._sought.keys())
+                more = min(max(FIRST_SOUGHT, len(self._sought)), len(others))
+                self._sought |= dict.fromkeys(ctx.random.sample(others, more), now)
             self.poll(unheard(ANSWER_LIFE_SECONDS / 2), detour=True)
-            asked = now
-        self._search = began, asked
-        return unheard(ANSWER_LIFE_SECONDS) if now >= began + SEARCH_SECONDS or not self._ctx.links else set()
+            self._asked_at = now
+        if not ctx.links:
+            return peers
+        return {peer for peer in unheard(ANSWER_LIFE_SECONDS) if now >= self._sought[peer] + SEARCH_SECONDS}
 
     def answer(self, sender: PeerId, poll: Signed) -> None:
         """The answer starts back the way that the poll came, which is known to work."""

@@ -1,0 +1,44 @@
+"""Looking for distant voters while the ledger stands still."""
+
+from collections import Counter
+
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.sync.census import FIRST_SOUGHT
+from swarmgrad.protocol.types.messages import Poll, Routed, read_sent
+from swarmgrad.protocol.types.run import Rules
+
+PEERS = 64
+
+
+def slow_swarm():
+    """Its first step takes a minute, and most of its pairs have no link."""
+    return Simulation([Profile(gradient_seconds=60) for _ in range(PEERS)], rules=Rules(mesh_peers=8))
+
+
+def paused_by_silence(simulation):
+    return {number for _, number, note in simulation.notes if "reachable" in note.fields.get("reason", "")}
+
+
+def test_a_slow_step_makes_each_peer_ask_only_a_sample_and_nobody_pause():
+    simulation, asked = slow_swarm(), set()
+    simulation.run_until(lambda: False, 5)
+
+    def watch(host, effect):
+        routed = effect.message if isinstance(effect, Send) else None
+        if isinstance(routed, Routed) and isinstance(read_sent(routed.signed), Poll):
+            asked.add((routed.signed.signer, routed.to))
+
+    simulation.observers.append(watch)
+    simulation.run_until(lambda: False, 25)
+    assert set(Counter(asker for asker, _ in asked).values()) == {FIRST_SOUGHT}
+    assert not paused_by_silence(simulation)
+
+
+def test_the_sample_grows_until_each_peer_knows_that_half_are_gone():
+    simulation = slow_swarm()
+    simulation.run_until(lambda: False, 5)
+    for host in simulation.hosts[PEERS // 2 :]:
+        simulation.crash(host)
+    simulation.run_until(lambda: False, 30)
+    assert paused_by_silence(simulation) == set(range(PEERS // 2))
