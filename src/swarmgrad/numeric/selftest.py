@@ -8,7 +8,7 @@ from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
-EXPECTED = "0c67717dc1d4e383"
+EXPECTED = "4bbc30a627f7ac2e"
 _RADII = (1e9, 30.0, 0.25, 1e9)
 
 

@@ -41,6 +41,16 @@ static inline int64_t packed_bytes(int64_t blocks, int bits) {
 /* Logarithms are integers, with this many to a doubling. */
 enum { OCTAVE = 1 << 23 };
 
+/* A logarithm is counted like a float's bits: OCTAVE for each doubling, from 127 octaves at 1. */
+#define POWER(exponent) ((127 + (exponent)) * OCTAVE)
+
+/* Smaller values count as zero, and larger ones are cut. No packed value is under SMALLEST_READ or over
+ * 2^52, so products neither overflow nor turn subnormal, which is slow on some processors. */
+enum { SMALLEST = POWER(-50), LARGEST = POWER(40), SMALLEST_READ = POWER(-62), NOT_FINITE = POWER(128) };
+
+/* The first byte of a group's header counts its top from SMALLEST in these strides. */
+enum { TOP_CODES = 256, TOP_STRIDE = 3 * OCTAVE / 8 };
+
 static inline uint32_t float_bits(float value) {
     uint32_t bits;
     memcpy(&bits, &value, sizeof bits);
@@ -76,10 +86,22 @@ typedef struct {
     float step, inverse, offset;
 } Spacing;
 
-/* See tables.c. Spacings are for each number of bits and each second byte of a header. */
+/* Most codes of up to TABLE_BITS are read from tables that fit in a register, without taking a power. A value is
+ * its group's top, times an entry for its level, times an entry for the eighth in which its noise lies.
+ * Each table repeats itself up to the widest register, so that stray bits in an index do no harm. */
+enum { TABLE_BITS = 4, ENTRIES = 8, WIDEST = 16 };
+typedef struct {
+    _Alignas(64) float levels[WIDEST], eighths[WIDEST];
+    int least_top; /* The tables serve no group whose top has a lower code. */
+} Factors;
+
+/* See tables.c. Spacings and factors are for each number of bits and each second byte of a header. */
 enum { NOISE_PERIOD = 2048 };
 extern float noise_table[NOISE_PERIOD + BLOCK];
+extern int32_t noise_eighths[NOISE_PERIOD + BLOCK];
 extern Spacing spacings[MAX_BITS + 1][2 * SPAN_CODES];
+extern Factors level_factors[TABLE_BITS + 1][2 * SPAN_CODES];
+extern float tops[TOP_CODES];
 void fill_tables(void);
 
 /* The SplitMix64 generator, as a function of its counter. */

@@ -22,6 +22,7 @@ typedef uint32_t Words __attribute__((vector_size(4 * WIDTH)));
 #define UNROLLED_FOR(...) _Pragma("GCC unroll 16") for (__VA_ARGS__)
 #endif
 #define EACH_LANE(lane) UNROLLED_FOR(int lane = 0; lane < LANES; lane += WIDTH)
+#define EACH_ROW(row) UNROLLED_FOR(int row = 0; row < ROWS; row++)
 #define EACH_VECTOR(at) UNROLLED_FOR(int at = 0; at < BLOCK; at += WIDTH)
 
 INLINE Floats load(const float *source) {
@@ -59,6 +60,27 @@ INLINE void store_bytes(uint8_t *target, Words values) {
 #endif
     memcpy(target, &low, sizeof low);
 }
+
+/* A table of ENTRIES floats, in a register if the processor can index one. Its source repeats itself up to
+ * WIDTH floats. Only the lowest three bits of an index count. */
+#ifdef PERMUTE
+typedef Floats Table;
+
+INLINE Table table_of(const float *entries) { return load(entries); }
+
+INLINE Floats look_up(Table table, Words indexes) { return (Floats)PERMUTE(table, indexes); }
+#else
+typedef const float *Table;
+
+INLINE Table table_of(const float *entries) { return entries; }
+
+INLINE Floats look_up(Table table, Words indexes) {
+    Floats found;
+    indexes &= ENTRIES - 1;
+    UNROLLED_FOR(int i = 0; i < WIDTH; i++) found[i] = table[indexes[i]];
+    return found;
+}
+#endif
 
 /* Asks early for memory that a pass will reach soon. It may lie past the end of the buffer. */
 INLINE void fetch_ahead(const void *now, int lead_bytes, int bytes) {

@@ -11,15 +11,14 @@ enum { BLOCKS_PER_SUM = 32 };
  * such rounding into the next would die out slowly, or even grow. */
 #define WIDEST_CARRIED_STEP (3.7f * OCTAVE)
 
-INLINE void add_products(const float *a, const float *b, float *restrict sums) {
-    EACH_LANE(lane) {
-        Floats even = load(sums + lane), odd = {0};
-        UNROLLED_FOR(int at = lane; at < BLOCK; at += 2 * LANES) {
-            even += load(a + at) * load(b + at);
-            odd += load(a + at + LANES) * load(b + at + LANES);
-        }
-        store(sums + lane, even + odd);
+/* Of one lane's rows. */
+INLINE void add_products(const Floats *a, const Floats *b, float *restrict sums) {
+    Floats even = a[0] * b[0], odd = a[1] * b[1];
+    UNROLLED_FOR(int row = 2; row < ROWS; row += 2) {
+        even += a[row] * b[row];
+        odd += a[row + 1] * b[row + 1];
     }
+    store(sums, load(sums) + (even + odd));
 }
 
 /* What rounding took from `exact` in a block of the result, as a multiple of `gain`. */
@@ -38,21 +37,24 @@ static void pack_residue(const Layout *layout, const Mix *mix, const float *exac
 INLINE void mix_block(const Layout *layout, const Mix *mix, int64_t block, float *restrict blocks,
                       float *restrict sums) {
     float total[BLOCK] ALIGNED;
-    clear(total);
-    for (int64_t i = 0; i < mix->count; i++) {
-        float *values = blocks + i * BLOCK, share = mix->shares[i];
-        unpack_block(layout, mix->parts[i], block, values);
-        EACH_VECTOR(at) store(total + at, load(total + at) + load(values + at) * share);
+    for (int64_t i = 0; i < mix->count; i++) unpack_block(layout, mix->parts[i], block, blocks + i * BLOCK);
+    /* One lane's rows at a time, which stay in registers. */
+    EACH_LANE(lane) {
+        Floats sum[ROWS] = {0}, part[ROWS];
+        for (int64_t i = 0; i < mix->count; i++) {
+            EACH_ROW(row) sum[row] += load(blocks + i * BLOCK + row * LANES + lane) * mix->shares[i];
+        }
+        EACH_ROW(row) {
+            sum[row] = (Floats)((Ints)sum[row] & (((Ints)sum[row] & INT32_MAX) >= SMALLEST));
+            store(total + row * LANES + lane, sum[row]);
+        }
+        for (int64_t i = 0; i < mix->count; i++) {
+            EACH_ROW(row) part[row] = load(blocks + i * BLOCK + row * LANES + lane);
+            add_products(part, part, sums + 2 * i * LANES + lane);
+            add_products(part, sum, sums + (2 * i + 1) * LANES + lane);
+        }
+        add_products(sum, sum, sums + 2 * mix->count * LANES + lane);
     }
-    EACH_VECTOR(at) {
-        Ints sum = (Ints)load(total + at);
-        store(total + at, (Floats)(sum & ((sum & INT32_MAX) >= SMALLEST)));
-    }
-    for (int64_t i = 0; i < mix->count; i++, blocks += BLOCK, sums += 2 * LANES) {
-        add_products(blocks, blocks, sums);
-        add_products(blocks, total, sums + LANES);
-    }
-    add_products(total, total, sums);
     pack_block(layout, total, mix->result, block);
     if (mix->residue.bytes) pack_residue(layout, mix, total, block);
 }
@@ -85,7 +87,11 @@ static void project(const Layout *layout, const Slice *columns, const double *lo
             float sums[LANES] ALIGNED = {0};
             for (int64_t block = first; block < first + BLOCKS_PER_SUM && block < layout->blocks; block++) {
                 unpack_block(layout, columns[column], block, values);
-                add_products(values, values, sums);
+                EACH_LANE(lane) {
+                    Floats rows[ROWS];
+                    EACH_ROW(row) rows[row] = load(values + row * LANES + lane);
+                    add_products(rows, rows, sums + lane);
+                }
             }
             square += sum_lanes(sums);
         }

@@ -4,20 +4,16 @@
  * logarithm of its smallest to that of its largest. The sender adds noise of up to one step and rounds down
  * to a level, and the receiver subtracts the same noise. So a value comes back multiplied by a random factor
  * whose mean is 1 and which does not depend on the value. In a group with zeros, level 0 stands for them.
+ *
+ * From a table, the receiver subtracts the noise only to an eighth of a step, and what is left of it rounds
+ * at random between two eighths. With steps of 1.5 octaves, that leaves the factor's mean within 0.15% of 1.
  */
 #pragma once
 
 #include "lanes.h"
 
-/* A logarithm is counted like a float's bits: OCTAVE for each doubling, from 127 octaves at 1. */
-#define POWER(exponent) ((127 + (exponent)) * OCTAVE)
-
-/* Smaller values count as zero, and larger ones are cut. No packed value is under SMALLEST_READ or over
- * 2^52, so products neither overflow nor turn subnormal, which is slow on some processors. */
-enum { SMALLEST = POWER(-50), LARGEST = POWER(40), SMALLEST_READ = POWER(-62), NOT_FINITE = POWER(128) };
-
 /* Half a block, with a header of two bytes: the top's code, then the span's code and whether it has no zero. */
-enum { GROUP = BLOCK / 2, TOP_STRIDE = 3 * OCTAVE / 8 };
+enum { GROUP = BLOCK / 2 };
 
 INLINE int32_t top_of(const uint8_t *header) { return SMALLEST + header[0] * TOP_STRIDE; }
 
@@ -94,10 +90,15 @@ INLINE uint8_t *packed_block(Slice slice, int64_t block) {
     return slice.bytes + packed_bytes(block, slice.bits);
 }
 
-INLINE const float *block_noise(const Layout *layout, Slice slice, int64_t block) {
+/* Where a block's window into the tables of noise starts. */
+INLINE uint64_t noise_window(const Layout *layout, Slice slice, int64_t block) {
     uint64_t key;
     memcpy(&key, slice.bytes, sizeof key);
-    return noise_table + draw(key, (uint64_t)(block * layout->columns + slice.column)) % NOISE_PERIOD;
+    return draw(key, (uint64_t)(block * layout->columns + slice.column)) % NOISE_PERIOD;
+}
+
+INLINE const float *block_noise(const Layout *layout, Slice slice, int64_t block) {
+    return noise_table + noise_window(layout, slice, block);
 }
 
 /* A lane's eight codes, from row 0 up, make a little-endian number of `bits` bytes, which lie LANES apart.
@@ -132,15 +133,41 @@ INLINE void write_levels(const float *values, const int32_t *logs, const float *
     }
 }
 
-INLINE void read_levels(const uint8_t *packed, const float *noise, int bits, float *restrict values) {
+INLINE void compute_group(const uint8_t *packed, int group, const float *noise, int bits,
+                          float *restrict values) {
+    Ladder ladder = ladder_of(packed + 2 * group, bits);
+    EACH_LANE(lane) {
+        Words half = read_half(packed + HEADER_BYTES + lane, bits, group);
+        UNROLLED_FOR(int row = 0; row < GROUP_ROWS; row++) {
+            int at = group * GROUP + row * LANES + lane;
+            store(values + at, restored(half >> row * bits, noise + at, ladder, bits));
+        }
+    }
+}
+
+INLINE void look_up_group(const uint8_t *packed, int group, const int32_t *eighths, int bits,
+                          const Factors *tables, float *restrict values) {
+    float sizes[WIDEST] ALIGNED, top = tops[packed[2 * group]];
+    UNROLLED_FOR(int at = 0; at < ENTRIES; at += WIDTH) store(sizes + at, load(tables->levels + at) * top);
+    Table by_level = table_of(sizes), by_noise = table_of(tables->eighths);
+    EACH_LANE(lane) {
+        Words half = read_half(packed + HEADER_BYTES + lane, bits, group);
+        UNROLLED_FOR(int row = 0; row < GROUP_ROWS; row++) {
+            int at = group * GROUP + row * LANES + lane;
+            Floats size = look_up(by_level, half >> (row * bits + 1)) *
+                          look_up(by_noise, (Words)load_ints(eighths + at));
+            store(values + at, (Floats)((Words)size | (half << (31 - row * bits) & 0x80000000)));
+        }
+    }
+}
+
+INLINE void read_levels(const uint8_t *packed, uint64_t window, int bits, float *restrict values) {
     UNROLLED_FOR(int group = 0; group < 2; group++) {
-        Ladder ladder = ladder_of(packed + 2 * group, bits);
-        EACH_LANE(lane) {
-            Words half = read_half(packed + HEADER_BYTES + lane, bits, group);
-            UNROLLED_FOR(int row = 0; row < GROUP_ROWS; row++) {
-                int at = group * GROUP + row * LANES + lane;
-                store(values + at, restored(half >> row * bits, noise + at, ladder, bits));
-            }
+        const Factors *tables = bits <= TABLE_BITS ? &level_factors[bits][packed[2 * group + 1]] : NULL;
+        if (tables && __builtin_expect(packed[2 * group] >= tables->least_top, 1)) {
+            look_up_group(packed, group, noise_eighths + window, bits, tables, values);
+        } else {
+            compute_group(packed, group, noise_table + window, bits, values);
         }
     }
 }
@@ -180,8 +207,8 @@ APART void pack_block(const Layout *layout, const float *values, Slice slice, in
 
 APART void unpack_block(const Layout *layout, Slice slice, int64_t block, float *values) {
     const uint8_t *packed = packed_block(slice, block);
-    const float *noise = block_noise(layout, slice, block);
+    uint64_t window = noise_window(layout, slice, block);
     /* Mixing reads more slices side by side than the processor follows by itself. */
     fetch_ahead(packed, 384, 128);
-    WITH_CONSTANT(bits, slice.bits, read_levels(packed, noise, bits, values))
+    WITH_CONSTANT(bits, slice.bits, read_levels(packed, window, bits, values))
 }
