@@ -17,8 +17,8 @@ PATIENCE_STEPS = 32
 
 
 def is_finite(vector: Vector) -> bool:
-    """Without a second array of the model's size."""
-    return bool(np.isfinite([vector.min(), vector.max()]).all())
+    """Without a second array of the model's size, and in one quick pass unless the sum is not finite."""
+    return math.isfinite(np.einsum("i->", vector)) or bool(np.isfinite([vector.min(), vector.max()]).all())
 
 
 def has_blown_up(run: Run, loss: float) -> bool:
