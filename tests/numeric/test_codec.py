@@ -107,7 +107,9 @@ def test_carried_errors_do_not_add_up(shape):
     assert plain.residue is None and not sums[:, gradient == 0].any()
     with_carry, without = norm(sums[:, gradient != 0] / exact[gradient != 0], axis=1)
     # Where a group's values lie very far apart, its error is not carried.
-    assert with_carry < {"mixed scales": 1.1, "sparse rows": 0.9, "heavy tails": 0.7}.get(shape, 0.6) * without
+    assert (
+        with_carry < {"mixed scales": 1.1, "sparse rows": 0.9, "heavy tails": 0.7}.get(shape, 0.6) * without
+    )
 
 
 def test_a_slice_and_its_remainder_make_up_the_sum_whatever_the_divisor():
