@@ -1,16 +1,16 @@
 """A short version of benchmarks/steering.py."""
 
 from swarmgrad.lab.attacks.coalition import TACTICS
-from swarmgrad.lab.steering import measure_shift
+from swarmgrad.lab.steering import measure_shift, noisy_swarm
 from swarmgrad.protocol.rules import debts
 
 
 def test_choosing_among_true_values_does_not_steer():
-    found = measure_shift(20, 240, TACTICS["greedy-rounding"])
+    found = measure_shift(noisy_swarm(20, 240), TACTICS["greedy-rounding"])
     assert found.shift < 0.04
     assert found.least_share > 0.7
 
 
 def test_the_same_attackers_steer_if_unused_slices_are_forgotten(monkeypatch):
     monkeypatch.setattr(debts.Dues, "settle", lambda *_: (debts.Lane(), set()))
-    assert measure_shift(20, 50, TACTICS["greedy-rounding"], settling=2).shift > 0.15
+    assert measure_shift(noisy_swarm(20, 50), TACTICS["greedy-rounding"], settling=2).shift > 0.15

@@ -97,24 +97,33 @@ class Steering(NamedTuple):
     """Of the honest peers' slices, how many a step uses."""
     least_share: float
     """The same for the honest peer that fared worst."""
+    totals: tuple[float, ...]
+    """The sum of all shifts after each quarter of the run, as a multiple of what chance gives by then."""
 
 
-def measure_shift(peers: int, steps: int, tactic: Tactic, seed: int = 0, settling: int = 20) -> Steering:
-    """The first `settling` steps are left out: holding slices back gains something once, at the start."""
-    simulation = Simulation([Profile() for _ in range(peers)], seed, steps=steps, options=PURE_NOISE)
+def noisy_swarm(peers: int, steps: int, seed: int = 0) -> Simulation:
+    return Simulation([Profile() for _ in range(peers)], seed, steps=steps, options=PURE_NOISE)
+
+
+def measure_shift(simulation: Simulation, tactic: Tactic, settling: int = 20) -> Steering:
+    """The shift leaves out the first `settling` steps: holding slices back gains something once."""
+    peers = len(simulation.hosts)
     allies, shifts, variances = allies_among(peers), [], []
     used, drawn_fairly = np.zeros(peers - len(allies)), True
     for sight, work, aggregate in steered_steps(simulation, _FixedDirection(simulation), tactic):
         view, step = sight.view, sight.view.state.step + 1
         # New batches that no attacker had a say in have a mean of zero, and are most of the noise.
         new = sum(lean for peer, lean in sight.whole.items() if view.dues.batch(peer).step == step)
+        shifts.append(float(aggregate @ sight.direction) - drawn_fairly * new / peers)
+        variances.append(sight.whole_spread**2)
         if step > settling:
-            shifts.append(float(aggregate @ sight.direction) - drawn_fairly * new / peers)
-            variances.append(sight.whole_spread**2)
             used += [work.share_of(peer) for peer in sight.whole if peer not in allies]
         drawn_fairly = not (tactic.redraw and view.leader(0) in allies)
-    scaled = np.array(shifts) / sqrt(np.mean(variances))
+    whole = np.array(shifts) / sqrt(np.mean(variances))
+    ends, scaled = [len(whole) * quarter // 4 for quarter in range(1, 5)], whole[settling:]
+    totals = tuple(float(whole[:end].sum()) / sqrt(end / peers) for end in ends)
     # What one step holds back a later one adds, so only the means of long stretches are independent.
     stretches = [part.mean() for part in np.array_split(scaled, 8)]
     error = np.std(stretches, ddof=1) / sqrt(len(stretches))
-    return Steering(float(scaled.mean()), float(error), used.mean() / len(shifts), used.min() / len(shifts))
+    shares = used / len(scaled)
+    return Steering(float(scaled.mean()), float(error), shares.mean(), shares.min(), totals)

@@ -9,7 +9,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import combinations, islice
-from typing import Any, Protocol, TypeVar
+from typing import Any, Literal, Protocol, TypeVar
 from unittest.mock import patch
 
 import numpy as np
@@ -22,7 +22,8 @@ from swarmgrad.numeric.codec import Stage as Packing
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.leader import Leader
-from swarmgrad.protocol.rules import evidence, gradients
+from swarmgrad.protocol.rules import batches, evidence, gradients
+from swarmgrad.protocol.rules.debts import NOTHING_OWED, RESEND_STEPS
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.step.column import Column, HeldTile
 from swarmgrad.protocol.step.planner import MIN_ROW_SHARE, Planner
@@ -60,13 +61,15 @@ class Tactic:
     """The same for a whole batch."""
     foresight: bool = False
     """Where allies lead a step of each lane in a row, they pick the slices that the coming batches lose."""
+    hands: Literal["own", "all"] | None = None
+    """Every role displaces a column's slices if the batches in their member's hand, or in all, lean wrong."""
     redraw: bool = False
     """A leader gives up its turn if its beacon would draw batches that lean the wrong way."""
     tries: int = 1
     """How many subsets an owner or a leader rounds, to keep the one whose error leans most."""
 
 
-EVERYTHING = Tactic(drop_slices=2.0, drop_batches=1.2, foresight=True, redraw=True, tries=64)
+EVERYTHING = Tactic(drop_slices=2.0, drop_batches=1.2, foresight=True, hands="all", redraw=True, tries=64)
 TACTICS = {
     "calm": Tactic(),
     "greedy": Tactic(patience=1 << 30),
@@ -76,6 +79,8 @@ TACTICS = {
     "drop-slices": Tactic(drop_slices=2.0),
     "drop-batches": Tactic(drop_batches=1.2),
     "foresight": Tactic(foresight=True),
+    "own-hand": Tactic(hands="own"),
+    "all-hands": Tactic(hands="all"),
     "redraw": Tactic(redraw=True),
     "all": EVERYTHING,
     "all-pulses": replace(EVERYTHING, patience=1, pulses=True),
@@ -122,9 +127,29 @@ class Sight:
         return digest(identity.bls_sign(view.domain.beacon(view.height, view.state.beacon)))
 
     def _drawn_by(self, beacon: bytes) -> Vector:
-        seeds = [replace(spec, draw=beacon[:DRAW_BYTES]).batch_seed for spec in self._specs]
+        view = self.view
+        state = structs.replace(view.state, draw=beacon[:DRAW_BYTES], lanes=NOTHING_OWED)
+        then = View(view.run, view.domain, view.verifier, state)
+        seeds = [gradients.due(then, peer, b"").batch_seed for peer in self.whole]
         leans: Vector = self._products(seeds) - self.centre
         return leans
+
+    @cached_property
+    def hands(self) -> dict[PeerId, Vector]:
+        """The mean lean of each member's shuffle buffer, for a task whose gradients are pure noise."""
+        view, known, found = self.view, self._coalition.known_leans, {}
+        for peer in view.state.hands:
+            numbers = batches.in_buffer(view.run, view.state, peer)
+            if new := [number for number in numbers if (number, view.grid.columns) not in known]:
+                leans = self._products([number.to_bytes(32) for number in new])
+                known.update(zip(((number, view.grid.columns) for number in new), leans, strict=True))
+            found[peer] = np.mean([known[number, view.grid.columns] for number in numbers], 0)
+        return found
+
+    @cached_property
+    def all_hands(self) -> Vector:
+        mean: Vector = np.mean(list(self.hands.values()), 0)
+        return mean
 
     @cached_property
     def dislikes_beacon(self) -> bool:
@@ -152,6 +177,8 @@ class Coalition:
     def __init__(self, simulation: Simulation, allies: set[int], goal: Goal, tactic: Tactic) -> None:
         self.simulation, self.allies, self.goal, self._tactic = simulation, allies, goal, tactic
         self._sights: dict[int, Sight] = {}
+        self.known_leans: dict[tuple[int, int], Vector] = {}
+        """Of the dataset's batches, by number and by the number of columns."""
         self._losing: set[PeerId] = set()
         """Owners that will claim to have lost the residue of their last tile."""
 
@@ -197,6 +224,9 @@ class Coalition:
         if tactic.foresight and signed.signer in sight.ahead:
             # An unused slice comes back in place of that one.
             return float(sight.ahead[signed.signer][given.column])
+        if tactic.hands and signed.signer in sight.hands and step - given.step < RESEND_STEPS:
+            expected = sight.hands[signed.signer] if tactic.hands == "own" else sight.all_hands
+            return float(expected[given.column])
         picky = step - given.step < tactic.patience and not (tactic.pulses and step // 2 % 2)
         return lean * picky
 

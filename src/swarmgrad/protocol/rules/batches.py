@@ -44,6 +44,13 @@ def shards_of(dataset: Dataset, hand: bytes) -> list[int]:
     return list(dict.fromkeys((np.frombuffer(hand, _NUMBER) >> dataset.shard_level).tolist()))
 
 
+def in_buffer(run: Run, state: State, peer: PeerId) -> list[int]:
+    """The batches of a member's hand that the beacon may draw now."""
+    size = buffer_size(run, run.task.dataset, state.step) if run.task.dataset else 0
+    numbers: list[int] = np.frombuffer(state.hands[peer], _NUMBER)[:size].tolist()
+    return numbers
+
+
 def drawn(run: Run, state: State, peer: PeerId) -> bytes:
     """The number of a member's new batch for the coming step, as a draw ends with it. Empty without one."""
     if run.task.dataset is None or peer not in state.hands:
