@@ -22,7 +22,7 @@ from msgspec import Struct
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
-from swarmgrad.protocol.rules.grid import column_count
+from swarmgrad.protocol.rules.grid import column_count, committee_count
 from swarmgrad.protocol.rules.view import MIN_EXPECTED_AUDITS
 from swarmgrad.protocol.types.run import Rules
 
@@ -60,7 +60,7 @@ class Job(Struct, dict=True, omit_defaults=True):
 
     @cached_property
     def columns(self) -> int:
-        return column_count(self.peers, self.peers)
+        return column_count(self.peers, committee_count(self.peers, self.peers))
 
     @cached_property
     def rows(self) -> int:

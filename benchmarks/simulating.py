@@ -25,7 +25,7 @@ from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.context import Pace
 from swarmgrad.protocol.effects import Effect, Note
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.grid import column_count
+from swarmgrad.protocol.rules.grid import column_count, committee_count
 
 SLICE_FLOATS = 256
 ENDLESS = 1_000_000
@@ -37,7 +37,8 @@ BLOB_THRESHOLDS = ("SMALL_TILE_BYTES", "SMALL_BLOB_BYTES", "ROUND_TRIP_BYTES")
 
 def simulate(plan: Plan) -> tuple[Report, Simulation]:
     """Raises `BrokenPromise` if the swarm breaks one."""
-    columns, precision = column_count(plan.peers, plan.peers), Precision().for_floats(plan.floats)
+    columns = column_count(plan.peers, committee_count(plan.peers, plan.peers))
+    precision = Precision().for_floats(plan.floats)
     full = Codec(plan.floats, columns, precision)
     short = Codec(min(SLICE_FLOATS * columns, plan.floats), columns, precision)
     scale = full.size("input") / short.size("input")

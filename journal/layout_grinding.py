@@ -11,10 +11,10 @@ def can_capture(peers: int, allies: list[int], beacon: bytes, leavers: int) -> b
     """Each ally that leaves moves every later peer up one place, and the beacon fixes each place's column."""
     places = range(peers - leavers)
     layout = draw_layout(places, set(places), (), beacon, 0)
-    columns = np.arange(layout.columns)
+    columns = np.arange(layout.committees)
     column_of = np.full(peers, -1)
-    column_of[list(layout.seats)] = np.arange(len(places)) % layout.columns
-    best = np.full((leavers + 1, layout.columns), -np.inf)
+    column_of[list(layout.seats)] = np.arange(len(places)) % layout.committees
+    best = np.full((leavers + 1, layout.committees), -np.inf)
     best[0] = 0
     for ally in allies:
         stays = best + (column_of[np.maximum(ally - np.arange(leavers + 1), 0), None] == columns)

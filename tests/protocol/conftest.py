@@ -92,7 +92,7 @@ class Courtroom:
         )
         outcome = evidence.outcome_of(evidence.cook(view, recipe, tiles))
         recipe = replace(recipe, **changes)
-        claim = Claim(view.height, HASH, SliceResult(b"", b"", recipe.digest, outcome, b""))
+        claim = Claim(view.height, recipe.column, HASH, SliceResult(b"", b"", recipe.digest, outcome, b""))
         return self.sign(peer, claim), recipe, tiles
 
     def accusation(self, accuser, statement, charge=Charge.GRADIENT, **details):

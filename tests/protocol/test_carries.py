@@ -33,19 +33,19 @@ def test_an_owner_may_lose_one_residue_and_not_a_second():
     swarm.advance(3)
     row, column = swarm.checker.view.grid.place[OWNER]
     before = swarm.checker.view.state.carries
-    assert before.admits(OWNER, row, None) and not before.admits(OWNER, row, bytes(16))
+    assert before.admits(OWNER, row, column, None) and not before.admits(OWNER, row, column, bytes(16))
 
     swarm.restart([swarm.hosts[OWNER]])
     assert swarm.run_until(lambda: not swarm.checker.view.state.carries.may_lose(OWNER), 30)
     assert bitmap.contains(swarm.checker.blocks[-1].work.slices[column].afresh, row)
-    assert not swarm.checker.view.state.carries.admits(OWNER, row, None)
+    assert not swarm.checker.view.state.carries.admits(OWNER, row, column, None)
 
     swarm.restart([swarm.hosts[OWNER]])
     lost = swarm.checker.view.state.carries.losses[OWNER]
     swarm.advance(10, swarm.hosts)
     assert swarm.checker.view.state.carries.losses[OWNER] == lost and not swarm.noted("accused")
     swarm.advance(carries.LOSS_STEPS + 24)
-    assert swarm.checker.view.state.carries.of_tile(OWNER, row)
+    assert swarm.checker.view.state.carries.of_tile(OWNER, row, column)
 
 
 def test_a_swarm_that_loses_every_residue_goes_on_and_needs_a_redraw_only_the_second_time():

@@ -68,7 +68,7 @@ def test_who_pays_for_each_finding(court, gross, finding, news):
 
 def test_a_wrong_tile_bans_its_attester_too(court):
     tile = court.tile(1)[0]
-    attestation = court.sign(2, Attestation(1, 0, tile.digest))
+    attestation = court.sign(2, Attestation(1, 0, 0, tile.digest))
     court.commit(accusation := court.accusation(0, tile, Charge.TILE, attestation=attestation))
     assert decide(court, accusation, Finding.GUILTY) == [("banned", 1), ("banned", 2)]
 
@@ -317,15 +317,15 @@ def test_examiners_punish_nobody_and_acquit_nobody(large_court):
 
 def test_an_owner_whose_tile_examiners_find_wrong_loses_it_until_the_trial(large_court):
     court = large_court
-    owner = next(peer for peer in range(1, 60) if court.view.grid.rows_owned(peer))
+    owner = next(peer for peer in range(1, 60) if court.view.grid.tiles_owned(peer))
     storm(court)
     court.commit(accusation := court.accusation(0, court.tile(owner)[0], Charge.TILE))
     court.commit(second := court.accusation(60, court.tile(owner)[0], Charge.TILE))
     court.wait(juries.WIDENING_BLOCKS)
     waiting = next(made for made in (accusation, second) if court.state.cases[made.digest].examiners)
-    assert court.view.grid.rows_owned(owner)
+    assert court.view.grid.tiles_owned(owner)
     decide(court, waiting, Finding.GUILTY)
-    assert not court.view.grid.rows_owned(owner)
+    assert not court.view.grid.tiles_owned(owner)
 
 
 def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(court):
@@ -421,7 +421,7 @@ def test_a_peer_that_has_lost_a_case_never_vetoes_or_benches_again(court):
 def test_an_unanswered_challenge_suspends_once_and_never_bans(court):
     court.commit(challenge(court), challenge(court, 2))
     assert court.wait(cases.TERMS * cases.CHALLENGE_TERM_BLOCKS) == [("suspended", 1)]
-    assert not court.view.grid.rows_owned(1) and 1 in court.view.grid.voters
+    assert not court.view.grid.tiles_owned(1) and 1 in court.view.grid.voters
     refused(court, "suspended already", challenge(court, 5))
 
 

@@ -39,7 +39,7 @@ def test_two_prevotes_in_one_round_prove_cheating(court, second):
         (vote(), vote(subject=OTHER, round=1)),
         (vote(), vote(Phase.COMMIT, OTHER)),
         (vote(Phase.WISH), vote(Phase.WISH, OTHER)),
-        (Holdings(1, ()), Holdings(1, ((0, bytes(16)),))),
+        (Holdings(1, 0, ()), Holdings(1, 0, ((0, bytes(16)),))),
         (SLICE, replace(SLICE, column=1, digest=bytes(32))),
         (SLICE, replace(SLICE, draw=b"a rival's beacon", digest=bytes(32))),
         (SLICE, replace(SLICE, state_hash=bytes(32), digest=bytes(32))),
@@ -136,7 +136,7 @@ def test_a_liar_cannot_pad_its_input_until_no_block_could_hold_it(court):
 
 def test_an_attester_answers_only_for_the_tile_that_it_signed(court):
     (tile, _), (other, _) = court.tile(1), court.tile(1, row=1)
-    attestation = Attestation(1, 0, tile.digest)
+    attestation = Attestation(1, 0, 0, tile.digest)
     assert form(court, tile, Charge.TILE, attestation=court.sign(2, attestation)) == (1, 2)
     with pytest.raises(Invalid, match="something else"):
         form(court, other, Charge.TILE, attestation=court.sign(2, attestation))
@@ -144,7 +144,7 @@ def test_an_attester_answers_only_for_the_tile_that_it_signed(court):
         form(court, tile, Charge.TILE, attestation=court.sign(2, attestation, by=3))
     given = court.input(1)[0]
     with pytest.raises(Invalid, match="something else"):
-        form(court, given, attestation=court.sign(2, Attestation(1, 0, given.digest)))
+        form(court, given, attestation=court.sign(2, Attestation(1, 0, 0, given.digest)))
 
 
 def test_a_slice_is_judged_only_by_the_recipe_that_was_signed(court):

@@ -8,7 +8,7 @@ from swarmgrad.protocol.rules.grid import (
     CAPTURE_ODDS,
     Grid,
     capture_odds,
-    column_count,
+    committee_count,
     draw_layout,
     majority,
     quorum,
@@ -37,7 +37,7 @@ def test_the_fewest_witnesses_meet_every_quorum_and_every_saved_step():
 
 @pytest.mark.parametrize("peers", [6, 8, 20, 32, 64, 100, 1000])
 def test_a_hostile_column_is_unlikely(peers):
-    assert capture_odds(peers, column_count(peers, peers)) <= CAPTURE_ODDS
+    assert capture_odds(peers, committee_count(peers, peers)) <= CAPTURE_ODDS
 
 
 def test_capture_odds_bound_an_exact_count():
@@ -51,7 +51,7 @@ def test_capture_odds_bound_an_exact_count():
 def test_everybody_has_one_seat_and_is_its_neighbours_neighbour(peers):
     seated = grid(peers, hidden=range(0, peers - 1, 3), probationers=[peers])
     assert sorted(peer for row in seated.row_members for peer in row) == list(range(peers + 1))
-    assert sorted(peer for column in seated.column_voters for peer in column) == list(range(peers))
+    assert sorted(peer for column in seated.committees for peer in column) == list(range(peers))
     for one, other in combinations(seated.place, 2):
         assert (one in seated.neighbours(other)) == (other in seated.neighbours(one))
 
@@ -63,7 +63,7 @@ def test_the_banned_and_the_hidden_own_no_tile():
     assert seated.voters == set(range(40)) - {20, 21}
 
 
-def test_columns_are_limited_by_dialable_peers_and_by_squeezing():
-    assert grid(40, hidden=range(38)).columns == 2
-    assert grid(40, squeeze=1).columns == grid(40).columns // 2
-    assert grid(40, squeeze=9).columns == 1
+def test_committees_are_limited_by_dialable_peers_and_by_squeezing():
+    assert len(grid(40, hidden=range(38)).committees) == 2
+    assert len(grid(40, squeeze=1).committees) == len(grid(40).committees) // 2
+    assert len(grid(40, squeeze=9).committees) == 1

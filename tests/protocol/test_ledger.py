@@ -174,9 +174,9 @@ def test_a_redraw_reseats_at_once_and_a_second_one_halves_the_columns():
     chain = Chain(20)
     before = chain.state.layout
     chain.commit(round=2, redraw=True)
-    assert chain.state.layout.seats != before.seats and chain.state.layout.columns == before.columns
+    assert chain.state.layout.seats != before.seats and chain.state.layout.committees == before.committees
     chain.commit(round=2, redraw=True)
-    assert chain.state.layout.columns == before.columns // 2
+    assert chain.state.layout.committees == before.committees // 2
 
 
 def test_a_newcomer_votes_only_after_notice():

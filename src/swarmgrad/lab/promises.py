@@ -100,7 +100,7 @@ class Checker:
         self._check_quorum(Phase.COMMIT, tip, commit.certificate)
         if block.work:
             signers = self._check_quorum(Phase.AUDITED, tip, commit.audit)
-            for column in self.view.grid.column_voters:
+            for column in self.view.grid.committees:
                 _expect(
                     2 * len(signers & set(column)) > len(column), f"step {block.step} has an unaudited slice"
                 )

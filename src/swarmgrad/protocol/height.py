@@ -64,7 +64,8 @@ class Height:
         self._cell = cell = Cell(
             stage, services.contributor, services.court, services.fetcher, services.server, self.touch
         )
-        self._column, self._slices, self.auditor = cell.column, cell.slices, cell.auditor
+        self._slices, self.auditor = cell.slices, cell.auditor
+        self._column = cell.columns[stage.column]
         self._foresight = Foresight(stage, services.contributor)
         self._plan: repairs.SignedPlan | None = None
         self._round, self._round_began = stage.round, stage.started
@@ -82,8 +83,7 @@ class Height:
         if block and block.work:
             self._slices.rate_sources(block.work.digests)
         self.stage.close()
-        self.auditor.end()
-        self._column.close()
+        self._cell.close()
 
     def touch(self) -> None:
         self.dirty = True
@@ -98,18 +98,9 @@ class Height:
         match statement:
             case Plan() | Proposal() | Vote() if statement.round > stage.round:
                 self._keep_for_its_round(sender, signed, statement)
-            case Input() if blob:
-                if owner := self._cell.owned.get(stage.view.dues.row(signed.signer, stage.column)):
-                    owner.on_input(signed, statement, blob)
-            case Tile() if blob and stage.training:
-                self._column.on_tile(signed, statement, blob)
-                self.dirty |= self.auditor.active
-            case Tile():
-                self.auditor.on_header(signed, statement)
-            case Attestation() if stage.training:
-                if statement.row in self._cell.owned:
-                    self._cell.owned[statement.row].on_attestation(signed, statement)
-                self._column.on_attestation(sender, signed, statement)
+            case Input() | Tile() | Attestation():
+                self._cell.on_statement(sender, signed, statement, blob)
+                self.dirty |= isinstance(statement, Tile) and self.auditor.active
             case Plan():
                 self._on_plan(signed, statement)
             case Proposal():
@@ -131,7 +122,7 @@ class Height:
                 self._leader.on_note(signed, statement)
                 self.dirty = True
             case Claim():
-                self._column.on_claim(signed, statement)
+                self._cell.on_statement(sender, signed, statement, None)
                 planner.on_claim(signed, statement)
                 self.dirty = True
             case Vote():
@@ -212,9 +203,7 @@ class Height:
             stage.mark("plan")
             stage.router.spread(signed.signer, signed)
             if stage.training:
-                self._column.on_plan(plan)
-                self.auditor.on_plan(plan)
-                self._cell.complainant.on_plan(plan)
+                self._cell.on_plan(plan)
             self.dirty = True
 
     def _flowing_plan(self) -> Plan | None:
@@ -223,8 +212,15 @@ class Height:
         if self._plan is None or stage.round >= ledger.REDRAW_ROUND:
             return None
         plan = self._plan[1]
-        computed = self._column.results.get(plan_digest(plan, stage.column))
-        return plan if computed and 2 * (len(self._slices.offers) + 1) > stage.grid.columns else None
+        computed = all(
+            column.results.get(plan_digest(plan.columns[index], afresh=plan.afresh))
+            for index, column in self._cell.columns.items()
+        )
+        return (
+            plan
+            if computed and 2 * (len(self._slices.offers) + len(stage.columns)) > stage.grid.columns
+            else None
+        )
 
     def _acceptable(self, candidate: Candidate) -> bool:
         stage, block, vault = self.stage, candidate.block, self._services.vault
@@ -238,9 +234,7 @@ class Height:
         if block.work is None:
             vetoes = cases.justifies_veto(stage.view, candidate.after.news)
             return repeated or block.redraw or vetoes or not stage.training
-        return vault.saved(block.step, block.work) and (
-            repeated or self._column.confirms(block.work.slices[stage.column])
-        )
+        return vault.saved(block.step, block.work) and (repeated or self._cell.confirms(block.work))
 
     def _awaited(self) -> str | None:
         stage, agreement = self.stage, self.agreement
@@ -256,7 +250,7 @@ class Height:
             return AUDITS if self.auditor.may_overrun else "proposal"
         if not stage.training:
             return None if stage.settled and not stage.round else "idle proposal"
-        return "plan" if self._column.reported else None
+        return "plan" if self._cell.reported else None
 
     def _nudge(self) -> None:
         ctx = self.stage.ctx
@@ -270,7 +264,7 @@ class Height:
         self._round, self._round_began = stage.round, stage.ctx.now
         self._asked.clear()
         stage.ctx.note("round", height=stage.height, round=stage.round)
-        self._column.enter_round()
+        self._cell.enter_round()
         stage.retell_leader(detour=False)
         for key in [key for key, kept in self._ahead.items() if kept[2].round <= stage.round]:
             with suppress(Invalid):

@@ -1,6 +1,6 @@
 """Slow work that the protocol asks its host to do: arithmetic and disk."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import ClassVar, Generic, TypeVar
@@ -55,7 +55,7 @@ class Contribute(Job[Contribution | Failure | None]):
 
 @dataclass(frozen=True)
 class Recompute(Job[dict[int, Expected] | None]):
-    """Compute another peer's gradient, and say what its input to one column, or to each, should be.
+    """Compute another peer's gradient, and say what its inputs to the `wanted` columns should be.
 
     None if memory ran out, or the parameters that it started from are gone or no longer match their hash.
     """
@@ -63,7 +63,7 @@ class Recompute(Job[dict[int, Expected] | None]):
     queue = Queue.MODEL
     deferrable = True
     spec: GradientSpec
-    column: int | None
+    wanted: Sequence[int]
     columns: int
 
 

@@ -246,7 +246,7 @@ class Leader:
             columns, afresh = kept.columns, kept.afresh
         if columns:
             plan = Plan(stage.height, stage.round, columns, self.planner.slow_columns, afresh)
-            self._planned, self._keys = stage.round, [plan_digest(plan, c) for c in range(len(columns))]
+            self._planned, self._keys = stage.round, [plan_digest(t, afresh=afresh) for t in columns]
             stage.ctx.send([stage.ctx.me], stage.ctx.sign(plan))
         elif self.planner.is_bare and not self._lapses():
             self._abandon()
@@ -269,7 +269,7 @@ class Leader:
         """Once its majority has given up on enough owners, I need not wait for its other members' word."""
         grid, lost = self._stage.grid, Counter[int]()
         for lapse in self._lapses():
-            lost[grid.place[lapse.owner][1]] += len(grid.rows_owned(lapse.owner))
+            lost.update(column for _, column in grid.tiles_owned(lapse.owner))
         bare = self.planner.is_bare or any(3 * rows >= 2 * grid.rows for rows in lost.values())
         return bare and self.planner.has_heard_each_column
 

@@ -98,7 +98,7 @@ class CryWolf(_Petitioner):
             honest = [given for given in statement.inputs if given.signer not in self.allies]
             if honest and not self.exhibits:
                 self._choose(self.ctx.random.choice(honest), None)
-            elif honest and not self.ctx.view.grid.rows_owned(self.ctx.me):
+            elif honest and not self.ctx.view.grid.tiles_owned(self.ctx.me):
                 digest = read_as(honest[0], Input).digest
                 self._wanted = {digest: honest[0]}
                 self.send([signed.signer], Want(digest))

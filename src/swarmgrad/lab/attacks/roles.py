@@ -157,7 +157,8 @@ class FalseReports(Attack):
     def on_height(self) -> None:
         view = self.ctx.view
         phantoms = tuple((row, bytes(FINGERPRINT_BYTES)) for row in range(view.grid.rows))
-        self.tell_leaders(Holdings(view.height, phantoms))
+        for column in view.grid.columns_of(self.ctx.me):
+            self.tell_leaders(Holdings(view.height, column, phantoms))
 
     def statement(self, statement: Statement) -> Statement:
         if isinstance(statement, Vote):
@@ -174,9 +175,9 @@ class Squat(Attack):
         ctx, signed, tile = self.ctx, received.message, statement_in(received.message)
         if isinstance(signed, Signed) and isinstance(tile, Tile) and ctx.seated:
             grid, beacon = ctx.view.grid, ctx.view.state.beacon
-            column = grid.place[ctx.me][1]
+            column = tile.column % grid.columns
             for row in set(range(grid.rows)) - {tile.row}:
                 if ctx.me in grid.tile_auditors(row, column, beacon):
-                    false = ctx.sign(Attestation(tile.height, row, signed.digest))
+                    false = ctx.sign(Attestation(tile.height, row, column, signed.digest))
                     self.send(grid.column_members[column], false)
         return True

@@ -104,7 +104,7 @@ class Sift(Attack):
         codec = view.codec()
         if not (isinstance(given, Input) and blob and blob.size == codec.size("input") and self.ctx.seated):
             return True
-        column = view.grid.place[self.ctx.me][1]
+        column = given.column % codec.columns
         aim = codec.take(column, drift_direction(view.run))
         leaning = float(codec.decode("input", column, blob.data) @ aim)
         self._leanings[given.height].append(leaning)

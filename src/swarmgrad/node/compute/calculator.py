@@ -4,7 +4,7 @@ import errno
 import gc
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -70,10 +70,9 @@ class Calculator:
         raise UserError(f"every batch fails on this machine at step {spec.step} ({failure.reason})")
 
     def expect(
-        self, parameters: Vector, spec: GradientSpec, columns: int, column: int | None
+        self, parameters: Vector, spec: GradientSpec, columns: int, wanted: Sequence[int]
     ) -> dict[int, Expected] | None:
-        """What the inputs for one column, or for all, should be. None if there was no memory to find out."""
-        wanted = range(columns) if column is None else [column]
+        """What the inputs for some of the columns should be. None if there was no memory to find out."""
         try:
             gradient = self.gradient(parameters, spec)
         except NoGradient as error:
@@ -97,7 +96,7 @@ class Calculator:
         """Compute a gradient again whose input has failed `claims.check`, before anybody acts on that."""
         signed, first = claim.accusation.statement, claim.expected
         spec, given = gradients.signed(claim.view, signed), read_as(signed, Input)
-        if (results := self.expect(parameters, spec, given.columns, given.column)) is None:
+        if (results := self.expect(parameters, spec, given.columns, [given.column])) is None:
             return None
         if not self._agree(first, results[given.column]):
             return Unsteady(f"two computations of one gradient of step {spec.step} differed")

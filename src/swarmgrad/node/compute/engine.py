@@ -141,7 +141,7 @@ class Engine:
     @perform.register
     def _recompute(self, job: jobs.Recompute) -> dict[int, claims.Expected] | None:
         expect = self._calculator.expect
-        return self._at_origin(job.spec, lambda at: expect(at, job.spec, job.columns, job.column))
+        return self._at_origin(job.spec, lambda at: expect(at, job.spec, job.columns, job.wanted))
 
     @perform.register
     def _repeat(self, job: jobs.Repeat) -> tuple[bytes, float] | None:

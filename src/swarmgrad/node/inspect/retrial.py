@@ -84,7 +84,7 @@ def _judge_gradient(claim: Claim, given: Input, reader: Reader, model: Model) ->
     )
     spec = gradients.signed(claim.view, claim.accusation.statement)
     result = None
-    if results := calculator.expect(model.parameters, spec, given.columns, given.column):
+    if results := calculator.expect(model.parameters, spec, given.columns, [given.column]):
         claim = replace(claim, expected=results[given.column])
         if claims.check(claim) is Finding.INNOCENT:
             return Finding.INNOCENT

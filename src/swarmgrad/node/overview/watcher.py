@@ -17,7 +17,7 @@ from swarmgrad.node.overview.timing import PHASES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules import roll
-from swarmgrad.protocol.rules.grid import column_count, fewest_voters
+from swarmgrad.protocol.rules.grid import committee_count, fewest_voters
 from swarmgrad.protocol.types.run import TaskSpec
 
 AVERAGED_STEPS = 20
@@ -192,7 +192,7 @@ class Watcher:
             hostile=view.hostile,
             fewest_voters=fewest_voters(view.hostile),
             dialable=len(view.dialable & view.grid.voters - view.state.away),
-            dialable_wanted=view.hostile + column_count(voters, voters, view.hostile),
+            dialable_wanted=view.hostile + committee_count(voters, voters, view.hostile),
             invitations_left=view.run.rules.max_invitations - len(view.state.invitations),
             peers=chain.peers(),
             cases=chain.cases(),

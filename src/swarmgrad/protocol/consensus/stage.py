@@ -35,6 +35,8 @@ class Stage:
         self.view = view = ctx.view
         self.grid, self.height, self.step = view.grid, view.height, view.state.step + 1
         self.row, self.column = self.grid.place[ctx.me]
+        self.columns = self.grid.columns_of(ctx.me)
+        """Those whose slices I recompute."""
         self.codec = view.codec()
         self.expiry = expiry(self.height, planned=True)
         self.scope = ctx.forever.child()
@@ -60,7 +62,7 @@ class Stage:
         self.settled = (finished or alone) and view.settled
         """Only an entry calls for a block: the run is over, or its founder may wait days for the invited."""
         self._outbox: defaultdict[PeerId, list[tuple[Message, Blob | None, int]]] = defaultdict(list)
-        self._for_leader: dict[type[Statement], Signed] = {}
+        self._for_leader: dict[tuple[type[Statement], int], Signed] = {}
         self._signed: dict[tuple[object, ...], tuple[Signed, Statement]] = {}
         self._input_heads: dict[tuple[int, PeerId | None], bytes | None] = {}
         self._remembered: Counter[PeerId] = Counter()
@@ -101,7 +103,7 @@ class Stage:
 
     def lacks_a_column(self, absent: set[PeerId]) -> bool:
         """Whether some column has no majority left without these peers, so that no step can be audited."""
-        columns = self.grid.column_voters
+        columns = self.grid.committees
         return self.training and any(
             2 * len(absent.intersection(column)) >= len(column)
             for column in columns
@@ -148,9 +150,9 @@ class Stage:
     def stop_uploading_tiles(self) -> None:
         self.ctx.effects.append(Expire(self.expiry))
 
-    def tell_leader(self, statement: Statement) -> None:
-        """The latest statement of each type is repeated to a leader that is slow or new."""
-        signed = self._for_leader[type(statement)] = self.ctx.sign(statement)
+    def tell_leader(self, statement: Statement, column: int = 0) -> None:
+        """The latest statement of each type and column is repeated to a leader that is slow or new."""
+        signed = self._for_leader[type(statement), column] = self.ctx.sign(statement)
         self._report(signed, detour=False)
 
     def retell_leader(self, *, detour: bool) -> None:

@@ -39,7 +39,7 @@ class _Trial:
 
 def recomputation(view: View, accusation: Accusation) -> Recompute:
     given = read_as(accusation.statement, Input)
-    return Recompute(gradients.signed(view, accusation.statement), given.column, given.columns)
+    return Recompute(gradients.signed(view, accusation.statement), [given.column], given.columns)
 
 
 def _rota_blocks(view: View) -> int:

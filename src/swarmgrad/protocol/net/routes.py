@@ -74,8 +74,11 @@ class Routes:
         return grid.place.get(peer) or divmod(peer % (grid.rows * grid.columns), grid.columns)
 
     def _hubs(self, peer: PeerId) -> set[PeerId]:
-        row, column = self._place(peer)
-        return set().union(*self._gateways[column], *(gateways[row] for gateways in self._gateways))
+        (row, column), count = self._place(peer), len(self._grid.committees)
+        own = range(column % count, self._grid.columns, count)
+        return set().union(
+            *(cell for c in own for cell in self._gateways[c]), *(cells[row] for cells in self._gateways)
+        )
 
     def links(self, peer: PeerId) -> frozenset[PeerId]:
         """Whom a member dials or is dialled by, whether it has a seat or waits for one."""
@@ -134,12 +137,14 @@ class Routes:
             teams = {(origin + peer) % TEAMS for peer in hidden}
             mine = {team for team in teams if relay in self._team(team, width, running)}
             return {peer for peer in hidden if (origin + peer) % TEAMS in mine}
-        (row, column), own_column = grid.place[origin], grid.place[relay][1]
+        # A committee's first column speaks for it, or each member would get a copy through every one.
+        row, column, own_column = grid.place[origin][0], grid.columns_of(origin)[0], grid.columns_of(relay)[0]
         peers = self._hubs(origin) if relay == origin else set()
         if relay in self._gateways[own_column][row]:
             peers.update(grid.column_members[own_column])
         if own_column == column:
-            peers.update(*(grid.row_members[served] for served in self._rows_served.get(relay, ())))
+            cells = zip(grid.row_members, self._gateways[column], strict=True)
+            peers.update(*(members for members, gateways in cells if relay in gateways))
         return peers
 
 

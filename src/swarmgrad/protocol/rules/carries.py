@@ -24,15 +24,15 @@ def are_kept(columns: int) -> bool:
 
 
 class Carries(Struct, frozen=True):
-    tiles: dict[PeerId, dict[int, bytes]] = {}
-    """For each owner and row, the fingerprint of the residue of its last tile that a step used."""
+    tiles: dict[PeerId, dict[tuple[int, int], bytes]] = {}
+    """For each owner, row and column, the fingerprint of the residue of its last tile that a step used."""
     slices: tuple[bytes, ...] = ()
     """For each column, the digest of the last slice's residue."""
     losses: dict[PeerId, int] = {}
     """The recent steps at which owners, or the `COLUMNS`, did without theirs."""
 
-    def of_tile(self, owner: PeerId, row: int) -> bytes | None:
-        return self.tiles.get(owner, {}).get(row)
+    def of_tile(self, owner: PeerId, row: int, column: int) -> bytes | None:
+        return self.tiles.get(owner, {}).get((row, column))
 
     def of_slice(self, column: int) -> bytes | None:
         return self.slices[column] if self.slices else None
@@ -40,8 +40,8 @@ class Carries(Struct, frozen=True):
     def may_lose(self, holder: PeerId) -> bool:
         return holder not in self.losses
 
-    def admits(self, owner: PeerId, row: int, carry: bytes | None) -> bool:
-        return carry == self.of_tile(owner, row) or (carry is None and self.may_lose(owner))
+    def admits(self, owner: PeerId, row: int, column: int, carry: bytes | None) -> bool:
+        return carry == self.of_tile(owner, row, column) or (carry is None and self.may_lose(owner))
 
     def after(self, grid: Grid, step: int, work: Work) -> "Carries":
         if not are_kept(grid.columns):
@@ -49,15 +49,14 @@ class Carries(Struct, frozen=True):
         losses = {holder: since for holder, since in self.losses.items() if step < since + LOSS_STEPS}
         if self.slices and not all(result.carried for result in work.slices):
             losses[COLUMNS] = step
-        tiles: dict[PeerId, dict[int, bytes]] = {}
+        tiles: dict[PeerId, dict[tuple[int, int], bytes]] = {}
         for column, result in enumerate(work.slices):
             starts = range(0, len(result.residues), FINGERPRINT_BYTES)
             residues = (result.residues[start : start + FINGERPRINT_BYTES] for start in starts)
             made = dict[int, bytes](zip(bitmap.unpack(result.rows), residues, strict=False))
-            for row in grid.tiles[column]:
-                owner = grid.owner(row, column)
-                if (last := self.of_tile(owner, row)) and bitmap.contains(result.afresh, row):
+            for row, owner in enumerate(grid.owners(column)):
+                if (last := self.of_tile(owner, row, column)) and bitmap.contains(result.afresh, row):
                     losses[owner] = step
                 if residue := made.get(row, last):
-                    tiles.setdefault(owner, {})[row] = residue
+                    tiles.setdefault(owner, {})[row, column] = residue
         return Carries(tiles, tuple(result.outcome.residue or bytes(32) for result in work.slices), losses)

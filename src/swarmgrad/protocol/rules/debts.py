@@ -139,11 +139,10 @@ class Dues:
         room = BUNDLE_GRADIENTS * grid.columns - (grid.columns + 1) // 2  # The rest is for the carry.
         sizes: dict[tuple[int, int], int] = {}
         for _, peer, column, row in sorted(self._moves()):
-            tile = grid.tile_of(row, column)
-            senders = grid.senders(tile, column)
-            size = sizes.get((tile, column), len(senders))
+            senders = grid.row_members[row]
+            size = sizes.get((row, column), len(senders))
             if peer not in senders and size < room:
-                found[peer, column], sizes[tile, column] = tile, size + 1
+                found[peer, column], sizes[row, column] = row, size + 1
         return found
 
     def row(self, peer: PeerId, column: int) -> int:
@@ -152,7 +151,7 @@ class Dues:
 
     def senders(self, tile: int, column: int) -> set[PeerId]:
         """The members whose inputs a tile may hold."""
-        senders = self._grid.senders(tile, column)
+        senders = set(self._grid.row_members[tile])
         for peer, row in self._guests_by_column.get(column, ()):
             senders.add(peer) if row == tile else senders.discard(peer)
         return senders - {peer for peer in senders & self.idle if column not in self.debts(peer)}

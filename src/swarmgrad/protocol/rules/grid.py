@@ -1,9 +1,14 @@
-"""Who sits where. A row clips its members' gradients, and a column recomputes one slice."""
+"""Who sits where. A row clips its members' gradients, and a committee recomputes each column's slice.
 
-from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+A committee must be large for its majority to be honest, and each member needs every tile. So where
+committees are far larger than they are many, each serves several narrow columns of few tiles.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Sequence
 from fractions import Fraction
 from functools import cache, lru_cache
+from itertools import product
 from math import comb, isqrt
 
 from msgspec import Struct
@@ -14,9 +19,8 @@ from swarmgrad.protocol.types.run import HOSTILE_PERCENT, PeerId
 
 CAPTURE_ODDS = Fraction(1, 10_000)
 MIN_ROWS = 3
-TALL_ROWS = 8
-TALL_RATIO = 1.5
-"""On a shorter or squarer grid a second tile costs little, and one tile for two rows is late more often."""
+MIN_TILES = 6
+"""Columns are split only as far as leaves each this many tiles, so that no owner weighs too much in one."""
 BUNDLE_GRADIENTS = 3
 """Links and trials have room for a tile's inputs and carry up to the size of this many whole gradients."""
 
@@ -50,31 +54,40 @@ def hostile_odds(peers: int, drawn: int, needed: int, hostile: int | None = None
     return Fraction(ways, comb(peers, drawn))
 
 
-def capture_odds(peers: int, columns: int, hostile: int | None = None) -> Fraction:
-    """An upper bound on the chance that a layout has a column with a hostile majority."""
-    rows, taller = divmod(peers, columns)
-    odds = (columns - taller) * hostile_odds(peers, rows, majority(rows), hostile)
-    return odds + (taller * hostile_odds(peers, rows + 1, majority(rows + 1), hostile) if taller else 0)
+def capture_odds(peers: int, committees: int, hostile: int | None = None) -> Fraction:
+    """An upper bound on the chance that a layout has a committee with a hostile majority."""
+    size, larger = divmod(peers, committees)
+    odds = (committees - larger) * hostile_odds(peers, size, majority(size), hostile)
+    return odds + (larger * hostile_odds(peers, size + 1, majority(size + 1), hostile) if larger else 0)
 
 
 @cache
-def column_count(peers: int, limit: int, hostile: int | None = None) -> int:
-    """The most columns, up to about a square, that keep capture unlikely."""
+def committee_count(peers: int, limit: int, hostile: int | None = None) -> int:
+    """The most committees, up to about a square, that keep capture unlikely."""
     widest = min(limit, peers // MIN_ROWS, isqrt(peers * 11 // 10))
     return next((c for c in range(widest, 1, -1) if capture_odds(peers, c, hostile) <= CAPTURE_ODDS), 1)
 
 
+def column_count(peers: int, committees: int) -> int:
+    """With as many rows as committees, the tiles cost each peer about as many bytes as its gradient."""
+    return committees * max(1, peers // committees // max(MIN_TILES, committees))
+
+
 class Layout(Struct, frozen=True, cache_hash=True):
-    """Seats in dealing order: seat i is in column i mod `columns`."""
+    """Seats in dealing order: seat i is in committee i mod `committees`."""
 
     seats: tuple[PeerId, ...]
     probationers: tuple[PeerId, ...]
     """They contribute gradients, but neither vote nor own tiles."""
-    columns: int
+    committees: int
     dialable: int
     """How many of the first seats were dealt as likely owners."""
     hostile: int
     """The most hostile members on the roll at that time. All of them may be seated here."""
+
+    @property
+    def columns(self) -> int:
+        return column_count(len(self.seats), self.committees)
 
 
 def draw_layout(
@@ -85,27 +98,27 @@ def draw_layout(
     squeeze: int,
     hostile: int | None = None,
 ) -> Layout:
-    """Deal the dialable voters first, so that each column gets its share of possible owners.
+    """Deal the dialable voters first, so that each committee gets its share of possible owners.
 
-    Each level of `squeeze` halves the columns: taller ones are likelier to keep a live majority.
+    Each level of `squeeze` halves the committees: larger ones are likelier to keep a live majority.
     """
     order = sorted(draws.shuffled(voters, derive("layout", seed)), key=lambda peer: peer not in dialable)
     hostile = most_hostile(len(voters)) if hostile is None else hostile
-    limit = min(len(dialable), column_count(len(voters), len(voters), hostile) >> squeeze)
-    columns = column_count(len(voters), limit, hostile)
-    return Layout(tuple(order), tuple(probationers), columns, len(dialable), hostile)
+    limit = min(len(dialable), committee_count(len(voters), len(voters), hostile) >> squeeze)
+    committees = committee_count(len(voters), limit, hostile)
+    return Layout(tuple(order), tuple(probationers), committees, len(dialable), hostile)
 
 
 class Grid:
     """A layout without its banned members, and with a stand-in for each owner who cannot serve."""
 
     def __init__(self, layout: Layout, banned: frozenset[PeerId], unfit: frozenset[PeerId]) -> None:
-        self.columns = layout.columns
-        self.rows = len(layout.seats) // layout.columns
+        self.columns, count = layout.columns, layout.committees
+        self.rows = len(layout.seats) // self.columns
         self.voters = frozenset(layout.seats) - banned
         self.place: dict[PeerId, tuple[int, int]] = {}
         self.row_members: list[list[PeerId]] = [[] for _ in range(self.rows)]
-        self.column_members: list[list[PeerId]] = [[] for _ in range(self.columns)]
+        members: list[list[PeerId]] = [[] for _ in range(count)]
         spare = self.rows * self.columns
         for seat, peer in enumerate(layout.seats + layout.probationers):
             if peer not in banned:
@@ -113,73 +126,62 @@ class Grid:
                 row = seat // self.columns if seat < spare else (seat - spare) % self.rows
                 self.place[peer] = row, seat % self.columns
                 self.row_members[row].append(peer)
-                self.column_members[seat % self.columns].append(peer)
-        self.column_voters = [[p for p in members if p in self.voters] for members in self.column_members]
-        self._owners = [self._choose_owners(layout, column, unfit) for column in range(self.columns)]
-        self._rows_owned: dict[PeerId, tuple[int, ...]] = {}
+                members[seat % count].append(peer)
+        self.committees = [[peer for peer in committee if peer in self.voters] for committee in members]
+        """The voters of each. Column c is served by committee c mod their number."""
+        self.column_voters = self.committees * (self.columns // count)
+        self.column_members = members * (self.columns // count)
+        """With the probationers."""
+        self._owners: dict[tuple[int, int], PeerId] = {}
+        for committee in range(count):
+            self._choose_owners(layout, committee, unfit)
+        self._owned: defaultdict[PeerId, list[tuple[int, int]]] = defaultdict(list)
+        for tile, owner in self._owners.items():
+            self._owned[owner].append(tile)
         self._neighbours: dict[PeerId, frozenset[PeerId]] = {}
-        self.tiles = [self._pair_rows(owners) for owners in self._owners]
-        """For each column, the rows that each tile covers. A tile goes by the first of them."""
 
-    def _choose_owners(self, layout: Layout, column: int, unfit: frozenset[PeerId]) -> list[PeerId]:
-        seated = layout.seats[column :: self.columns]
-        fit = [peer for peer in self.column_voters[column] if peer not in unfit]
-        fit = fit or self.column_voters[column] or list(seated)
-        owners = list(seated[: self.rows])
-        load = Counter(owners)
-        for row, owner in enumerate(owners):
-            if owner not in fit:
+    def _choose_owners(self, layout: Layout, committee: int, unfit: frozenset[PeerId]) -> None:
+        seated, voters = layout.seats[committee :: layout.committees], self.committees[committee]
+        fit = {peer for peer in voters if peer not in unfit} or set(voters or seated)
+        tiles = list(product(range(self.rows), range(committee, self.columns, layout.committees)))
+        owners = dict(zip(tiles, seated, strict=False))
+        load = Counter(owners.values())
+        for seat, tile in enumerate(tiles):
+            if owners[tile] not in fit:
                 # Search onward from the vacant seat, so that one vacancy rarely moves another's stand-in.
-                onward = (peer for peer in seated[row:] + seated[:row] if peer in fit)
-                owners[row] = min(onward, key=load.__getitem__)
-                load[owners[row]] += 1
-        return owners
+                onward = (peer for peer in seated[seat:] + seated[:seat] if peer in fit)
+                in_column = Counter(owners[row, tile[1]] for row in range(self.rows))
+                owners[tile] = min(onward, key=lambda peer: (load[peer], in_column[peer]))
+                load[owners[tile]] += 1
+        self._owners |= owners
 
-    def _pair_rows(self, owners: list[PeerId]) -> dict[int, tuple[int, ...]]:
-        """On a tall grid a stand-in clips two rows into one tile, or the step would wait for its second."""
-        tiles: dict[int, tuple[int, ...]] = {}
-        tall = self.rows >= max(TALL_ROWS, TALL_RATIO * self.columns)
-        room = BUNDLE_GRADIENTS * self.columns
-        unpaired: dict[PeerId, int] = {}
-        for row, owner in enumerate(owners):
-            first = unpaired.pop(owner, None)
-            if tall and first is not None and len(self.row_members[first] + self.row_members[row]) < room:
-                tiles[first] = first, row
-            else:
-                tiles[row], unpaired[owner] = (row,), row
-        return tiles
-
-    def tile_of(self, row: int, column: int) -> int:
-        """The row that names the tile into which `row`'s inputs go."""
-        return next(first for first, rows in self.tiles[column].items() if row in rows)
-
-    def rows_covered(self, tiles: Iterable[int], column: int) -> int:
-        return sum(len(self.tiles[column].get(tile, ())) for tile in tiles)
-
-    def senders(self, tile: int, column: int) -> set[PeerId]:
-        return {peer for row in self.tiles[column][tile] for peer in self.row_members[row]}
-
-    def tiles_owned(self, peer: PeerId) -> list[int]:
-        return [row for row in self.rows_owned(peer) if row in self.tiles[self.place[peer][1]]]
+    def columns_of(self, peer: PeerId) -> range:
+        """Those whose slices a seated peer recomputes."""
+        return range(self.place[peer][1] % len(self.committees), self.columns, len(self.committees))
 
     def owner(self, row: int, column: int) -> PeerId:
-        return self._owners[column][row]
+        return self._owners[row, column]
 
-    def rows_owned(self, peer: PeerId) -> tuple[int, ...]:
-        if peer not in self._rows_owned:
-            owners = self._owners[self.place[peer][1]]
-            self._rows_owned[peer] = tuple(row for row, owner in enumerate(owners) if owner == peer)
-        return self._rows_owned[peer]
+    def owners(self, column: int) -> list[PeerId]:
+        """By row."""
+        return [self._owners[row, column] for row in range(self.rows)]
+
+    def rows_covered(self, rows: Collection[int], column: int) -> int:
+        return len(rows)
+
+    def tiles_owned(self, peer: PeerId) -> Sequence[tuple[int, int]]:
+        """The row and the column of each."""
+        return self._owned.get(peer, ())
 
     def neighbours(self, peer: PeerId) -> frozenset[PeerId]:
-        """Those with whom a seated peer exchanges inputs, tiles and slices."""
+        """Those with whom a seated peer exchanges inputs and tiles."""
         if peer not in self._neighbours:
             row, column = self.place[peer]
-            hubs = {*self._owners[column], *(owners[row] for owners in self._owners)}
-            served = [self.row_members[owned] for owned in self.rows_owned(peer)]
-            if served:
-                served.append(self.column_members[column])
-            self._neighbours[peer] = frozenset(hubs.union(*served) - {peer})
+            found = {self._owners[row, other] for other in range(self.columns)}
+            found.update(*map(self.owners, self.columns_of(peer)))
+            for owned, _ in self.tiles_owned(peer):
+                found.update(self.row_members[owned], self.column_members[column])
+            self._neighbours[peer] = frozenset(found - {peer})
         return self._neighbours[peer]
 
     def tile_auditors(self, row: int, column: int, seed: bytes) -> list[PeerId]:

@@ -6,7 +6,7 @@ from swarmgrad.protocol.rules import clock, roll
 from swarmgrad.protocol.rules.grid import (
     Layout,
     capture_odds,
-    column_count,
+    committee_count,
     draw_layout,
     fewest_voters,
     quorum,
@@ -247,7 +247,7 @@ def _seating(rules: Rules, state: State) -> tuple[list[PeerId], list[PeerId]]:
 def _roster(rules: Rules, state: State) -> Roster:
     (voters, probationers), hostile = _seating(rules, state), roll.hostile(rules, state)
     dialable = preferred_owners(state, voters)
-    capturable = capture_odds(len(voters), column_count(len(voters), len(voters), hostile), hostile) > 0
+    capturable = capture_odds(len(voters), committee_count(len(voters), len(voters), hostile), hostile) > 0
     wait = min(ROSTER_BLOCKS, len(voters) // 16) if capturable else 0
     return Roster(tuple(voters), dialable, tuple(probationers), hostile, state.height + wait)
 

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from swarmgrad.protocol.rules.grid import Grid, Layout, column_count, majority
+from swarmgrad.protocol.rules.grid import Grid, Layout, committee_count, majority
 from swarmgrad.protocol.rules.state import State, Suspension
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
@@ -32,7 +32,7 @@ def certifies(grid: Grid, owner: PeerId, signers: set[PeerId]) -> bool:
 
 def lapse(view: View, state: State, entry: Lapse) -> None:
     owner, signers = entry.owner, set(bitmap.unpack(entry.certificate.signers))
-    require(owner in view.grid.voters and view.grid.rows_owned(owner), "a lapse of a peer that owns nothing")
+    require(owner in view.grid.voters and view.grid.tiles_owned(owner), "a lapse of a peer that owns nothing")
     last = view.state.lapses.get(owner)
     require(state.lapses.get(owner) is last, "a repeated lapse")
     require(certifies(view.grid, owner, signers), "a lapse without a majority of its column")
@@ -53,8 +53,8 @@ def preferred_owners(state: State, voters: Iterable[PeerId]) -> tuple[PeerId, ..
 def lacks_owners(state: State, layout: Layout) -> bool:
     """A column has none of the preferred owners, as each would after a deal from a new roster."""
     preferred = set(preferred_owners(state, set(layout.seats) - state.banned))
-    columns = (layout.seats[column :: layout.columns] for column in range(layout.columns))
-    return bool(preferred) and any(map(preferred.isdisjoint, columns))
+    committees = (layout.seats[first :: layout.committees] for first in range(layout.committees))
+    return bool(preferred) and any(map(preferred.isdisjoint, committees))
 
 
 def narrowed(state: State, layout: Layout) -> Layout:
@@ -63,7 +63,8 @@ def narrowed(state: State, layout: Layout) -> Layout:
     A leader chooses its block's lapses, and so could try many deals if they decided the order of the seats.
     """
     while lacks_owners(state, layout):
-        layout = replace(layout, columns=column_count(len(layout.seats), layout.columns - 1, layout.hostile))
+        fewer = committee_count(len(layout.seats), layout.committees - 1, layout.hostile)
+        layout = replace(layout, committees=fewer)
     return layout
 
 
@@ -72,13 +73,13 @@ def note_deliveries(view: View, state: State, work: Work) -> None:
     state.resting = {peer: until for peer, until in state.resting.items() if until > state.height}
     missed, state.missed = state.missed, {}
     for column, result in enumerate(work.slices):
-        if bitmap.count(result.rows) == len(grid.tiles[column]):
+        if bitmap.count(result.rows) == grid.rows:
             continue
         owners = [peer for peer in grid.column_voters[column] if peer in view.willing]
         delivered = {grid.owner(row, column) for row in bitmap.unpack(result.rows)}
         # A stand-in uploads more, which among few owners would make it late in turn.
         room = (len(owners) - 2) // 3 - sum(peer in state.resting for peer in owners)
-        for owner in sorted({grid.owner(row, column) for row in range(grid.rows)} - delivered):
+        for owner in sorted(set(grid.owners(column)) - delivered):
             state.missed[owner] = missed.get(owner, 0) + 1
             dead = state.missed[owner] >= SILENT_MISSES and state.seen[owner] <= state.height - SILENT_MISSES
             if state.missed[owner] >= MISSES_BEFORE_REST and room + dead > 0:

@@ -87,7 +87,7 @@ class View:
         return frozenset(filter(self.state.is_willing, map(PeerId, range(len(self.state.members)))))
 
     def grid_for(self, layout: Layout) -> Grid:
-        """A column's tiles go to its fittest voters, even if all have some fault."""
+        """A committee's tiles go to its fittest voters, even if all have some fault."""
         state, lapsed = self.state, self.state.lapsed()
         doubted = state.suspended("owner") | state.resting.keys() | self._upheld(Charge.TILE)
 
@@ -95,8 +95,9 @@ class View:
             return peer not in self.willing, peer in state.away, lapsed.get(peer, 0), peer in doubted
 
         unfit: set[PeerId] = set()
-        for column in range(layout.columns):
-            voters = {p: faults(p) for p in layout.seats[column :: layout.columns] if p not in state.banned}
+        for first in range(layout.committees):
+            seated = layout.seats[first :: layout.committees]
+            voters = {peer: faults(peer) for peer in seated if peer not in state.banned}
             fewest = min(voters.values(), default=None)
             unfit.update(peer for peer, found in voters.items() if found != fewest)
         return grid_of(layout, frozenset(state.banned), frozenset(unfit))
@@ -351,7 +352,7 @@ class View:
         if len(signers) < self.quorum:
             return False
         return phase is not Phase.AUDITED or all(
-            len(signers.intersection(column)) >= majority(len(column)) for column in self.grid.column_voters
+            len(signers.intersection(column)) >= majority(len(column)) for column in self.grid.committees
         )
 
     def check_certificate(self, phase: Phase, subject: bytes, certificate: Certificate | None) -> None:

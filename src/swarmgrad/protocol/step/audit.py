@@ -41,8 +41,8 @@ class Audit:
         subject, state_hash = (stage.view, target), stage.model.state_hash
         self._spec = gradients.owed(*subject, stage.column, state_hash) or gradients.due(*subject, state_hash)
         """The gradient behind the target's input to my own column, which may be an older step's."""
-        self.found: list[HeldTile] = []
-        """The tiles of my own column in which I have found the target."""
+        self.inspected: set[int] = set()
+        """The columns in which I have found the target."""
         self._attempt: Scope | None = None
         self._gradient: dict[int, Expected] | None = None
         """By column."""
@@ -54,6 +54,10 @@ class Audit:
         self._withheld: dict[bytes, Accusation] = {}
         """The challenge to make for each blob that I have asked for, should it never come."""
 
+    @property
+    def found(self) -> bool:
+        return self._stage.column in self.inspected
+
     def recompute(self) -> None:
         def recomputed(gradient: dict[int, Expected] | None) -> None:
             self._gradient = gradient
@@ -62,8 +66,8 @@ class Audit:
         stage = self._stage
         if self._attempt is None:
             self._attempt = self._scope.child()
-            column = None if self.wide else stage.column
-            self._attempt.run(Recompute(self._spec, column, stage.grid.columns), recomputed)
+            wanted = range(stage.grid.columns) if self.wide else stage.columns
+            self._attempt.run(Recompute(self._spec, wanted, stage.grid.columns), recomputed)
 
     def postpone(self) -> None:
         """Drop a recomputation that has not ended. An input that turns up will start it again."""
@@ -75,8 +79,7 @@ class Audit:
         """Check the target's input to a tile and, if `thorough`, the tile as well."""
         stage, tile = self._stage, held.tile
         index = [given.signer for given in tile.inputs].index(self.target)
-        if tile.column == stage.column:
-            self.found.append(held)
+        self.inspected.add(tile.column)
 
         holders = [signed.signer for signed in (held.signed, attestation) if signed]
 
@@ -123,7 +126,7 @@ class Audit:
                 self._passed if column == self._stage.column else None,
                 self._gradient[column],
             )
-            if not (self.wide or self._inputs):
+            if not (self.wide or self._inputs or self._awaited) and self.inspected >= {*self._stage.columns}:
                 self._attempt = self._gradient = None
         if self._ended and self._gradient:
             self._gradient = {column: self._gradient[column] for column in self._awaited}

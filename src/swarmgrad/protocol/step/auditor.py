@@ -1,6 +1,6 @@
 """Whose gradient I audit, if I audit one. Nobody learns the target until its tile is attested."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from swarmgrad.crypto import draws
@@ -27,9 +27,17 @@ class Auditor:
     """It outlives its height by one block, so that a hasty commit does not cancel an audit."""
 
     def __init__(
-        self, stage: Stage, column: Column, contributor: Contributor, court: Court, fetcher: Fetcher
+        self,
+        stage: Stage,
+        columns: Mapping[int, Column],
+        contributor: Contributor,
+        court: Court,
+        fetcher: Fetcher,
     ) -> None:
-        self._stage, self._column, self._court, self._fetcher = stage, column, court, fetcher
+        self._stage, self._columns, self._court, self._fetcher = stage, columns, court, fetcher
+        self._column = columns[stage.column]
+        """The one of my columns by which I choose a target, and whose input my note is about."""
+        self._inspected: set[bytes] = set()
         ctx, view = stage.ctx, stage.view
         self._scope = ctx.forever.child()
         self._ticket = ctx.options.identity.bls_sign(view.ticket_message)
@@ -73,20 +81,21 @@ class Auditor:
         if not self.active:
             return
         column = self._column
-        ready = [column.tiles[fingerprint] for fingerprint in column.ready.values()]
         if not self._audits:
             self._open()
         if not any(audit.found for audit in self._audits):
-            present = _senders(ready) if column.reported else set()
+            present = _senders(column.ready_tiles) if column.reported else set()
             hopeful = self._audits and self._audits[-1].target in present
             if self.plan.may_retarget and not hopeful and (target := self._choose(present)) is not None:
                 self._begin(target)
-            for audit in self._audits[-1:]:
-                self._inspect(audit, ready)
-        for recipe, _ in filter(None, column.results.values()):
-            if recipe not in self._followed:
-                self._followed.add(recipe)
-                self._follow_recipe(recipe.tiles)
+        for column in self._columns.values():
+            for audit in [audit for audit in self._audits if audit.found][:1] or self._audits[-1:]:
+                if column.index not in audit.inspected:
+                    self._inspect(audit, column.ready_tiles)
+            for recipe, _ in filter(None, column.results.values()):
+                if recipe not in self._followed:
+                    self._followed.add(recipe)
+                    self._follow_recipe(column, recipe.tiles)
 
     def _open(self) -> None:
         """Choose before any input is in, so that the gradient is ready when the tiles are."""
@@ -133,22 +142,24 @@ class Auditor:
 
     def _inspect(self, audit: Audit, tiles: Iterable[HeldTile]) -> None:
         if held := next((held for held in tiles if audit.target in _senders([held])), None):
-            audit.inspect(held, self._column.attestation_of(held), thorough=self._is_thorough(held.tile))
+            self._inspected.add(held.signed.digest)
+            attestation = self._columns[held.tile.column].attestation_of(held)
+            audit.inspect(held, attestation, thorough=self._is_thorough(held.tile))
 
     def _is_thorough(self, tile: Tile) -> bool:
-        """Besides my own column, one that is secret: everybody knows where those on duty sit."""
+        """One of my columns and one of all. Both are secret, since it is known where those on duty sit."""
         stage = self._stage
-        columns = stage.column, draws.below(stage.grid.columns, derive("second column", self._secret))
+        own = stage.columns[draws.below(len(stage.columns), derive("own column", self._secret))]
+        columns = own, draws.below(stage.grid.columns, derive("second column", self._secret))
         drawn = draws.fraction(derive("second", self._secret)) < self.plan.tile_chance
         return drawn and tile.column in columns
 
-    def _follow_recipe(self, digests: tuple[bytes, ...]) -> None:
+    def _follow_recipe(self, column: Column, digests: tuple[bytes, ...]) -> None:
         """An owner could dodge me with a late tile, or show me one version and have another planned."""
-        column, seen = self._column, [held for audit in self._audits for held in audit.found]
         planned = {
             fingerprint: held
             for fingerprint, held in column.tiles.items()
-            if held.tile.outcome.digest in digests and held not in seen
+            if held.tile.outcome.digest in digests and held.signed.digest not in self._inspected
         }
         swapped = [held for name, held in planned.items() if column.ready.get(held.tile.row) != name]
         if self._audits and self._audits[0].target in _senders(planned.values()):
@@ -160,10 +171,10 @@ class Auditor:
         """Only now may other columns learn my target: until the plan, it could still lie to them unseen."""
         stage, ctx = self._stage, self._stage.ctx
         for audit in (audit for audit in self._audits if audit.wide):
-            row = stage.grid.place[audit.target][0]
             for column, tiles in enumerate(plan.columns):
-                fingerprint = dict(tiles).get(stage.grid.tile_of(row, column))
-                if column != stage.column and fingerprint and (audit, fingerprint) not in self._followed:
+                fingerprint = dict(tiles).get(stage.view.dues.row(audit.target, column))
+                elsewhere = column not in stage.columns
+                if elsewhere and fingerprint and (audit, fingerprint) not in self._followed:
                     self._followed.add((audit, fingerprint))
                     self._wanted.setdefault(fingerprint, []).append(audit)
                     # Not the owner alone, which may be the target's ally.

@@ -15,8 +15,10 @@ from swarmgrad.protocol.step.complaints import Complainant
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.slices import Slices
 from swarmgrad.protocol.step.tiles import TileOwner
+from swarmgrad.protocol.types.blocks import Signed, Work
 from swarmgrad.protocol.types.messages import Abstain, Inspect, WantHeader, WantTile
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Attestation, Claim, Input, Plan, Tile, read_as
 
 MIN_FALLBACK_SECONDS = 0.5
 
@@ -34,17 +36,18 @@ class Cell:
         self._stage, self._contributor, self._juror, self._server = stage, contributor, court.juror, server
         self._health = court.health
         self.slices = Slices(stage)
-        self.column = Column(stage, court, fetcher, self.slices.publish, on_change)
-        self.complainant = Complainant(stage, self.column)
+        self.columns = {
+            index: Column(stage, index, court, fetcher, self.slices.publish, on_change)
+            for index in stage.columns
+        }
+        self.complainant = Complainant(stage, self.columns.values())
         tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []
-        self._makers = {tile: TileOwner(stage, tile) for tile in tiles}
-        covered = stage.grid.tiles[stage.column]
-        self.owned = {row: maker for tile, maker in self._makers.items() for row in covered[tile]}
-        """Where each row's inputs go: my own row's, and those of members that I stand in for."""
-        self.auditor = Auditor(stage, self.column, contributor, court, fetcher)
+        self._owned = {tile: TileOwner(stage, *tile) for tile in tiles}
+        self.auditor = Auditor(stage, self.columns, contributor, court, fetcher)
         lineup = stage.view.lineup
         self.checker = Checker(stage, lineup, court, on_change) if lineup and stage.training else None
-        self._hurried = self._timed = self._sampled = False
+        self._hurried: set[tuple[int, int]] = set()
+        self._timed = self._sampled = False
 
     @property
     def worked(self) -> float:
@@ -52,8 +55,12 @@ class Cell:
         return self._stage.elapsed if self._timed else self._stage.marks.get("gradient", 0)
 
     @property
-    def _deserted(self) -> bool:
-        return all(owner.gather.hopeless for owner in self._makers.values())
+    def reported(self) -> bool:
+        return all(column.reported for column in self.columns.values())
+
+    def confirms(self, work: Work) -> bool:
+        """I have computed the same slice for each of my columns."""
+        return all(column.confirms(work.slices[index]) for index, column in self.columns.items())
 
     def begin(self) -> None:
         stage, contributor, juror = self._stage, self._contributor, self._juror
@@ -66,7 +73,8 @@ class Cell:
         judging = juror.plan(one_gradient_fits=one_gradient_fits, auditing=auditing)
         if stage.training:
             self.slices.subscribe()
-            self.column.write_off()
+            for column in self.columns.values():
+                column.write_off()
             contributor.begin(stage, auditing or judging, self._contributed, fit=self._health.fit)
         juror.work()
         self.auditor.judging = one_gradient_fits and juror.busy and not auditing
@@ -86,62 +94,108 @@ class Cell:
         stage = self._stage
 
         def close_tiles() -> None:
-            for owner in self._makers.values():
+            for owner in self._owned.values():
                 owner.gather.close()
-            stage.scope.after(patience / 2, self.column.report)
+            for column in self.columns.values():
+                stage.scope.after(patience / 2, column.report)
 
         usual = stage.ctx.pace.typical("tiles", guess)
         patience = (MIN_FALLBACK_SECONDS + 2 * max(usual, stage.elapsed)) * backoff(stage, 0)
         stage.scope.after(patience, close_tiles)
+
+    def on_statement(
+        self, sender: PeerId, signed: Signed, statement: Input | Tile | Attestation | Claim, blob: Blob | None
+    ) -> None:
+        stage, column = self._stage, self.columns.get(statement.column)
+        match statement:
+            case Tile() if not blob:
+                self.auditor.on_header(signed, statement)
+            case _ if not (column and stage.training):
+                return
+            case Input() if blob:
+                if owner := self._owned.get((stage.view.dues.row(signed.signer, column.index), column.index)):
+                    owner.on_input(signed, statement, blob)
+            case Tile() if blob:
+                column.on_tile(signed, statement, blob)
+            case Attestation():
+                if owner := self._owned.get((statement.row, column.index)):
+                    owner.on_attestation(signed, statement)
+                column.on_attestation(sender, signed, statement)
+            case Claim():
+                column.on_claim(signed, statement)
 
     def on_message(
         self, sender: PeerId, message: Abstain | Inspect | WantTile | WantHeader, blob: Blob | None
     ) -> None:
         stage = self._stage
         match message:
-            case Abstain(tiles=True):
-                if stage.training:
-                    self.column.excuse(sender)
+            case Abstain(tile=(row, index)):
+                if (
+                    stage.training
+                    and index in self.columns
+                    and (row, index) in stage.grid.tiles_owned(sender)
+                ):
+                    self.columns[index].give_up(row)
             case Abstain():
-                deserted = self._deserted
-                for owner in self._makers.values():
-                    owner.gather.excuse(sender)
-                if self._deserted and not deserted:
-                    stage.post(stage.grid.column_members[stage.column], Abstain(stage.height, tiles=True))
+                for owner in self._owned.values():
+                    owner.excuse(sender)
             case Inspect() if blob and stage.training and sender == message.tile.signer:
-                self.column.on_inspect(message.tile, blob)
-            case WantTile() if message.fingerprint in self.column.tiles:
-                in_column = sender in stage.grid.column_members[stage.column]
-                if in_column and self._server.allow(sender, message.fingerprint):
-                    self.column.serve(sender, message.fingerprint, self._server.lane(sender))
-            case WantHeader() if held := self.column.tiles.get(message.fingerprint):
+                if column := self.columns.get(read_as(message.tile, Tile).column):
+                    column.on_inspect(message.tile, blob)
+            case WantTile() if column := self._holder_of(message.fingerprint):
+                in_committee = sender in stage.grid.column_members[column.index]
+                if in_committee and self._server.allow(sender, message.fingerprint):
+                    column.serve(sender, message.fingerprint, self._server.lane(sender))
+            case WantHeader() if column := self._holder_of(message.fingerprint):
                 if sender in stage.grid.voters and self._server.allow(sender, message.fingerprint):
-                    stage.ctx.send([sender], held.signed)
+                    stage.ctx.send([sender], column.tiles[message.fingerprint].signed)
+
+    def _holder_of(self, fingerprint: bytes) -> Column | None:
+        return next((column for column in self.columns.values() if fingerprint in column.tiles), None)
+
+    def on_plan(self, plan: Plan) -> None:
+        for column in self.columns.values():
+            column.on_plan(plan)
+        if not any(row in dict(plan.columns[column]) for row, column in self._owned):
+            self._stage.stop_uploading_tiles()
+        self.auditor.on_plan(plan)
+        self.complainant.on_plan(plan)
 
     def on_link_down(self, peer: PeerId) -> None:
-        for owner in self._makers.values():
-            owner.gather.excuse(peer)
-        if self._stage.training:
-            self.column.excuse(peer)
-            self.column.write_off()
+        for owner in self._owned.values():
+            owner.excuse(peer)
+        for column in self.columns.values() if self._stage.training else ():
+            column.excuse(peer)
+            column.write_off()
+
+    def enter_round(self) -> None:
+        for column in self.columns.values():
+            column.enter_round()
+
+    def close(self) -> None:
+        self.auditor.end()
+        for column in self.columns.values():
+            column.close()
 
     def review(self) -> None:
-        stage = self._stage
-        if stage.training:
-            if self.checker:
-                self.checker.review(
-                    given for held in self.column.tiles.values() for given in held.tile.inputs
-                )
-            self.auditor.review()
-            self.complainant.review()
-            if self.column.gather.closed and not self._timed:
-                self._timed = True
-                stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))
-            if not self._sampled and 4 * len(self.column.ready) > len(stage.grid.tiles[stage.column]):
-                # Half of the tiles may never come, and these show better than any guess how long one takes.
-                self._sampled = True
-                self._arm_fallback(0)
-            if not self._hurried and self.column.moving_on:
-                self._hurried = True
-                for owner in self._makers.values():
-                    owner.gather.hurry()
+        stage, columns = self._stage, self.columns.values()
+        if not stage.training:
+            return
+        self.auditor.review()
+        self.complainant.review()
+        if self.checker:
+            tiles = (held.tile for column in columns for held in column.tiles.values())
+            self.checker.review(given for tile in tiles for given in tile.inputs)
+        if not self._timed and all(column.gather.closed for column in columns):
+            self._timed = True
+            stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))
+        if self.reported:
+            stage.mark("tiles")
+        if not self._sampled and 4 * sum(len(c.ready) for c in columns) > len(columns) * stage.grid.rows:
+            # Half of the tiles may never come, and these show better than any guess how long one takes.
+            self._sampled = True
+            self._arm_fallback(0)
+        for tile, owner in self._owned.items():
+            if tile not in self._hurried and self.columns[tile[1]].moving_on:
+                self._hurried.add(tile)
+                owner.gather.hurry()

@@ -1,4 +1,4 @@
-"""A column member's duty: audit a tile if drawn, hold the column's tiles, and recompute the planned slice."""
+"""A committee member's duty in one column: audit a tile if drawn, hold the tiles, and recompute the slice."""
 
 from collections import Counter
 from collections.abc import Callable
@@ -50,13 +50,14 @@ class Column:
     def __init__(
         self,
         stage: Stage,
+        index: int,
         court: Court,
         fetcher: Fetcher,
-        publish: Callable[[Blob], None],
+        publish: Callable[[int, Blob], None],
         on_change: Callable[[], None],
     ) -> None:
         self._stage, self._court, self._on_change = stage, court, on_change
-        self._publish = publish
+        self.index, self._publish = index, publish
         grid = stage.grid
         self.tiles: dict[bytes, HeldTile] = {}
         self._attestations: dict[tuple[int, bytes], Signed] = {}
@@ -74,12 +75,14 @@ class Column:
         self._report_due = False
         self._lost: set[int] = set()
         """Rows whose tiles nobody waits for."""
-        owners = {grid.owner(row, stage.column) for row in range(grid.rows)}
+        self._owners = grid.owners(index)
+        self._claimed = self._published = b""
+        """The plan digests of the last slice that I have claimed, and of the last that I have sent out."""
         self.gather = Gather(
-            stage.ctx, stage.scope, "tile", sorted(owners), TILE_SLACK, self._report_if_useful
+            stage.ctx, stage.scope, "tile", sorted(set(self._owners)), TILE_SLACK, self._report_if_useful
         )
-        if stage.training and (carry := stage.view.state.carries.of_slice(stage.column)):
-            members, size = grid.column_members[stage.column], stage.codec.size("remainder")
+        if stage.training and (carry := stage.view.state.carries.of_slice(self.index)):
+            members, size = grid.column_members[self.index], stage.codec.size("remainder")
             fetcher.get(carry, size, stage.scope, self._on_carry, members, exclusive=True)
 
     def _on_carry(self, blob: Blob) -> None:
@@ -98,11 +101,11 @@ class Column:
             return False
         if stage.view.reaches[tile.column : tile.column + 1] != (tile.radius,):
             return False
-        on_grid = tile.column < grid.columns and tile.row in grid.tiles[tile.column]
+        on_grid = tile.column < grid.columns and tile.row < grid.rows
         if not on_grid or signed.signer != grid.owner(tile.row, tile.column):
             return False
         keeps = (tile.outcome.residue is not None) == carries.are_kept(grid.columns)
-        if not (keeps and stage.view.state.carries.admits(signed.signer, tile.row, tile.carry)):
+        if not (keeps and stage.view.state.carries.admits(signed.signer, tile.row, tile.column, tile.carry)):
             return False
         senders = {given.signer for given in tile.inputs}
         allowed = stage.view.dues.senders(tile.row, tile.column) - stage.view.benched
@@ -116,7 +119,7 @@ class Column:
 
     def on_inspect(self, signed: Signed, bundle: Blob) -> None:
         stage, ctx, tile = self._stage, self._stage.ctx, read_as(signed, Tile)
-        mine = tile.column == stage.column and self.well_formed(signed, tile)
+        mine = tile.column == self.index and self.well_formed(signed, tile)
         if not mine or ctx.me not in self._auditors(tile.row):
             return
         stage.verify(signed, tile)
@@ -135,7 +138,11 @@ class Column:
             if len(inputs) > 1 or carry:
                 ctx.hold(bundle, stage.height)
                 ctx.unhurried.add(bundle.digest)
-            stage.post([signed.signer], ctx.sign(Attestation(stage.height, tile.row, signed.digest)))
+            stage.post(
+                [signed.signer],
+                ctx.sign(Attestation(stage.height, tile.row, tile.column, signed.digest)),
+                relay=True,
+            )
             if (
                 stage.codec.size("tile") > SMALL_TILE_BYTES
                 and signed.digest[:FINGERPRINT_BYTES] not in self.tiles
@@ -147,11 +154,11 @@ class Column:
             self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)
 
     def _auditors(self, row: int) -> list[PeerId]:
-        return self._stage.grid.tile_auditors(row, self._stage.column, self._stage.view.state.beacon)
+        return self._stage.grid.tile_auditors(row, self.index, self._stage.view.state.beacon)
 
     def on_tile(self, signed: Signed, tile: Tile, blob: Blob) -> None:
         stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
-        if fingerprint in self.tiles or tile.column != stage.column or not self.well_formed(signed, tile):
+        if fingerprint in self.tiles or tile.column != self.index or not self.well_formed(signed, tile):
             return
         stage.verify(signed, tile)
         fits = blob.digest == tile.outcome.digest and blob.size == stage.codec.size("tile")
@@ -176,6 +183,10 @@ class Column:
         for held in self.tiles, self._attested, self.ready:
             held.clear()
 
+    @property
+    def ready_tiles(self) -> list[HeldTile]:
+        return [self.tiles[fingerprint] for fingerprint in self.ready.values()]
+
     def attestation_of(self, held: HeldTile) -> Signed | None:
         return self._attestations.get((held.tile.row, held.signed.digest))
 
@@ -188,6 +199,8 @@ class Column:
         self._account_for(held.signed.signer)
         if self._plan is not None:
             self._compute()
+        elif len(self.ready) == stage.grid.rows:
+            self.report()
         elif self.reported and not self._report_due:
             self._report_due = True
             stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, self.report)
@@ -204,7 +217,7 @@ class Column:
             self._report_if_useful()
 
     def _account_for(self, owner: PeerId) -> None:
-        rows = self._stage.grid.tiles_owned(owner)
+        rows = [row for row, peer in enumerate(self._owners) if peer == owner]
         if all(row in self.ready or row in self._lost for row in rows):
             self.gather.arrive(owner) if any(row in self.ready for row in rows) else self.excuse(owner)
 
@@ -217,11 +230,15 @@ class Column:
     def write_off(self) -> None:
         """Stop waiting for each tile whose senders, or possible auditors, are all gone."""
         stage, ctx, grid = self._stage, self._stage.ctx, self._stage.grid
-        gone = ctx.down.union(filter(ctx.is_silent, grid.column_voters[stage.column]))
-        for row in grid.tiles[stage.column] if gone else ():
-            if grid.senders(row, stage.column) <= gone or gone.issuperset(self._auditors(row)):
-                self._lost.add(row)
-                self._account_for(grid.owner(row, stage.column))
+        gone = ctx.down.union(filter(ctx.is_silent, grid.column_voters[self.index]))
+        for row in range(grid.rows) if gone else ():
+            if stage.view.dues.senders(row, self.index) <= gone or gone.issuperset(self._auditors(row)):
+                self.give_up(row)
+
+    def give_up(self, row: int) -> None:
+        """No tile will come for this row."""
+        self._lost.add(row)
+        self._account_for(self._owners[row])
 
     @property
     def _has_contributors(self) -> bool:
@@ -231,13 +248,13 @@ class Column:
     @property
     def moving_on(self) -> bool:
         """Most of the tiles are here, or half of them are and would do for a step."""
-        surplus = 2 * len(self.ready) - len(self._stage.grid.tiles[self._stage.column])
+        surplus = 2 * len(self.ready) - self._stage.grid.rows
         return surplus > 0 or (surplus == 0 and self._has_contributors)
 
     def _report_if_useful(self) -> None:
         """A leader gives up on too few contributors or rows, so with no more I wait for the other tiles."""
         stage = self._stage
-        covered = stage.grid.rows_covered(self.ready, stage.column)
+        covered = len(self.ready)
         enough = self._has_contributors and 3 * covered > stage.grid.rows
         if enough or covered >= MOST * stage.grid.rows or self.gather.exhausted:
             self.report()
@@ -247,7 +264,6 @@ class Column:
         self._report_due = False
         if self._plan is None or not self.reported:
             self.reported = True
-            self._stage.mark("tiles")
             self._refresh_report()
             self._on_change()
 
@@ -257,16 +273,21 @@ class Column:
         if self.reported:
             self._refresh_report()
         elif stage.setbacks and self.ready:
-            delivering = {stage.grid.owner(row, stage.column) for row in self.ready}
+            delivering = {self._owners[row] for row in self.ready}
             if self.gather.outstanding <= delivering:
                 self._report_if_useful()
 
     def _refresh_report(self) -> None:
-        self._stage.tell_leader(Holdings(self._stage.height, tuple(sorted(self.ready.items()))))
+        self._stage.tell_leader(Holdings(self._stage.height, self.index, self._holdings), self.index)
+        self._compute()
+
+    @property
+    def _holdings(self) -> TileList:
+        return tuple(sorted(self.ready.items()))
 
     def on_plan(self, order: Plan) -> None:
-        stage, ctx = self._stage, self._stage.ctx
-        plan = order.columns[stage.column]
+        stage = self._stage
+        plan = order.columns[self.index]
         rows = [row for row, _ in plan]
         if not rows or rows != sorted(set(rows)) or rows[-1] >= stage.grid.rows:
             return
@@ -277,8 +298,6 @@ class Column:
             self._compute()
             return
         self._plan, self.reported = plan, True
-        if not set(rows).intersection(stage.grid.rows_owned(ctx.me)):
-            stage.stop_uploading_tiles()
         self._compute()
         self._pull(plan, attempt=0)
 
@@ -288,7 +307,7 @@ class Column:
         lacking = [fingerprint for _, fingerprint in plan if fingerprint not in self._attested]
         if plan != self._plan or not lacking:
             return
-        peers = [peer for peer in stage.grid.column_members[stage.column] if ctx.is_lively(peer)]
+        peers = [peer for peer in stage.grid.column_members[self.index] if ctx.is_lively(peer)]
         coming = {digest[:FINGERPRINT_BYTES] for _, digest in self._attestations}
         for fingerprint in lacking:
             if peers and (attempt or fingerprint not in coming):
@@ -301,18 +320,40 @@ class Column:
             ctx.send([peer], attestation)
             ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), lane, self._stage.expiry)
 
+    @property
+    def _aim(self) -> tuple[TileList, bool] | None:
+        """The tiles to clip, and whether afresh. Once all that I awaited are in, I expect their plan."""
+        if self._order:
+            return self._order.columns[self.index], self._order.afresh
+        foreseeable = self.reported and self.gather.complete and self._has_contributors
+        return (self._holdings, False) if foreseeable else None
+
+    def _announce(self, key: bytes) -> None:
+        """A slice that lacks a tile is sent out only once it is planned, since that tile may yet come."""
+        stage, made = self._stage, self.results[key]
+        if made and key != self._claimed:
+            self._claimed = key
+            stage.tell_leader(Claim(stage.height, self.index, key, made[1]), self.index)
+        likely = made and (self._order or len(made[0].tiles) + len(self._lost) >= stage.grid.rows)
+        if made and likely and key != self._published and (blob := stage.ctx.held(made[1].outcome.digest)):
+            self._published = key
+            self._publish(self.index, blob)
+
     def _compute(self) -> None:
-        stage, ctx, order = self._stage, self._stage.ctx, self._order
-        if order is None or (key := plan_digest(order, stage.column)) in self.results:
+        stage, ctx, aim = self._stage, self._stage.ctx, self._aim
+        if aim is None:
             return
-        plan = order.columns[stage.column]
+        plan, afresh = aim
+        if (key := plan_digest(plan, afresh=afresh)) in self.results:
+            self._announce(key)
+            return
         held = [self._attested.get(fingerprint) for _, fingerprint in plan]
         tiles = [
             item.tile for item, (row, _) in zip(held, plan, strict=True) if item and item.tile.row == row
         ]
         if len(tiles) < len(plan):
             return
-        recipe = recipe_for(stage.view, tiles, afresh=order.afresh)
+        recipe = recipe_for(stage.view, tiles, afresh=afresh)
         if recipe.carry and not ctx.held(recipe.carry):
             return
         self.results[key] = None
@@ -322,21 +363,20 @@ class Column:
             if clipping.residue and outcome.residue:
                 ctx.hold(Blob(outcome.residue, clipping.residue), stage.height + 1)
             residues = b"".join((tile.outcome.residue or b"")[:FINGERPRINT_BYTES] for tile in tiles)
-            afresh = bitmap.pack(tile.row for tile in tiles if not tile.carry)
+            bare = bitmap.pack(tile.row for tile in tiles if not tile.carry)
             rows = bitmap.pack(tile.row for tile in tiles)
             contributors = bitmap.pack(given.signer for tile in tiles for given in tile.inputs)
             measured = (([given.signer for given in tile.inputs], tile.outcome.lengths) for tile in tiles)
             lengths = radius.report(stage.view.sampled, measured)
             inputs = confirmations.summary(stage.view, (given for tile in tiles for given in tile.inputs))
             result = SliceResult(
-                rows, contributors, recipe.digest, outcome, lengths, residues, afresh, bool(recipe.carry),
+                rows, contributors, recipe.digest, outcome, lengths, residues, bare, bool(recipe.carry),
                 inputs,
             )  # fmt: skip
             self.results[key] = recipe, result
             ctx.hold(blob, stage.height)
             stage.mark("slice")
-            stage.tell_leader(Claim(stage.height, key, result))
-            self._publish(blob)
+            self._compute()
             self._on_change()
 
         stage.scope.run(ClipSlice(stage.view, recipe, self._blobs(recipe)), claim)

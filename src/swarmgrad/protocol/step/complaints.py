@@ -1,6 +1,7 @@
 """Telling the leader which of my column's owners fail, and as leader making lapses of what is told."""
 
 from collections import Counter
+from collections.abc import Iterable
 from functools import partial
 
 from swarmgrad.protocol.consensus.stage import Stage
@@ -19,8 +20,8 @@ SLOW_STEPS = 5
 """How many more slow steps than timely ones draw a complaint. Hostile leaders can feign only a few."""
 
 
-class Complainant:
-    """An owner fails if its tiles hold under half of its senders' inputs.
+class Deliveries:
+    """How one column's owners do. An owner fails if its tiles hold under half of its senders' inputs.
 
     I complain at once if that leaves my column too little for a step. Otherwise it must concern over a
     third of the rows, since nobody waits for fewer, and have happened before or outlasted a round.
@@ -30,8 +31,9 @@ class Complainant:
     """
 
     def __init__(self, stage: Stage, column: Column) -> None:
-        self._stage, self._column, grid = stage, column, stage.grid
-        self._owners = {grid.owner(row, stage.column) for row in range(grid.rows)} & grid.voters
+        self._stage, self._column = stage, column
+        self._by_row = stage.grid.owners(column.index)
+        self._owners = stage.grid.voters.intersection(self._by_row)
         self._scarce = stage.router.routes.width > MIN_RELAYS
         self._inputs = Counter[PeerId]()
         self._counted = 0
@@ -41,8 +43,11 @@ class Complainant:
         self._struck: set[PeerId] | None = None
         self._failing: set[PeerId] = set()
         self._slow: set[PeerId] | None = None
-        self._named: set[PeerId] = set()
-        self._round, self._version = -1, 0
+        self._round = -1
+
+    @property
+    def failing(self) -> set[PeerId]:
+        return self._failing.union(self._slow or ())
 
     def review(self) -> None:
         column = self._column
@@ -53,15 +58,12 @@ class Complainant:
             self._took[held.signed.signer] = self._stage.elapsed
         if column.reported and (fresh or self._round != self._stage.round):
             self._round, self._failing = self._stage.round, self._judge_deliveries()
-            self._complain()
 
     def _falling_short(self, excused: frozenset[PeerId]) -> set[PeerId]:
-        grid = self._stage.grid
-
-        def senders(owner: PeerId) -> int:
-            return sum(p not in excused for row in grid.rows_owned(owner) for p in grid.row_members[row])
-
-        return {owner for owner in self._owners if 2 * self._inputs[owner] < senders(owner)}
+        senders = Counter[PeerId]()
+        for row, owner in enumerate(self._by_row):
+            senders[owner] += len(self._stage.view.dues.senders(row, self._column.index) - excused)
+        return {owner for owner in self._owners if 2 * self._inputs[owner] < senders[owner]}
 
     def _judge_deliveries(self) -> set[PeerId]:
         stage, ctx, view, grid = self._stage, self._stage.ctx, self._stage.view, self._stage.grid
@@ -76,9 +78,9 @@ class Complainant:
         self._struck &= short
         if not viable:
             # Thin tiles can make me report before the last of the others has had its time.
-            hasty = grid.rows_covered(self._column.ready, stage.column) >= MOST * grid.rows
+            hasty = len(self._column.ready) >= MOST * grid.rows
             return short & self._took.keys() if hasty else short
-        many = self._scarce or 3 * sum(len(grid.rows_owned(owner)) for owner in short) > grid.rows
+        many = self._scarce or 3 * sum(owner in short for owner in self._by_row) > grid.rows
         return {owner for owner in short if many and (stage.setbacks or ctx.is_tardy(DELIVERY, owner))}
 
     def on_plan(self, plan: Plan) -> None:
@@ -88,7 +90,7 @@ class Complainant:
         # A thin tile is quickly made, and my own does not travel.
         timed = self._took.keys() - self._falling_short(stage.view.benched) - {ctx.me}
         late = set(stragglers({owner: self._took[owner] for owner in timed}))
-        if not late and bitmap.contains(plan.slow, stage.column):
+        if not late and bitmap.contains(plan.slow, self._column.index):
             late = timed
         self._slow = set()
         for owner in self._owners:
@@ -99,10 +101,26 @@ class Complainant:
             )
             if ctx.strikes[account] == SLOW_STEPS:
                 self._slow.add(owner)
+
+
+class Complainant:
+    def __init__(self, stage: Stage, columns: Iterable[Column]) -> None:
+        self._stage, self._deliveries = stage, [Deliveries(stage, column) for column in columns]
+        self._named: set[PeerId] = set()
+        self._version = 0
+
+    def review(self) -> None:
+        for deliveries in self._deliveries:
+            deliveries.review()
+        self._complain()
+
+    def on_plan(self, plan: Plan) -> None:
+        for deliveries in self._deliveries:
+            deliveries.on_plan(plan)
         self._complain()
 
     def _complain(self) -> None:
-        stage, owners = self._stage, self._failing.union(self._slow or ())
+        stage, owners = self._stage, {owner for column in self._deliveries for owner in column.failing}
         if owners != self._named and stage.ctx.me in stage.grid.voters:
             self._named, self._version = owners, self._version + 1
             sign, message = (
@@ -132,7 +150,7 @@ class Complaints:
         votes = {owner: signature for owner, signature in complaint.owners if owner in column}
         self._versions[voter], self._named[voter] = complaint.version, set(votes)
         for owner, signature in votes.items():
-            if owner not in self._tallies and grid.rows_owned(owner):
+            if owner not in self._tallies and grid.tiles_owned(owner):
                 message = stage.view.domain.lapse(stage.height, owner)
                 self._tallies[owner] = Tally(stage.ctx, message, 0, partial(resting.certifies, grid, owner))
             if owner in self._tallies:

@@ -83,7 +83,9 @@ class Contributor:
         fresh = [column for column in columns if column not in view.dues.batch(ctx.me).displaced]
         if auditing or benched or not fresh:
             # This shows that I audit, but not whom: the target may be in any row.
-            stage.post([self._owner(stage, column) for column in columns], Abstain(stage.height), relay=True)
+            stage.post(
+                sorted({self._owner(stage, column) for column in columns}), Abstain(stage.height), relay=True
+            )
             self._send(stage, debts)
             self._misses -= 1
             if auditing and not benched:

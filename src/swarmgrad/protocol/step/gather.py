@@ -58,6 +58,11 @@ class Gather:
         return not (self._missing or self._arrived)
 
     @property
+    def complete(self) -> bool:
+        """Everybody that I wait for has arrived."""
+        return not self._missing
+
+    @property
     def outstanding(self) -> set[PeerId]:
         return self._expected - self._arrived
 

@@ -18,12 +18,13 @@ class Planner:
     def __init__(self, stage: Stage) -> None:
         self._stage = stage
         columns = range(stage.grid.columns)
-        self._holdings: dict[PeerId, frozenset[tuple[int, bytes]]] = {}
+        self._holdings: dict[tuple[PeerId, int], frozenset[tuple[int, bytes]]] = {}
+        """By member and column."""
         self._holders: list[Counter[tuple[int, bytes]]] = [Counter() for _ in columns]
         self._reports = [0 for _ in columns]
         self._reported_at: dict[int, float] = {}
         """When a majority of each column had reported, earliest first."""
-        self._claims: dict[PeerId, tuple[Signed, Claim]] = {}
+        self._claims: dict[tuple[PeerId, int], tuple[Signed, Claim]] = {}
         self._backers: list[defaultdict[Claim, set[PeerId]]] = [defaultdict(set) for _ in columns]
         self._settled: list[dict[bytes, SliceResult]] = [{} for _ in columns]
         self._stuck = 0
@@ -33,14 +34,15 @@ class Planner:
         return majority(len(self._stage.grid.column_voters[column]))
 
     def on_holdings(self, signed: Signed, holdings: Holdings) -> None:
-        stage, peer = self._stage, signed.signer
+        stage, peer, column = self._stage, signed.signer, holdings.column
         tiles = frozenset(holdings.tiles)
-        known = self._holdings.get(peer)
-        if len(tiles) > stage.grid.rows or (known is not None and len(tiles) <= len(known)):
+        known = self._holdings.get((peer, column))
+        if column not in stage.grid.columns_of(peer) or len(tiles) > stage.grid.rows:
+            return
+        if known is not None and len(tiles) <= len(known):
             return
         stage.verify(signed, holdings)
-        column = stage.grid.place[peer][1]
-        self._holdings[peer] = tiles
+        self._holdings[peer, column] = tiles
         self._reports[column] += known is None
         if self._reports[column] >= self._needed(column):
             self._reported_at.setdefault(column, stage.elapsed)
@@ -66,7 +68,7 @@ class Planner:
     def plan(self) -> tuple[TileList, ...] | None:
         """Each member reports only after its own wait for stragglers, so the leader adds none."""
         stage, grid = self._stage, self._stage.grid
-        if len(self._holdings) < stage.view.quorum or not self._viable(self._stuck):
+        if len(self._holdings) < stage.view.quorum * len(stage.columns) or not self._viable(self._stuck):
             return None
         for column in range(grid.columns):
             if not self._viable(column):
@@ -83,42 +85,43 @@ class Planner:
 
     def _viable(self, column: int) -> bool:
         grid = self._stage.grid
-        covered = grid.rows_covered(dict(self._tiles(column)), column)
+        covered = len(self._tiles(column))
         # Once a round has failed, no more tiles are likely, and a third may have enough contributors.
         failed = self._stage.setbacks > 0
         enough_rows = 3 * covered > grid.rows if failed else covered >= MIN_ROW_SHARE * grid.rows
         return enough_rows and self._reports[column] >= self._needed(column)
 
     def on_claim(self, signed: Signed, claim: Claim) -> None:
-        stage, peer = self._stage, signed.signer
-        known = self._claims.get(peer)
-        if known and known[1] == claim:
+        stage, peer, column = self._stage, signed.signer, claim.column
+        known = self._claims.get((peer, column))
+        if column not in stage.grid.columns_of(peer) or (known and known[1] == claim):
             return
         stage.verify(signed, claim)
-        column = stage.grid.place[peer][1]
         backers = self._backers[column]
         if known and known[1] in backers:
             backers[known[1]].discard(peer)
             if not backers[known[1]]:
                 del backers[known[1]]
-        self._claims[peer] = signed, claim
+        self._claims[peer, column] = signed, claim
         backers[claim].add(peer)
         if len(backers[claim]) >= self._needed(column):
             self._settled[column][claim.plan] = claim.result
         if len(backers) > 1 and (agreed := self._settled[column].get(claim.plan)):
-            self._refer_dissent(column, Claim(claim.height, claim.plan, agreed))
+            self._refer_dissent(column, Claim(claim.height, column, claim.plan, agreed))
 
     def _refer_dissent(self, column: int, agreed: Claim) -> None:
         """I lack the column's tiles, so a member that holds them gets the chance to accuse."""
         stage, backers = self._stage, self._backers[column]
         for claim in [claim for claim in backers if claim.plan == agreed.plan and claim != agreed]:
-            for peer in backers.pop(claim):
-                stage.router.to(stage.ctx.random.choice(sorted(backers[agreed])), self._claims[peer][0])
+            for peer in backers.pop(claim) if agreed in backers else ():
+                witness = stage.ctx.random.choice(sorted(backers[agreed]))
+                stage.router.to(witness, self._claims[peer, column][0])
 
     def _has_heard_all(self, column: int) -> bool:
         """A member that holds too few tiles reports only once no more are likely."""
         stage = self._stage
-        return all(p in self._holdings or p in stage.ctx.down for p in stage.grid.column_voters[column])
+        voters = stage.grid.column_voters[column]
+        return all((peer, column) in self._holdings or peer in stage.ctx.down for peer in voters)
 
     @property
     def is_bare(self) -> bool:
@@ -126,7 +129,7 @@ class Planner:
         grid, column = self._stage.grid, self._stuck
         if not self._has_heard_all(column):
             return False
-        return 3 * grid.rows_covered({row for row, _ in +self._holders[column]}, column) <= grid.rows
+        return 3 * len({row for row, _ in +self._holders[column]}) <= grid.rows
 
     def is_thin(self, keys: list[bytes]) -> bool:
         """A slice has too few contributors, and few tiles can still come. Tiles are made only once."""
@@ -134,10 +137,7 @@ class Planner:
         return any(
             (result := settled.get(key))
             and bitmap.count(result.contributors) < stage.view.min_contributors
-            and (
-                grid.rows_covered(bitmap.unpack(result.rows), column) >= MOST * grid.rows
-                or self._has_heard_all(column)
-            )
+            and (bitmap.count(result.rows) >= MOST * grid.rows or self._has_heard_all(column))
             for column, (settled, key) in enumerate(zip(self._settled, keys, strict=True))
         )
 

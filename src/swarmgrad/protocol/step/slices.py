@@ -28,7 +28,7 @@ class Slices:
         self._mates = {
             stage.grid.place[peer][1]: peer for peer in reversed(stage.grid.row_members[stage.row])
         }
-        self._sources = {column: mate for column, mate in self._mates.items() if column != stage.column}
+        self._sources = {column: mate for column, mate in self._mates.items() if column not in stage.columns}
         self._columns = {_name(column): column for column in range(stage.grid.columns)}
         self._began: float | None = None
         """When I first learnt of a finished slice."""
@@ -39,21 +39,21 @@ class Slices:
         stage, sharing = self._stage, self._sharing
         for column, voters in enumerate(stage.grid.column_voters):
             mate = self._sources.get(column)
-            others = sharing.sources.ranked(voters, mate) if column != stage.column else []
+            others = sharing.sources.ranked(voters, mate) if column not in stage.columns else []
             if others and others[0] != mate:
                 self._sources[column] = others[0]
                 sharing.ask(others[0], _name(column))
                 if mate is not None:
                     sharing.ask(mate, _name(column), wanted=False)
 
-    def publish(self, blob: Blob) -> None:
-        """Send out my own column's slice."""
+    def publish(self, column: int, blob: Blob) -> None:
+        """Send out the slice of one of my columns."""
         stage, grid = self._stage, self._stage.grid
         self._begin()
-        row = grid.row_members[stage.row] if self._mates[stage.column] == stage.ctx.me else ()
-        audience = [peer for peer in row if grid.place[peer][1] != stage.column]
+        row = grid.row_members[stage.row] if self._mates.get(column) == stage.ctx.me else ()
+        audience = [peer for peer in row if column not in grid.columns_of(peer)]
         fair_share = max(3 * grid.columns, len(stage.ctx.links) // 3)
-        self._sharing.publish(_name(stage.column), blob, audience, fair_share)
+        self._sharing.publish(_name(column), blob, audience, fair_share)
 
     def _begin(self) -> float:
         if self._began is None:
@@ -85,7 +85,7 @@ class Slices:
         makers = [peer for peer in grid.column_members[column] if peer != self._sources.get(column)]
         # Without links into that column, my own column is next best: each member has it from another row.
         others = [*sources.sample(makers, 4), *sources.sample(grid.column_members[stage.column], 4)]
-        if column == stage.column:
+        if column in stage.columns:
             return others, JITTER_SECONDS + stage.exchanging / 2
         if self._sources.get(column) not in ctx.links or self.offers.get(column, digest) != digest:
             return others, 0

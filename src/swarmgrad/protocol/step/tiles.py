@@ -1,4 +1,4 @@
-"""An owner's duty: clip one or two rows' inputs into a tile, have it audited, and hand it to the column."""
+"""An owner's duty: clip a row's inputs into a tile, have it audited, and hand it to the committee."""
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
@@ -17,38 +17,49 @@ SMALL_TILE_BYTES = 16 << 10
 
 
 class TileOwner:
-    def __init__(self, stage: Stage, row: int) -> None:
-        self._stage, self._row = stage, row
+    def __init__(self, stage: Stage, row: int, column: int) -> None:
+        self._stage, self._row, self._column = stage, row, column
         ctx = stage.ctx
-        self._senders = stage.view.dues.senders(row, stage.column) - stage.view.benched
+        self._senders = stage.view.dues.senders(row, column) - stage.view.benched
         # A guest's link is made for the occasion, and may not come up at all.
-        awaited = self._senders & (stage.grid.senders(row, stage.column) | ctx.links | {ctx.me})
+        awaited = self._senders & {*stage.grid.row_members[row], *ctx.links, ctx.me}
         self._inputs: dict[PeerId, tuple[Signed, Blob]] = {}
         self.gather = Gather(ctx, stage.scope, "input", sorted(awaited), INPUT_SLACK, self._clip)
-        self._auditors = stage.grid.tile_auditors(row, stage.column, stage.view.state.beacon)
+        self._auditors = stage.grid.tile_auditors(row, column, stage.view.state.beacon)
         self._asked: dict[PeerId, float] = {}
         self._tile: Signed | None = None
         self._unsent: Blob | None = None
         self._attested = False
         carries = stage.view.state.carries
-        due = carries.of_tile(ctx.me, row)
+        due = carries.of_tile(ctx.me, row, column)
         self._carry = ctx.held(due) if due else None
-        self._barred = not (self._carry or carries.admits(ctx.me, row, None))
+        self._barred = not (self._carry or carries.admits(ctx.me, row, column, None))
         """I have lost a second residue too soon, so the column would refuse my tile."""
         if self._carry:
             ctx.hold(self._carry, stage.height + CHALLENGE_BLOCKS)
         elif self._barred:
-            stage.post(stage.grid.column_members[stage.column], Abstain(stage.height, tiles=True))
+            self._abstain()
 
     def on_input(self, signed: Signed, given: Input, blob: Blob) -> None:
         stage = self._stage
         fits = given.digest == blob.digest and blob.size == stage.codec.size("input")
-        if signed.signer not in self._senders or not (fits and stage.admits([signed], stage.column)):
+        if signed.signer not in self._senders or not (fits and stage.admits([signed], self._column)):
             return
         stage.verify(signed, given)
         if not self.gather.closed:
             self._inputs.setdefault(signed.signer, (signed, blob))
         self.gather.arrive(signed.signer, head_start=is_overdue(given.step, stage.step))
+
+    def excuse(self, sender: PeerId) -> None:
+        """No input will come from this peer."""
+        hopeful = not self.gather.hopeless
+        self.gather.excuse(sender)
+        if hopeful and self.gather.hopeless:
+            self._abstain()
+
+    def _abstain(self) -> None:
+        stage = self._stage
+        stage.post(stage.grid.column_members[self._column], Abstain(stage.height, (self._row, self._column)))
 
     def _clip(self) -> None:
         stage, ctx = self._stage, self._stage.ctx
@@ -69,9 +80,9 @@ class TileOwner:
                 # The ledger will know it by its fingerprint alone.
                 residue = Blob(result.outcome.residue[:FINGERPRINT_BYTES], result.residue)
                 ctx.hold(residue, stage.height + CHALLENGE_BLOCKS)
-            radius = stage.view.reaches[stage.column]
+            radius = stage.view.reaches[self._column]
             tile = Tile(
-                stage.height, stage.step, self._row, stage.column, stage.grid.columns, radius,
+                stage.height, stage.step, self._row, self._column, stage.grid.columns, radius,
                 stage.model.state_hash, statements, bundle.digest, result.outcome,
                 carry.digest if carry else None,
             )  # fmt: skip
@@ -84,7 +95,7 @@ class TileOwner:
 
         blobs = [blob for _, blob in inputs]
         stage.scope.run(
-            ClipTile(stage.view, self._row, stage.column, blobs, carry.data if carry else None), publish
+            ClipTile(stage.view, self._row, self._column, blobs, carry.data if carry else None), publish
         )
 
     def _send(self, tile: Signed, result: Clipping) -> None:
@@ -92,7 +103,7 @@ class TileOwner:
         self._ask_auditor(tile, result.parts[0])
         if result.blob.size > SMALL_TILE_BYTES:
             # Its auditor clips it anyway, and what that saves pays for the carry in the bundle.
-            members = stage.grid.column_members[stage.column]
+            members = stage.grid.column_members[self._column]
             stage.post([peer for peer in members if peer not in self._asked], tile, result.blob)
         else:
             self._unsent = result.blob
@@ -106,7 +117,7 @@ class TileOwner:
             ctx.strike("attest", late)
         auditor = min(untried, key=self._unreliability)
         self._asked[auditor] = ctx.now
-        stage.post([auditor], Inspect(stage.height, tile), bundle)
+        stage.post([auditor], Inspect(stage.height, tile), bundle, relay=True)
         patience = JITTER_SECONDS + 2 * ctx.pace.typical("attest", stage.exchanging)
         stage.scope.after(patience, lambda: self._ask_auditor(tile, bundle))
 
@@ -123,7 +134,7 @@ class TileOwner:
             if not self._attested:
                 self._attested = True
                 ctx.pace.record("attest", ctx.now - self._asked[signed.signer])
-                members = stage.grid.column_members[stage.column]
+                members = stage.grid.column_members[self._column]
                 # To myself as well: the auditor may have used up its own room in my column with false ones.
                 stage.post(members, signed)
                 if self._unsent:

@@ -82,8 +82,8 @@ class Abstain(Record, tag="abstain", frozen=True):
     """Do not wait for my input."""
 
     height: Count
-    tiles: bool = False
-    """Nor will anybody else in the rows that I own, so do not wait for my tiles."""
+    tile: tuple[Count, Count] | None = None
+    """Or else, do not wait for my tile of this row and column."""
 
 
 class Inspect(Record, tag="inspect", frozen=True):

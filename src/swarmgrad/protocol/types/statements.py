@@ -142,12 +142,14 @@ class Attestation(Statement, frozen=True):
     """I recomputed this signed tile, bit for bit."""
 
     row: Count
+    column: Count
     tile: Digest
 
 
 class Holdings(Statement, frozen=True):
-    """The attested tiles of my column that I hold."""
+    """The attested tiles that I hold for one of my columns."""
 
+    column: Count
     tiles: TileList
 
 
@@ -200,14 +202,16 @@ class Plan(Statement, frozen=True):
 
 
 class Claim(Statement, frozen=True):
-    """I clipped my column's planned tiles into this slice."""
+    """I clipped the tiles that this plan would name into this slice."""
 
+    column: Count
     plan: Digest
     result: SliceResult
 
 
-def plan_digest(plan: Plan, column: int) -> bytes:
-    return digest(encode((plan.columns[column], plan.afresh)))
+def plan_digest(tiles: TileList, *, afresh: bool) -> bytes:
+    """Of one column's part of a plan."""
+    return digest(encode((tiles, afresh)))
 
 
 class Proposal(Statement, frozen=True):
