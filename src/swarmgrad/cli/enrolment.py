@@ -20,12 +20,12 @@ from swarmgrad.node.succession.checks import predecessor
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.node.succession.swap import exclusive
 from swarmgrad.protocol.types.run import Run, decode_run
+from swarmgrad.tasks import hf
 from swarmgrad.tasks.custom import check_code, import_factory
 from swarmgrad.tasks.extras import NUMERIC_LIBRARIES, installed_version, require
 from swarmgrad.tasks.registry import BUILT_IN
 from swarmgrad.terminal import confirm, say
 
-_LIBRARIES = {"text": ("torch",), "hf": ("transformers", "torch")}
 _PLACES = {"machine": "this machine", "private": "a private network", "internet": "the internet"}
 
 
@@ -156,8 +156,8 @@ def _check_installation(run: Run, device: str) -> None:
         if (mine := installed_version(library)) != (founders := run.libraries[library]):
             say(f"The founder has {library} {founders[:40]}, and this machine has {mine}.")
     if run.task.name in BUILT_IN:
-        require(*_LIBRARIES.get(run.task.name, ()))
-        if run.task.name in _LIBRARIES and device != "cpu":
+        require(*(needed := {"text": ["torch"], "hf": hf.libraries(run.task.options)}.get(run.task.name, [])))
+        if needed and device != "cpu":
             from swarmgrad.tasks.torch_task import open_device
 
             open_device(device)

@@ -2,6 +2,7 @@
 
 The stream is cut into windows that overlap by one token, so that an epoch predicts each token once. Each few
 megabytes of windows are shuffled before they are grouped, so that a batch is not one stretch of text.
+Conversations come padded to one window each, and those do not overlap.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -21,11 +22,14 @@ from swarmgrad.tasks.shards import MAX_SHARD_BYTES, BatchData, decode_shard
 from swarmgrad.tasks.sources import Source
 
 HELD_OUT_ONE_IN = 10
+HELD_OUT_BATCHES = 8
 HELD_OUT_TOKENS = 1 << 19
 SECTION_WINDOWS = 8
 """A document is held out, or not, in sections of so many windows."""
 
-TokenType = Literal["u1", "<u2", "<u4"]
+TokenType = Literal["u1", "<u2", "<u4", "<i4"]
+CONVERSATIONS: TokenType = "<i4"
+"""A token that is read but not predicted is stored as its complement, which is negative."""
 Windows = NDArray[np.int64]
 """Rows of consecutive tokens."""
 
@@ -46,56 +50,85 @@ def check_length(tokens: int, window: int) -> None:
 
 
 def cut_corpus(
-    passages: Iterable[bytes], token_type: TokenType, window: int, rows: int, source: Source
+    passages: Iterable[bytes],
+    token_type: TokenType,
+    window: int,
+    rows: int,
+    source: Source,
+    validation: Iterable[bytes] | None = None,
 ) -> Iterator[bytes]:
     """Cut encoded tokens into what `Corpus` reads, a few megabytes at a time. `source` gets the counts."""
-    width = np.dtype(token_type).itemsize
-    if rows * window * width > MAX_SHARD_BYTES:
+    width, overlap = np.dtype(token_type).itemsize, int(token_type != CONVERSATIONS)
+    size = window * width
+    if rows * size > MAX_SHARD_BYTES:
         raise UserError(f"a batch of {rows * window:,} tokens is too large: lower `batch` or `context`")
-    held_out, pending = bytearray(), bytearray()
-    stride = rows * (window - 1) * width
+    held_out, pending = _HeldOut(width, window, source, validation), bytearray()
+    stride = rows * (window - overlap) * width
     span = MAX_SHARD_BYTES // stride * stride
-    for section in _set_aside(passages, width, window, held_out, source):
+    for section in held_out.sift(passages):
         pending += section
         # What stays behind fills the last batch, and is there to hold out if nothing else is.
-        if len(pending) >= span + stride + 2 * window * width:
-            yield from _batches(np.frombuffer(pending[: span + width], token_type), window, rows)
+        if len(pending) >= span + stride + 2 * size:
+            tokens = np.frombuffer(pending[: span + overlap * width], token_type)
+            yield from _batches(tokens, window, window - overlap, rows)
             del pending[:span]
     check_length(source.tokens, window)
-    size = window * width
-    if len(held_out) < size:
-        held_out += pending[-size:]
+    if len(held_out.content) < size:
+        held_out.content += pending[-size:]
         del pending[-size:]
     if len(pending) < size:
         raise UserError("the data only repeats a few lines, which leaves nothing to train on: add text")
-    yield from _batches(np.frombuffer(pending, token_type), window, rows)
-    source.held_out_tokens = len(held_out) // width
-    yield bytes(held_out)
+    yield from _batches(np.frombuffer(pending, token_type), window, window - overlap, rows)
+    source.held_out_tokens = len(held_out.content) // width
+    yield bytes(held_out.content)
     yield msgspec.msgpack.encode(_Index(token_type))
 
 
-def _set_aside(
-    passages: Iterable[bytes], width: int, window: int, held_out: bytearray, source: Source
-) -> Iterator[bytes]:
-    """The training sections. Their hashes decide, so that no copy of a held-out document is trained on."""
-    size, taken = SECTION_WINDOWS * window * width, set[bytes]()
-    for passage in passages:
-        source.tokens += len(passage) // width
-        for at in range(0, len(passage), size):
-            name = digest(section := passage[at : at + size])
-            if name in taken:
-                source.repeated_tokens += len(section) // width
-            elif len(held_out) < HELD_OUT_TOKENS * width and int.from_bytes(name) % HELD_OUT_ONE_IN == 0:
-                taken.add(name)
-                held_out += section
+class _HeldOut:
+    """The sections that are not trained on. Their hashes are kept, so that no copy of one is either."""
+
+    def __init__(self, width: int, window: int, source: Source, validation: Iterable[bytes] | None) -> None:
+        self._width, self._window, self._source = width, window, source
+        self._chooses, self._taken = validation is None, set[bytes]()
+        self.content = bytearray()
+        if validation is not None:
+            for section in self._sections(validation, source.validation or Source()):
+                self._take(section)
+            if len(self.content) < window * width:
+                raise UserError(
+                    f"the validation data is under {window:,} tokens: add text, or lower `context`"
+                )
+
+    def sift(self, passages: Iterable[bytes]) -> Iterator[bytes]:
+        """The training sections. Without validation data, their hashes choose some to hold out."""
+        for section in self._sections(passages, self._source):
+            if (name := digest(section)) in self._taken:
+                self._source.repeated_tokens += len(section) // self._width
+            elif self._chooses and self._has_room and int.from_bytes(name) % HELD_OUT_ONE_IN == 0:
+                self._take(section)
             else:
                 yield section
 
+    @property
+    def _has_room(self) -> bool:
+        return len(self.content) < HELD_OUT_TOKENS * self._width
 
-def _batches(tokens: NDArray[np.unsignedinteger], window: int, rows: int) -> Iterator[bytes]:
+    def _take(self, section: bytes) -> None:
+        if self._has_room:
+            self._taken.add(digest(section))
+            self.content += section
+
+    def _sections(self, passages: Iterable[bytes], source: Source) -> Iterator[bytes]:
+        size = SECTION_WINDOWS * self._window * self._width
+        for passage in passages:
+            source.tokens += len(passage) // self._width
+            yield from (passage[at : at + size] for at in range(0, len(passage), size))
+
+
+def _batches(tokens: NDArray[np.integer], window: int, stride: int, rows: int) -> Iterator[bytes]:
     """The last window ends with the last token, and the last batch is filled with windows of the first."""
     last = len(tokens) - window
-    starts = np.minimum(np.arange(0, last + window - 1, window - 1), last)
+    starts = np.minimum(np.arange(0, last + stride, stride), last)
     order = np.argsort(draw_integers("corpus order", 0, len(starts), 1 << 62), kind="stable")
     groups = np.resize(starts[order], (-(-len(starts) // rows), rows))
     return map(BatchData, np.lib.stride_tricks.sliding_window_view(tokens, window)[groups])
@@ -125,15 +158,18 @@ class Corpus:
         """Up to `rows` windows, spread evenly over text that no batch contains."""
         tokens = self._held_out
         rows = min(rows, len(tokens) // self._window)
-        return self._cut(tokens, np.arange(rows) * (len(tokens) // rows))
+        starts = np.arange(rows) * (len(tokens) // rows)
+        if self._index.token_type == CONVERSATIONS:
+            starts -= starts % self._window
+        return self._cut(tokens, starts)
 
     @cached_property
     def _index(self) -> _Index:
         return decode_shard(self._setup.shard(-1), _Index)
 
     @cached_property
-    def _held_out(self) -> NDArray[np.unsignedinteger]:
+    def _held_out(self) -> NDArray[np.integer]:
         return np.frombuffer(self._setup.shard(-2), self._index.token_type)
 
-    def _cut(self, tokens: NDArray[np.unsignedinteger], starts: NDArray[np.int64]) -> Windows:
+    def _cut(self, tokens: NDArray[np.integer], starts: NDArray[np.int64]) -> Windows:
         return np.asarray(tokens[starts[:, None] + np.arange(self._window)], np.int64)

@@ -35,11 +35,19 @@ _UNPACKERS: dict[str, Callable[[IO[bytes]], Any]] = {
 _WORD_START = re.compile(r"(?<=\S)\s")
 
 
+class Chat(NamedTuple):
+    """A conversation, as chat templates take it."""
+
+    messages: list[dict[str, Any]]
+    place: str
+    """Where it was read, for an error."""
+
+
 class Passage(NamedTuple):
     """A document, or part of a long one."""
 
-    content: str | NDArray[np.integer]
-    """Text, or tokens that are made already."""
+    content: str | NDArray[np.integer] | Chat
+    """Text, tokens that are made already, or a conversation."""
     ends_document: bool
 
 
@@ -49,8 +57,9 @@ def read_passages(source: Source, field: str) -> Iterator[Passage]:
         passage = None
         for passage in _read_file(path, field, source):
             source.documents += passage.ends_document
-            if isinstance(passage.content, str) and "swarmgrad" in passage.content:
-                refuse_secrets(passage.content.encode(), repr(str(path)))
+            text = repr(passage.content.messages) if isinstance(passage.content, Chat) else passage.content
+            if isinstance(text, str) and "swarmgrad" in text:
+                refuse_secrets(text.encode(), repr(str(path)))
             yield passage
         if passage is None and path in source.named:
             raise UserError(f"{str(path)!r} has no text in it: leave it out, or check the path")
@@ -148,10 +157,17 @@ def _records(
             yield from _split(value)
         elif isinstance(value, list) and all(type(token) is int and 0 <= token < 1 << 32 for token in value):
             yield Passage(np.array(value), ends_document=True)
+        elif isinstance(value, list) and all(map(_is_message, value)):
+            yield Passage(Chat(value, f"{place} of {str(path)!r}"), ends_document=True)
         else:
             raise UserError(
-                f"{field!r} in {place} of {str(path)!r} is not text or tokens: set the task's `field`"
+                f"{field!r} in {place} of {str(path)!r} is not text or tokens, nor messages with a `role` "
+                "and a `content`: set the task's `field`"
             )
+
+
+def _is_message(value: object) -> bool:
+    return isinstance(value, dict) and "role" in value and ("content" in value or "tool_calls" in value)
 
 
 def _split(text: str) -> Iterator[Passage]:

@@ -6,7 +6,7 @@ from importlib.util import find_spec
 
 from swarmgrad.errors import UserError
 
-EXTRA_THAT_INSTALLS = {"torch": "torch", "transformers": "hf", "pyarrow": "hf"}
+EXTRA_THAT_INSTALLS = {"torch": "torch", "transformers": "hf", "pyarrow": "hf", "peft": "hf"}
 NUMERIC_LIBRARIES = ("numpy", "torch", "torchvision", "transformers", "tokenizers")
 
 

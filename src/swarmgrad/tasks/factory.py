@@ -70,8 +70,8 @@ class TaskFactory:
 class BuiltIn:
     """A task that ships with swarmgrad. Its module imports torch only inside these functions."""
 
-    prepare: Callable[[dict[str, Any], Source], tuple[Struct, Iterable[bytes]]]
-    """From the founder's options and files to the run's options and shards."""
+    prepare: Callable[[dict[str, Any], Source, int], tuple[Struct, Iterable[bytes]]]
+    """From the founder's options, files and seed to the run's options and shards."""
     load: Callable[[Setup], Task]
     optimizer: Callable[[dict[str, Any], int], OptimizerSpec]
     """From the run's options and its number of steps."""

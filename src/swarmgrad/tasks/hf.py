@@ -1,4 +1,4 @@
-"""The `hf` task: fine-tunes a Hugging Face causal language model.
+"""The `hf` task: trains a Hugging Face causal language model, pretrained or from its configuration.
 
 Only the founder reads the hub or a model folder. The weights, the tokenizer and the tokenized data all
 become shards, so volunteers need neither, and cannot disagree about a revision or a tokenizer's version.
@@ -14,8 +14,8 @@ from msgspec import Meta, Struct, structs
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task
-from swarmgrad.tasks.corpus import HELD_OUT_ONE_IN, check_length, cut_corpus
-from swarmgrad.tasks.documents import read_passages
+from swarmgrad.tasks.corpus import CONVERSATIONS, HELD_OUT_BATCHES, HELD_OUT_ONE_IN, check_length, cut_corpus
+from swarmgrad.tasks.documents import Chat, read_passages
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.factory import BuiltIn, Setup, micro_batch, read_options
 from swarmgrad.tasks.sources import Source
@@ -23,8 +23,16 @@ from swarmgrad.tasks.sources import Source
 TRIAL_CHARACTERS = 1 << 25
 
 
+class Lora(Struct, frozen=True, forbid_unknown_fields=True):
+    rank: Annotated[int, Meta(ge=1, le=4096)] = 8
+    alpha: Annotated[int, Meta(ge=1, le=1 << 20)] = 16
+    dropout: Annotated[float, Meta(ge=0, lt=1)] = 0.0
+    targets: tuple[str, ...] = ()
+    """The ends of the names of the layers to adapt. By default, every linear layer but the head."""
+
+
 class HfOptions(Struct, frozen=True):
-    model: Annotated[str, Meta(min_length=1)]
+    model: str = ""
     """A name on the hub or a folder. In the run file it is only a label."""
     context: Annotated[int, Meta(ge=2, le=32768)] = 128
     batch: Annotated[int, Meta(ge=1, le=4096)] = 4
@@ -33,54 +41,108 @@ class HfOptions(Struct, frozen=True):
     freeze: tuple[str, ...] = ()
     """Shell patterns for the names of parameters that are not trained."""
     field: str = "text"
+    config: dict[str, Any] | str | None = None
+    """In place of `model`, an architecture for random weights: its settings, or a name, folder or file."""
+    tokenizer: str = ""
+    """A name or a folder. By default, that of the model or the configuration."""
+    lora: Lora | None = None
+    validation_batches: Annotated[int, Meta(ge=1)] = HELD_OUT_BATCHES
 
 
-def _try_data(data: Source, field: str, window: int) -> None:
-    """Find bad data in seconds, before a model is downloaded, by reading the start of each file."""
-    length = 0
+PLACES = "model", "config", "tokenizer"
+"""The options that may name a folder or a file."""
+
+
+def _try_data(data: Source, field: str, window: int) -> bool:
+    """Find bad data in seconds, before a model is downloaded. Return whether it holds conversations."""
+    length, chats = 0, False
     for path in data.files:
         enough = length + max(TRIAL_CHARACTERS // len(data.files), HELD_OUT_ONE_IN * window)
         for content, _ in read_passages(Source([path], data.named), field):
-            # No token is shorter than a byte.
-            length += len(content.encode()) + 1 if isinstance(content, str) else len(content)
+            if isinstance(content, Chat):
+                length, chats = length + window, True
+            else:  # No token is shorter than a byte.
+                length += len(content.encode()) + 1 if isinstance(content, str) else len(content)
             if length >= enough:
                 break
     check_length(length, window)
+    return chats
 
 
-def _prepare(given: dict[str, Any], data: Source) -> tuple[Struct, Iterable[bytes]]:
-    if "model" not in given:
-        raise UserError('the hf task needs a model: add one under [task], as model = "distilbert/distilgpt2"')
+def _check_places(options: HfOptions) -> None:
+    if bool(options.model) == (options.config is not None):
+        raise UserError(
+            'the hf task needs a model: add one under [task], as model = "distilbert/distilgpt2", '
+            "or for random weights a `config` in its place"
+        )
+    if isinstance(options.config, dict) and not (options.tokenizer and "model_type" in options.config):
+        raise UserError('a `config` table needs a model_type, such as "llama", and the task a `tokenizer`')
+    if options.lora and (options.config is not None or options.freeze):
+        raise UserError("LoRA freezes all of a pretrained `model`: leave out `config` and `freeze`")
+    for key in PLACES:
+        name = getattr(options, key)
+        if (
+            isinstance(name, str)
+            and name.startswith((".", "/", "~"))
+            and not Path(name).expanduser().exists()
+        ):
+            raise UserError(f"the {key} folder {name!r} does not exist: check the path")
+
+
+def _label(name: str) -> str:
+    """The founder's paths are nobody else's business."""
+    path = Path(name).expanduser()
+    return path.resolve().name if name and path.exists() else name
+
+
+def _prepare(given: dict[str, Any], data: Source, seed: int) -> tuple[Struct, Iterable[bytes]]:
     options = read_options(given, HfOptions)
-    folder = Path(options.model).expanduser()
-    if options.model.startswith((".", "/", "~")) and not folder.is_dir():
-        raise UserError(f"the model folder {options.model!r} does not exist: check the path")
+    _check_places(options)
     if not data.files:
         raise UserError("the hf task needs text to train on: give it data files")
-    require("transformers", "torch")
+    require(*libraries(given))
     window = options.context + 1
-    _try_data(data, options.field, window)
+    chats = _try_data(data, options.field, window)
     from swarmgrad.tasks.hf_source import Pretrained
 
-    source = Pretrained(options)
-    tokens = source.tokenize(read_passages(data, options.field))
-    corpus = cut_corpus(tokens, source.token_type, window, options.batch, data)
-    label = folder.resolve().name if folder.is_dir() else options.model
-    rows = options.micro_batch or micro_batch(options.batch, options.context)
-    return structs.replace(options, model=label, micro_batch=rows), chain(source.shards(), corpus)
+    source = Pretrained(options, seed)
+
+    def tokens(files: Source) -> Iterable[bytes]:
+        passages = read_passages(files, options.field)
+        return source.chats(window).tokenize(passages, files) if chats else source.tokenize(passages)
+
+    held_out = tokens(data.validation) if data.validation else None
+    token_type = CONVERSATIONS if chats else source.token_type
+    corpus = cut_corpus(tokens(data), token_type, window, options.batch, data, held_out)
+    settled = structs.replace(
+        options,
+        model=_label(options.model),
+        tokenizer=_label(options.tokenizer),
+        config=None if options.model else source.outline,
+        micro_batch=options.micro_batch or micro_batch(options.batch, options.context),
+    )
+    return settled, chain(source.shards(), corpus)
+
+
+def libraries(options: dict[str, Any]) -> list[str]:
+    return ["transformers", "torch", *["peft"] * (options.get("lora") is not None)]
 
 
 def _load(setup: Setup) -> Task:
     options = read_options(setup.options, HfOptions)
-    require("transformers", "torch")
+    require(*libraries(setup.options))
     from swarmgrad.tasks.hf_model import HfTask
 
     return HfTask(setup, options)
 
 
 def _optimizer(options: dict[str, Any], steps: int) -> OptimizerSpec:
-    warmup = min(steps // 10, 200)
-    return OptimizerSpec(learning_rate=1e-4, warmup_steps=warmup, decay_steps=steps, decay_vectors=False)
+    chosen, warmup = read_options(options, HfOptions), min(steps // 10, 200)
+    usual = OptimizerSpec(learning_rate=1e-4, warmup_steps=warmup, decay_steps=steps, decay_vectors=False)
+    if isinstance(chosen.config, dict):
+        rate = min(3e-3, 0.6 / chosen.config["hidden_size"])
+        return structs.replace(usual, learning_rate=rate, weight_decay=0.1, schedule="cosine")
+    return structs.replace(usual, learning_rate=3e-4) if chosen.lora else usual
 
 
 HF = BuiltIn(_prepare, _load, _optimizer)

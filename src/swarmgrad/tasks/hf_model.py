@@ -2,6 +2,7 @@
 
 import json
 import tempfile
+import warnings
 from collections.abc import Iterator, Sequence
 from fnmatch import fnmatchcase
 from itertools import accumulate
@@ -13,6 +14,7 @@ import torch
 import transformers
 from huggingface_hub.errors import StrictDataclassError
 from msgspec import Struct
+from safetensors.torch import save_file
 from tokenizers import Tokenizer
 from torch import Tensor, nn
 from transformers import AutoConfig, AutoModelForCausalLM, PreTrainedModel
@@ -23,9 +25,9 @@ from swarmgrad.errors import UserError
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.corpus import Corpus
 from swarmgrad.tasks.factory import Setup
-from swarmgrad.tasks.hf import HfOptions
+from swarmgrad.tasks.hf import HfOptions, Lora
 from swarmgrad.tasks.hf_files import CONFIG, TOKENIZER, Files, write_files
-from swarmgrad.tasks.language_model import LanguageModelTask, cross_entropy, printable
+from swarmgrad.tasks.language_model import LanguageModelTask, cross_entropy, printable, read_and_predicted
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, decode_shard
 
 SAMPLE_TOKENS = 48
@@ -58,6 +60,42 @@ def freeze(model: nn.Module, patterns: Sequence[str]) -> None:
             raise UserError(f"`freeze` has {pattern!r}, which matches no name like {next(iter(named))!r}")
         for name in matches:
             named[name].requires_grad_(False)
+
+
+def adapt(model: PreTrainedModel, lora: Lora, base: str) -> None:
+    """Freeze the model and give it an adapter."""
+    from peft import LoraConfig
+
+    targets = list(lora.targets) or "all-linear"
+    config = LoraConfig(
+        task_type="CAUSAL_LM",
+        r=lora.rank,
+        lora_alpha=lora.alpha,
+        lora_dropout=lora.dropout,
+        target_modules=targets,
+    )
+    model.name_or_path = base
+    layers = [name for name, _ in model.named_modules()]
+    for target in lora.targets:
+        if not any(f".{name}".endswith(f".{target}") for name in layers):
+            raise UserError(
+                f"`lora.targets` has {target!r}, which ends no name like {layers[len(layers) // 2]!r}"
+            )
+    try:
+        with warnings.catch_warnings(action="ignore"):  # Of settings that it corrects by itself.
+            model.add_adapter(config)
+    except ValueError as error:
+        raise UserError(f"this model takes no such adapter ({str(error)[:200]!r}): change `lora`") from error
+
+
+def save_adapter(model: Any, folder: Path) -> None:
+    """As peft would, but without asking the hub about the base, whose name the organizer chose."""
+    from peft import get_peft_model_state_dict
+
+    weights = get_peft_model_state_dict(model, save_embedding_layers=False)
+    named = {f"base_model.model.{name}": tensor.contiguous() for name, tensor in weights.items()}
+    save_file(named, folder / "adapter_model.safetensors", {"format": "pt"})
+    model.peft_config["default"].save_pretrained(folder)
 
 
 def forbid_downloaded_code() -> None:
@@ -121,7 +159,8 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         self._files = {name: stream[end - sizes[name] : end] for name, end in ends}
         first_data_shard = self._first_tensor_shard + _shard_count(sum(self._manifest.tensor_bytes.values()))
         corpus = Corpus(setup, options.context + 1, first_data_shard)
-        super().__init__(setup, self._pretrained, corpus, options.batch, options.micro_batch)
+        super().__init__(setup, self._pretrained, corpus, options)
+        self.portable_initial = not options.lora
         self._usual_experts = self._model.config._experts_implementation
 
     def set_arithmetic(self, *, exact: bool) -> None:
@@ -137,7 +176,7 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
 
     def window_loss(self, model: PreTrainedModel, windows: Tensor) -> Tensor:
         """The model's own loss, which may add terms such as the balance of its experts."""
-        tokens, targets, asked = windows[:, :-1], windows[:, 1:], []
+        (tokens, targets), asked = read_and_predicted(windows), []
 
         def next_token_loss(logits: Tensor, *arguments: object, **options: object) -> Tensor:
             asked.append(True)
@@ -161,13 +200,15 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         try:
             folder.mkdir(parents=True, exist_ok=True)
             with self.model_at(parameters) as model:
-                model.save_pretrained(folder)
-            write_files(self._files, folder)
+                (save_adapter if self._options.lora else PreTrainedModel.save_pretrained)(model, folder)
+            # Beside an adapter, a configuration would make transformers look here for the base's weights.
+            omitted = CONFIG if self._options.lora else None
+            write_files({name: data for name, data in self._files.items() if name != omitted}, folder)
         except OSError as error:
             raise UserError(f"cannot write the model ({error}): choose another folder") from error
 
     def _ships(self, name: str) -> bool:
-        return name not in self._manifest.tensor_bytes
+        return name.replace(".base_layer.", ".") not in self._manifest.tensor_bytes
 
     def _pretrained(self) -> PreTrainedModel:
         try:
@@ -182,6 +223,8 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         targets = (tensors[name].view(-1).view(torch.uint8) for name in self._manifest.tensor_bytes)
         self._fill(targets)
         freeze(model, self._options.freeze)
+        if self._options.lora:
+            adapt(model, self._options.lora, self._options.model)
         return model
 
     def _fill(self, targets: Iterator[Tensor]) -> None:

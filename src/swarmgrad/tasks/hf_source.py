@@ -2,18 +2,22 @@
 
 import tempfile
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import torch
 from torch import Tensor
-from transformers import AutoModelForCausalLM, AutoTokenizer, PreTrainedModel
+from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, PreTrainedModel
 from transformers.utils import logging
 
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
+from swarmgrad.tasks.chat import ChatEncoder
 from swarmgrad.tasks.corpus import TokenType
 from swarmgrad.tasks.documents import Passage
+from swarmgrad.tasks.generators import seeded_generators
 from swarmgrad.tasks.hf import HfOptions
 from swarmgrad.tasks.hf_files import CONFIG, Files, read_files
 from swarmgrad.tasks.hf_model import (
@@ -31,42 +35,34 @@ from swarmgrad.tasks.tokenizing import Encoder
 
 ROUNDING_ERROR = 1e-4
 _ADVICE = "name a causal language model"
+_OLDER_KEYS = "rope_theta", "torch_dtype"
+"""Settings that transformers still takes, and stores under other names."""
 
 
 class Pretrained:
-    def __init__(self, options: HfOptions) -> None:
+    def __init__(self, options: HfOptions, seed: int = 0) -> None:
         logging.disable_progress_bar()  # type: ignore[no-untyped-call]
         # What it would warn of is either refused below or harmless.
         logging.set_verbosity_error()  # type: ignore[no-untyped-call]
         forbid_downloaded_code()
-        name = str(Path(options.model).expanduser()) if options.model.startswith("~") else options.model
-        try:
-            loaded: Any = AutoModelForCausalLM.from_pretrained(
-                name,
-                dtype=torch.float32,
-                attn_implementation="eager",
-                use_safetensors=True,
-                trust_remote_code=False,
-                output_loading_info=True,
-            )
-            self._tokenizer = AutoTokenizer.from_pretrained(name, trust_remote_code=False)
-        except Exception as error:  # The hub client, safetensors and transformers share no base class.
-            raise UserError(
-                f"cannot load {options.model!r} ({_reason(error)}): check the spelling, and {_ADVICE} "
-                "that has safetensors weights, a tokenizer and no code of its own"
-            ) from error
-        self._model, loading = loaded
-        if missing := loading["missing_keys"]:  # transformers has filled these with random numbers.
-            raise UserError(f"{options.model!r} has no weights for {min(missing)!r}: {_ADVICE}")
+        label = options.model or (
+            options.config if isinstance(options.config, str) else "the task's `config`"
+        )
+        with seeded_generators(derive("weights", seed)):
+            if options.config is None:
+                self._model = _load_weights(options.model)
+            self._tokenizer = _load_tokenizer(options.tokenizer or label)
+            if options.config is not None:
+                self._model = _with_random_weights(options.config, self._tokenizer, options.context)
         self._files = self._save_files()
         keep_weights_still(self._model)
         if _reads_ahead(self._model):
-            raise UserError(f"{options.model!r} reads ahead, so it would learn to copy its input: {_ADVICE}")
+            raise UserError(f"{label!r} reads ahead, so it would learn to copy its input: {_ADVICE}")
         encoder = getattr(self._tokenizer, "backend_tokenizer", None)
         if encoder is None or len(self._tokenizer) <= len(self._tokenizer.all_special_tokens):
-            raise UserError(f"{options.model!r} has no tokenizer.json: save its tokenizer beside it")
+            raise UserError(f"{label!r} has no tokenizer.json: save its tokenizer beside it")
         if options.context > (limit := longest_context(self._model) or options.context):
-            raise UserError(f"{options.model!r} reads at most {limit} tokens: lower the task's `context`")
+            raise UserError(f"{label!r} reads at most {limit} tokens: lower the task's `context`")
         freeze(self._model, options.freeze)
         self._tensors = distinct_tensors(self._model)
         self._tensor_bytes = {name: tensor.nbytes for name, tensor in self._tensors.items()}
@@ -74,10 +70,25 @@ class Pretrained:
             self._check_rebuilding()
         except ValueError as error:
             raise UserError(
-                f"transformers cannot rebuild {options.model!r} from its configuration ({_reason(error)}): "
+                f"transformers cannot rebuild {label!r} from its configuration ({_reason(error)}): "
                 "choose another model"
             ) from error
         self.token_type: TokenType = "<u2" if len(self._tokenizer) <= 1 << 16 else "<u4"
+
+    @property
+    def outline(self) -> dict[str, Any]:
+        """What the run's options say of the architecture. The whole configuration travels in its shards."""
+        width = self._model.get_input_embeddings().weight.shape[1]
+        return {"model_type": self._model.config.model_type, "hidden_size": width}
+
+    @property
+    def _vocabulary(self) -> int:
+        return len(self._model.get_input_embeddings().weight)
+
+    def chats(self, window: int) -> ChatEncoder:
+        stops = self._model.generation_config.eos_token_id
+        stops = {self._tokenizer.eos_token_id, *(stops if isinstance(stops, list) else [stops])}
+        return ChatEncoder(self._tokenizer, stops, self._vocabulary, window)
 
     def shards(self) -> Iterator[bytes]:
         """The manifest, then the files as one stream, and the tensors as another."""
@@ -94,9 +105,13 @@ class Pretrained:
 
         # Framing calls the tokenizer, which also switches off any truncation and padding of its backend.
         (start, end), backend = self._frame(), self._tokenizer.backend_tokenizer
-        known = len(self._model.get_input_embeddings().weight)
         return Encoder(
-            encode, lambda token: backend.decode([token], False), start, end, known, self.token_type
+            encode,
+            lambda token: backend.decode([token], False),
+            start,
+            end,
+            self._vocabulary,
+            self.token_type,
         ).tokenize(passages)
 
     def _frame(self) -> tuple[list[int], list[int]]:
@@ -122,6 +137,62 @@ class Pretrained:
             tensor.copy_(self._tensors[name])
         if _differ(_scores(self._model), _scores(rebuilt)):
             raise ValueError("it gives other scores")
+
+
+@contextmanager
+def _loading(name: str, advice: str) -> Iterator[str]:
+    try:
+        yield str(Path(name).expanduser()) if name.startswith("~") else name
+    except UserError:
+        raise
+    except Exception as error:  # The hub client, safetensors and transformers share no base class.
+        raise UserError(
+            f"cannot load {name!r} ({_reason(error)}): check the spelling, and {advice}"
+        ) from error
+
+
+def _load_weights(name: str) -> Any:
+    with _loading(name, f"{_ADVICE} that has safetensors weights and no code of its own") as place:
+        loaded: Any = AutoModelForCausalLM.from_pretrained(
+            place,
+            dtype=torch.float32,
+            attn_implementation="eager",
+            use_safetensors=True,
+            trust_remote_code=False,
+            output_loading_info=True,
+        )
+    model, loading = loaded
+    if missing := loading["missing_keys"]:  # transformers has filled these with random numbers.
+        raise UserError(f"{name!r} has no weights for {min(missing)!r}: {_ADVICE}")
+    return model
+
+
+def _load_tokenizer(name: str) -> Any:
+    with _loading(name, "set the task's `tokenizer` to a model or folder that has one") as place:
+        return AutoTokenizer.from_pretrained(place, trust_remote_code=False)
+
+
+def _with_random_weights(given: dict[str, Any] | str, tokenizer: Any, context: int) -> Any:
+    with _loading(given if isinstance(given, str) else "config", f"{_ADVICE}'s configuration") as place:
+        if isinstance(given, str):
+            config = AutoConfig.from_pretrained(place, trust_remote_code=False)
+        else:
+            config = _config_from_table(given, tokenizer, context)
+        model = AutoModelForCausalLM.from_config(  # type: ignore[no-untyped-call]
+            config, dtype=torch.float32, attn_implementation="eager", trust_remote_code=False
+        )
+    return model.eval()
+
+
+def _config_from_table(table: dict[str, Any], tokenizer: Any, context: int) -> Any:
+    """transformers would keep a misspelt key, and build the model with that setting's default."""
+    usual = AutoConfig.for_model(table["model_type"])
+    if unknown := [key for key in table if not hasattr(usual, key) and key not in _OLDER_KEYS]:
+        raise UserError(f"a {table['model_type']!r} model has no setting {unknown[0]!r}: check the `config`")
+    fitted = {f"{name}_token_id": getattr(tokenizer, f"{name}_token_id") for name in ("bos", "eos")}
+    fitted |= {"vocab_size": len(tokenizer), "pad_token_id": None, "max_position_embeddings": context}
+    named = {usual.attribute_map.get(key, key): value for key, value in (fitted | table).items()}
+    return AutoConfig.for_model(**named)
 
 
 def _reads_ahead(model: PreTrainedModel) -> bool:

@@ -2,7 +2,9 @@
 
 from abc import abstractmethod
 from collections.abc import Callable, Iterator
+from typing import Protocol
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import functional
@@ -14,17 +16,22 @@ from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.torch_task import Batch, Model, TorchTask
 from swarmgrad.terminal import inert
 
-HELD_OUT_BATCHES = 8
+UNPREDICTED = -100
 TEMPERATURE = 0.6
 
 
+class Sizes(Protocol):
+    @property
+    def batch(self) -> int: ...
+    @property
+    def micro_batch(self) -> int | None: ...
+    @property
+    def validation_batches(self) -> int: ...
+
+
 class LanguageModelTask(TorchTask[Model]):
-    def __init__(
-        self, setup: Setup, build: Callable[[], Model], corpus: Corpus, rows: int, micro_batch: int | None
-    ) -> None:
-        self._corpus = corpus
-        self._rows = rows
-        self._micro_batch = micro_batch or rows
+    def __init__(self, setup: Setup, build: Callable[[], Model], corpus: Corpus, sizes: Sizes) -> None:
+        self._corpus, self._sizes = corpus, sizes
         super().__init__(setup, build, self._loss_on_batch, self._loss_on_held_out)
 
     @abstractmethod
@@ -33,12 +40,15 @@ class LanguageModelTask(TorchTask[Model]):
 
     def window_loss(self, model: Model, windows: Tensor) -> Tensor:
         """The mean loss on predicting each row of `windows` from its second token on."""
-        return cross_entropy(self.logits(model, windows[:, :-1]), windows[:, 1:])
+        tokens, targets = read_and_predicted(windows)
+        return cross_entropy(self.logits(model, tokens), targets)
 
     def continue_held_out(self, parameters: Vector, count: int) -> list[int]:
         """`count` tokens that the model writes after a window of held-out text."""
-        tokens: list[int] = self._corpus.held_out(1)[0, 1:].tolist()
-        context = len(tokens)
+        window = self._corpus.held_out(1)[0]
+        prompt = window[1:] if (window >= 0).all() else ~window[: max(1, np.argmax(window >= 0))]
+        tokens: list[int] = prompt.tolist()
+        context = len(window) - 1
         generator = torch.Generator().manual_seed(0)
         with self.model_at(parameters) as model:
             for _ in range(count):
@@ -46,19 +56,30 @@ class LanguageModelTask(TorchTask[Model]):
                 # A model that has diverged should show nonsense, not crash its peer.
                 chances = (scores.cpu() / TEMPERATURE).nan_to_num().softmax(0)
                 tokens.append(int(torch.multinomial(chances, 1, generator=generator)))
-        return tokens[context:]
+        return tokens[len(prompt) :]
 
     def _loss_on_batch(self, model: Model, batch: Batch) -> Iterator[Tensor]:
-        return self._shares_of_loss(model, self._corpus.batch(batch.seed, batch.size(self._rows)))
+        return self._shares_of_loss(model, self._corpus.batch(batch.seed, batch.size(self._sizes.batch)))
 
     def _loss_on_held_out(self, model: Model) -> Tensor:
-        windows = self._corpus.held_out(HELD_OUT_BATCHES * self._rows)
+        windows = self._corpus.held_out(self._sizes.validation_batches * self._sizes.batch)
         return torch.stack(list(self._shares_of_loss(model, windows))).sum()
 
     def _shares_of_loss(self, model: Model, windows: Windows) -> Iterator[Tensor]:
         """What each micro-batch adds to the mean loss."""
-        for part in torch.split(torch.from_numpy(windows).to(self.device), self._micro_batch):
-            yield self.window_loss(model, part) * (len(part) / len(windows))
+        predicted, rows = windows[:, 1:] >= 0, self._sizes.micro_batch or self._sizes.batch
+        for start in range(0, len(windows), rows):
+            own = predicted[start : start + rows]
+            # Whatever follows the last answer is padding, or counts for nothing.
+            part = windows[start : start + rows, : np.flatnonzero(own.any(0))[-1] + 2]
+            share = int(own.sum()) / int(predicted.sum())
+            yield self.window_loss(model, torch.from_numpy(part).to(self.device)) * share
+
+
+def read_and_predicted(windows: Tensor) -> tuple[Tensor, Tensor]:
+    """The tokens that a model reads, and the target that follows each."""
+    masked = windows < 0
+    return torch.where(masked, ~windows, windows)[:, :-1], windows.masked_fill(masked, UNPREDICTED)[:, 1:]
 
 
 def cross_entropy(scores: Tensor, targets: Tensor) -> Tensor:
@@ -66,7 +87,9 @@ def cross_entropy(scores: Tensor, targets: Tensor) -> Tensor:
         return functional.cross_entropy(scores.flatten(0, 1), targets.flatten())
     # Torch's own adds up a large vocabulary so carelessly that processors disagree by 5e-4.
     scores = scores - scores.detach().amax(2, keepdim=True)
-    return (scores.logsumexp(2) - scores.gather(2, targets[..., None])[..., 0]).mean(1).mean()
+    losses = scores.logsumexp(2) - scores.gather(2, targets.clamp(min=0)[..., None])[..., 0]
+    counted = targets != UNPREDICTED
+    return (losses * counted).sum(1).sum() / counted.sum()
 
 
 def printable(text: str) -> str:

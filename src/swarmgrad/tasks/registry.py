@@ -40,6 +40,7 @@ def prepare_task(
     shard_dir: Path,
     seed: int,
     report: Callable[[str], None] = lambda _: None,
+    validation: Sequence[Path] = (),
 ) -> TaskSpec:
     """Check the options, cut `data` into shards in `shard_dir`, and describe the task for other peers.
 
@@ -55,9 +56,9 @@ def prepare_task(
     if arithmetic not in (None, "exact", "plain"):
         raise UserError(f'{ARITHMETIC} is {arithmetic!r}: give "exact" or "plain", or leave it out')
     try:
-        source = find_files(data, text=name in BUILT_IN, output=shard_dir)
+        source = find_files(data, text=name in BUILT_IN, output=shard_dir, validation=validation)
         if name in BUILT_IN:
-            checked, contents = BUILT_IN[name].prepare(options, source)
+            checked, contents = BUILT_IN[name].prepare(options, source, seed)
             options = msgspec.json.decode(msgspec.json.encode(checked))
         else:
             code = code_digest(name)

@@ -61,6 +61,12 @@ class Source:
     held_out_tokens: int = 0
     repeated_tokens: int = 0
     """Copies of held-out text, which are not trained on."""
+    cut_short: int = 0
+    """Conversations that are longer than the context."""
+    unanswered: int = 0
+    """Conversations that have no token of an answer within it."""
+    validation: "Source | None" = None
+    """The files to hold out, if the founder named any."""
     advance: Callable[[int], object] = lambda _: None
     """Hears of each so many more bytes of the files that have been read."""
 
@@ -79,12 +85,20 @@ class Source:
             yield f"{remark}: {', '.join(map(repr, names[:EXAMPLES]))}{more}."
         if self.empty_records:
             yield f"Left out {count(self.empty_records, 'record')} without text."
+        if self.cut_short:
+            yield f"Cut {count(self.cut_short, 'conversation')} short at the task's `context`."
+        if self.unanswered:
+            yield f"Left out {count(self.unanswered, 'conversation')} without an answer in that length."
+        if self.validation:
+            yield from (f"Validation: {sentence}" for sentence in self.validation.account())
         if self.held_out_tokens:
             repeats = f", and left out {self.repeated_tokens:,} that repeat them" * bool(self.repeated_tokens)
             yield f"Held out {count(self.held_out_tokens, 'token')} for the loss{repeats}."
 
 
-def find_files(paths: Sequence[Path], *, text: bool = False, output: Path | None = None) -> Source:
+def find_files(
+    paths: Sequence[Path], *, text: bool = False, output: Path | None = None, validation: Sequence[Path] = ()
+) -> Source:
     """The named files, with each folder replaced by the files under it, in a fixed order. Links are followed.
 
     For `text`, a folder's files that are not training text are left out. So is the folder `output`.
@@ -95,6 +109,12 @@ def find_files(paths: Sequence[Path], *, text: bool = False, output: Path | None
         search.visit(path)
         if len(search.source.files) + len(search.source.remarks.get(_TWICE, ())) == before:
             raise UserError(f"the data folder {str(path)!r} has no files to train on: check the path")
+    if validation:
+        search.source.validation = held_out = find_files(validation, text=text, output=output)
+        same = {path.resolve() for path in held_out.files}
+        search.source.files = [path for path in search.source.files if path.resolve() not in same]
+        if not search.source.files:
+            raise UserError("there is no data beside the validation files: name some under `data`")
     _remark_on_copies(search.source)
     return search.source
 

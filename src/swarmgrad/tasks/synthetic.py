@@ -104,7 +104,7 @@ class SyntheticTask(Task):
             yield slice(start, start + size), bell[i : i + size], steepness[j : j + size]
 
 
-def _prepare(options: dict[str, Any], source: Source) -> tuple[Struct, Iterable[bytes]]:
+def _prepare(options: dict[str, Any], source: Source, seed: int) -> tuple[Struct, Iterable[bytes]]:
     if source.files:
         raise UserError("the synthetic task reads no data: leave it out, or choose the text task")
     return read_options(options, SyntheticOptions), ()

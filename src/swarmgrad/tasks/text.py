@@ -5,10 +5,11 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, structs
 
+from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task
-from swarmgrad.tasks.corpus import cut_corpus
-from swarmgrad.tasks.documents import Passage, check_tokens, read_passages
+from swarmgrad.tasks.corpus import HELD_OUT_BATCHES, cut_corpus
+from swarmgrad.tasks.documents import Chat, Passage, check_tokens, read_passages
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.factory import BuiltIn, Setup, micro_batch, read_options
 from swarmgrad.tasks.sources import Source
@@ -26,6 +27,7 @@ class TextOptions(Struct, frozen=True):
     activation: Literal["gelu", "relu"] = "gelu"
     dropout: Annotated[float, Meta(ge=0, lt=1)] = 0.0
     field: str = "text"
+    validation_batches: Annotated[int, Meta(ge=1)] = HELD_OUT_BATCHES
 
 
 def _python_reference() -> Iterator[Passage]:
@@ -43,18 +45,25 @@ def _python_reference() -> Iterator[Passage]:
 def _encode(passage: Passage) -> bytes:
     if isinstance(passage.content, str):
         return passage.content.encode() + b"\n\n" * passage.ends_document
+    if isinstance(passage.content, Chat):
+        raise UserError(
+            f"{passage.content.place} is a conversation, which needs a tokenizer: use the hf task"
+        )
     check_tokens(passage.content, 256)
     return passage.content.astype("u1").tobytes()
 
 
-def _prepare(given: dict[str, Any], source: Source) -> tuple[Struct, Iterable[bytes]]:
+def _prepare(given: dict[str, Any], source: Source, seed: int) -> tuple[Struct, Iterable[bytes]]:
     options = read_options(given, TextOptions)
     options = structs.replace(
         options, micro_batch=options.micro_batch or micro_batch(options.batch, options.context)
     )
     require("torch")
     passages = read_passages(source, options.field) if source.files else _python_reference()
-    return options, cut_corpus(map(_encode, passages), "u1", options.context + 1, options.batch, source)
+    held_out = map(_encode, read_passages(source.validation, options.field)) if source.validation else None
+    return options, cut_corpus(
+        map(_encode, passages), "u1", options.context + 1, options.batch, source, held_out
+    )
 
 
 def _load(setup: Setup) -> Task:

@@ -82,9 +82,7 @@ def _uniform(seed: bytes, count: int, bound: float) -> Tensor:
 class TextTask(LanguageModelTask[ByteTransformer]):
     def __init__(self, setup: Setup, options: TextOptions) -> None:
         corpus = Corpus(setup, options.context + 1)
-        super().__init__(
-            setup, lambda: ByteTransformer(options, setup.seed), corpus, options.batch, options.micro_batch
-        )
+        super().__init__(setup, lambda: ByteTransformer(options, setup.seed), corpus, options)
 
     def logits(self, model: ByteTransformer, tokens: Tensor) -> Tensor:
         return model.forward(tokens)

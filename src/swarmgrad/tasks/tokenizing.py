@@ -9,8 +9,9 @@ import numpy as np
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.corpus import TokenType
-from swarmgrad.tasks.documents import Passage, check_tokens
+from swarmgrad.tasks.documents import Chat, Passage, check_tokens
 
+MIXED = "the data mixes conversations with plain text or tokens: train on one kind"
 GROUP_CHARACTERS = 1 << 20
 GROUPS_AT_ONCE = 3
 """The tokenizer spreads one group over the processors. Others keep them busy while Python reads and packs."""
@@ -44,7 +45,7 @@ class Encoder:
         rows = [
             np.array(self.start * begins + next(encoded) + self.end * ends, np.int64)
             if isinstance(content, str)
-            else content
+            else np.asarray(content)
             for (content, ends), begins in group
         ]
         tokens = np.concatenate(rows)
@@ -61,6 +62,8 @@ def _groups(passages: Iterable[Passage]) -> Iterator[list[tuple[Passage, bool]]]
     """Each passage comes with whether it begins a document."""
     group, size, begins = [], 0, True
     for passage in passages:
+        if isinstance(passage.content, Chat):
+            raise UserError(MIXED)
         group.append((passage, begins))
         size, begins = size + len(passage.content), passage.ends_document
         if size >= GROUP_CHARACTERS:

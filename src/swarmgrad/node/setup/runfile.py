@@ -5,6 +5,7 @@ import tomllib
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from difflib import get_close_matches
+from math import ceil
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar, get_args, get_origin
 
@@ -15,9 +16,10 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.setup.founding import Charter, check_choices
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types.run import Rules, TaskSpec
-from swarmgrad.tasks.hf import HfOptions
+from swarmgrad.tasks.hf import PLACES, HfOptions
 from swarmgrad.tasks.registry import ARITHMETIC, LOCAL_STEPS, default_optimizer, prepare_task
 from swarmgrad.tasks.rounds import OUTER
+from swarmgrad.tasks.sources import count
 from swarmgrad.tasks.synthetic import SyntheticOptions
 from swarmgrad.tasks.text import TextOptions
 
@@ -50,7 +52,9 @@ Table = TypeVar("Table", bound=Struct)
 
 class _Document(Struct, frozen=True):
     name: Annotated[str, Meta(min_length=1, max_length=100)]
-    steps: Annotated[int, Meta(ge=1, le=1 << 40)]
+    steps: Annotated[int, Meta(ge=1, le=1 << 40)] | None = None
+    epochs: Annotated[float, Meta(gt=0, le=1e6)] | None = None
+    validation_steps: Annotated[int, Meta(ge=0, le=1 << 40)] | None = None
     task: dict[str, Any] | None = None
     seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
     optimizer: dict[str, Any] = {}
@@ -62,6 +66,7 @@ class _Document(Struct, frozen=True):
 class _TaskKeys(Struct, frozen=True):
     name: str
     data: list[str] | str = []
+    validation: list[str] | str = []
 
 
 @dataclass(frozen=True)
@@ -90,16 +95,41 @@ class RunFile:
         if rules.admission == "open" and rules.min_peers > 1:
             # Only voters count, and a newcomer to an open run becomes one by passing audits during training.
             raise UserError(f"{self.path}: an open run cannot wait for peers on probation: set min_peers = 1")
+        script = ":" in str((document.task or {}).get("name", kept and kept.name))
+        if (document.steps and document.epochs) or not (document.steps or document.epochs or script):
+            raise UserError(f"{self.path}: give either `steps` or `epochs` at the top")
         if kept and document.task is None:
             spec = structs.replace(kept, shards=kept.data_shards, fixed_shards=0, tensors=())
         else:
-            name, options, data = self._task(document.task or {})
-            spec = prepare_task(name, options, data, shards, document.seed, report)
-        chosen = structs.asdict(default_optimizer(spec, document.steps)) | document.optimizer
+            name, options, data, validation = self._task(document.task or {})
+            spec = prepare_task(name, options, data, shards, document.seed, report, validation)
+        if document.validation_steps is not None:
+            spec = structs.replace(spec, validation_steps=document.validation_steps)
+        steps = document.steps or self._steps(document.epochs, spec, rules, report)
+        chosen = structs.asdict(default_optimizer(spec, steps)) | document.optimizer
         optimizer = self._table(chosen, OptimizerSpec, "optimizer")
         if document.outer and not spec.has_rounds:
             raise UserError(f"{self.path}: [outer] follows rounds, and this run has none: set {LOCAL_STEPS}")
-        return Charter(document.name, document.seed, document.steps, spec, optimizer, precision, rules, outer)
+        return Charter(document.name, document.seed, steps, spec, optimizer, precision, rules, outer)
+
+    def _steps(
+        self, epochs: float | None, spec: TaskSpec, rules: Rules, report: Callable[[str], None]
+    ) -> int:
+        """The length of a run whose file does not give it in steps."""
+        if epochs is None and spec.script_optimizer:
+            return ceil(spec.script_optimizer.decay_steps / spec.local_steps)
+        if epochs is None or spec.dataset is None:
+            raise UserError(
+                f"{self.path}: this task does not say how long an epoch is: give `steps` at the top"
+            )
+        peers = max(rules.min_peers, rules.planned_peers)
+        peers = min(peers, rules.trainers) if spec.has_rounds else peers
+        steps = ceil(epochs * spec.dataset.batches / peers)
+        report(
+            f"With {count(peers, 'peer')}, as [rules] plans, {epochs:g} epochs take {count(steps, 'step')}."
+        )
+        report("More peers would pass over the data more often in those steps.")
+        return steps
 
     def _read(self) -> dict[str, Any]:
         try:
@@ -113,8 +143,8 @@ class RunFile:
         except (ValueError, RecursionError) as error:
             raise UserError(f"{self.path} is not TOML in UTF-8 ({error}): fix it") from error
 
-    def _task(self, table: dict[str, Any]) -> tuple[str, dict[str, Any], list[Path]]:
-        own = _TaskKeys.__struct_fields__
+    def _task(self, table: dict[str, Any]) -> tuple[str, dict[str, Any], list[Path], list[Path]]:
+        own = _TaskKeys.__struct_fields__ if table.get("name") in ("text", "hf") else ("name", "data")
         if "name" not in table:
             raise UserError(f'{self.path}: [task] has no name: add name = "text", "hf" or "module:factory"')
         keys = self._table({key: table[key] for key in own if key in table}, _TaskKeys, "task")
@@ -126,11 +156,13 @@ class RunFile:
             raise UserError(f"{self.path}: an option under [task] is too large ({error}): fix it") from error
         if kind := _TASK_OPTIONS.get(keys.name):
             self._check_keys(options, (*own, LOCAL_STEPS, ARITHMETIC, *kind.__struct_fields__), "task")
-        model = options.get("model")
-        if keys.name == "hf" and isinstance(model, str) and model and self._beside(model).is_dir():
-            options["model"] = str(self._beside(model))
-        data = [keys.data] if isinstance(keys.data, str) else keys.data
-        return keys.name, options, [self._beside(name) for name in data]
+        for key in PLACES if keys.name == "hf" else ():
+            if isinstance(place := options.get(key), str) and place and self._beside(place).exists():
+                options[key] = str(self._beside(place))
+        return keys.name, options, self._paths(keys.data), self._paths(keys.validation)
+
+    def _paths(self, names: list[str] | str) -> list[Path]:
+        return [self._beside(name) for name in ([names] if isinstance(names, str) else names)]
 
     def _beside(self, name: str) -> Path:
         return self.path.parent / os.path.expanduser(name)

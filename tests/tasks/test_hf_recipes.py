@@ -1,0 +1,171 @@
+"""Pretraining from a configuration, conversations, LoRA and validation files, against transformers."""
+
+import json
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from swarmgrad.errors import UserError
+from swarmgrad.node.setup.runfile import RunFile
+from swarmgrad.tasks import Machine, Setup
+from swarmgrad.tasks.corpus import Corpus
+from swarmgrad.tasks.registry import prepare_task
+
+torch = pytest.importorskip("torch")
+transformers = pytest.importorskip("transformers")
+
+LLAMA = {"model_type": "llama", "hidden_size": 32, "intermediate_size": 64, "num_hidden_layers": 2}
+LLAMA["num_attention_heads"] = 2
+TEMPLATE = (
+    "{% for m in messages %}{% if m.role == 'robot' %}{{ raise_exception('no robots') }}{% endif %}"
+    "<start>{{ m.role }}\n{{ m.content }}<end>\n{% endfor %}"
+    "{% if add_generation_prompt %}<start>assistant\n{% endif %}"
+)
+
+
+@pytest.fixture
+def base(tmp_path, story):
+    from tokenizers import ByteLevelBPETokenizer, Tokenizer
+
+    trainer = ByteLevelBPETokenizer()
+    trainer.train([str(story)], vocab_size=300, special_tokens=["<end>", "<start>"], show_progress=False)
+    tokenizer = transformers.PreTrainedTokenizerFast(
+        tokenizer_object=Tokenizer.from_str(trainer.to_str()), eos_token="<end>", chat_template=TEMPLATE
+    )
+    torch.manual_seed(0)
+    config = transformers.AutoConfig.for_model(**LLAMA, vocab_size=len(tokenizer), eos_token_id=0)
+    for part in transformers.AutoModelForCausalLM.from_config(config), tokenizer:
+        part.save_pretrained(tmp_path / "base")
+    return str(tmp_path / "base")
+
+
+def chats(path, conversations):
+    turns = ([{"role": role, "content": text} for role, text in chat] for chat in conversations)
+    path.write_text("".join(json.dumps({"messages": messages}) + "\n" for messages in turns))
+    return path
+
+
+def test_a_model_is_pretrained_from_a_table_and_loads_in_transformers(founder, base, story, train, tmp_path):
+    options = {"config": LLAMA, "tokenizer": base, "context": 16}
+    task = founder.task("hf", story, **options)
+    assert np.array_equal(task.initial(), founder.task("hf", story, **options).initial())
+    assert not np.array_equal(task.initial(), founder.task("hf", story, seed=2, **options).initial())
+    trained = train(task, 20, 3e-3)
+    assert task.loss(trained) < 0.8 * task.loss(task.initial())
+    task.export(trained, tmp_path / "out")
+    model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "out")
+    assert model.config.vocab_size == len(transformers.AutoTokenizer.from_pretrained(tmp_path / "out"))
+    for name, array in task.tensors(trained).items():
+        np.testing.assert_array_equal(model.state_dict()[name], array)
+
+
+def test_a_configuration_can_come_from_a_folder_without_its_weights(founder, base, story):
+    pretrained = founder.task("hf", story, model=base, context=16).initial()
+    Path(base, "model.safetensors").unlink()
+    fresh = founder.task("hf", story, config=base, context=16).initial()
+    assert fresh.shape == pretrained.shape and not np.array_equal(fresh, pretrained)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"config": LLAMA | {"hiden_size": 8}}, "no setting 'hiden_size'"),
+        ({"config": LLAMA | {"model_type": "lama"}}, "cannot load 'config'"),
+        ({"config": {"hidden_size": 8}}, "needs a model_type"),
+        ({"config": LLAMA, "lora": {}}, "LoRA freezes"),
+        ({"model": True, "lora": {"targets": ["q_proj", "query"]}}, "'query', which ends no name"),
+    ],
+)
+def test_a_recipe_that_cannot_work_is_refused(founder, base, story, options, message):
+    options = options | {"model": base} if "model" in options else options
+    with pytest.raises(UserError, match=message):
+        founder.task("hf", story, tokenizer=base, context=16, **options)
+
+
+@pytest.mark.parametrize("exact", [False, True])
+def test_only_the_answers_of_a_conversation_count(founder, base, tmp_path, exact):
+    turns = [
+        [
+            ("user", f"Line {n}?"),
+            ("assistant", "tells" + " of" * (n % 5)),
+            ("user", "a"),
+            ("assistant", "café"),
+        ]
+        for n in range(60)
+    ]
+    path = chats(tmp_path / "chat.jsonl", turns)
+    spec = founder.prepare("hf", path, model=base, field="messages", context=90, batch=3, micro_batch=2)
+    task, seed = founder.load(spec), bytes(32)
+    task.set_arithmetic(exact=exact)
+    setup = Setup({}, 1, spec.shards, Machine(founder.fetch), spec.dataset)
+    windows = torch.from_numpy(Corpus(setup, 91).batch(seed, 3))
+
+    tokenizer = transformers.AutoTokenizer.from_pretrained(base)
+    tokens = torch.where(windows < 0, ~windows, windows)
+    for row, whole in zip(windows, tokens, strict=True):
+        number = int(tokenizer.decode(whole).split()[2].partition("?")[0])
+        assert tokenizer.decode(row[row >= 0]) == f"{turns[number][1][1]}<end>café<end>"
+    model = transformers.AutoModelForCausalLM.from_pretrained(base)
+    model(tokens, labels=windows.masked_fill(windows < 0, -100)).loss.backward()
+    theirs = torch.cat([weight.grad.flatten() for weight in model.parameters()]).numpy()
+    ours = task.gradient(task.initial(), seed, 1)
+    assert np.linalg.norm(ours - theirs) < (0.02 if exact else 1e-5) * np.linalg.norm(theirs)
+    assert task.loss(task.initial()) == pytest.approx(np.log(len(tokenizer)), rel=0.05)
+    assert task.sample(task.initial())
+
+
+def test_init_says_which_conversations_do_not_fit(founder, base, tmp_path):
+    short = [[("user", f"{n}"), ("assistant", "a")] for n in range(20)]
+    others = [
+        [("user", "a"), ("assistant", "x" * 99)],
+        [("user", "x" * 99), ("assistant", "a")],
+        [("user", "a")],
+    ]
+    said, options = [], {"model": base, "field": "messages", "context": 40}
+    prepare_task("hf", options, [chats(tmp_path / "a.jsonl", short + others)], founder.folder, 1, said.append)
+    assert "Cut 1 conversation short" in said[1] and "Left out 2 conversations" in said[2]
+    with pytest.raises(UserError, match=r"refuses line 21 of .*no robots"):
+        founder.prepare("hf", chats(tmp_path / "b.jsonl", [*short, [("robot", "a")]]), **options)
+    with pytest.raises(UserError, match="use the hf task"):
+        founder.prepare("text", tmp_path / "a.jsonl", field="messages")
+
+
+def test_lora_trains_and_exports_only_an_adapter(founder, base, story, train, tmp_path):
+    peft = pytest.importorskip("peft")
+    task = founder.task(
+        "hf", story, model=base, context=16, lora={"rank": 2, "targets": ["q_proj", "up_proj"]}
+    )
+    assert len(task.initial()) == 2 * 2 * (32 + 32 + 32 + 64)
+    assert not any(row.shipped for row in task.table() if row.saved)
+    trained = train(task, 20, 1e-2)
+    assert task.loss(trained) < task.loss(task.initial()) - 0.01
+    task.export(trained, tmp_path / "out")
+    assert not (tmp_path / "out/model.safetensors").exists()
+    assert json.loads((tmp_path / "out/adapter_config.json").read_text())["base_model_name_or_path"] == "base"
+    model = transformers.AutoModelForCausalLM.from_pretrained(base)
+    tokens = torch.arange(16)[None]
+    with task.model_at(trained) as ours:
+        theirs = peft.PeftModel.from_pretrained(model, tmp_path / "out")
+        torch.testing.assert_close(ours(tokens).logits, theirs(tokens).logits)
+
+
+def test_validation_files_are_all_that_is_held_out_and_epochs_give_the_steps(tmp_path):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/a.txt").write_text("".join(f"{n:07d}," for n in range(1280)) + ".")
+    (tmp_path / "data/b.txt").write_text("held out " * 50)
+    (tmp_path / "run.toml").write_text(
+        'name = "a"\nepochs = 3\nvalidation_steps = 7\n[rules]\nmin_peers = 4\n'
+        '[task]\nname = "text"\ndata = "data"\nvalidation = "data/b.txt"\ncontext = 32\nbatch = 4\n'
+    )
+    charter = RunFile(tmp_path / "run.toml").charter(shards := tmp_path / "shards")
+    assert (shards / charter.task.shards[0].hex()).read_bytes().split() == [b"held", b"out"] * 50
+    assert (charter.task.dataset.batches, charter.steps, charter.task.validation_steps) == (81, 61, 7)
+
+
+def test_the_pretraining_example_has_its_size():
+    example = tomllib.loads((Path(__file__).parents[2] / "examples/pretrain-1.3b.toml").read_text())
+    config = transformers.AutoConfig.for_model(**example["task"]["config"], vocab_size=50257)
+    with torch.device("meta"):
+        assert round(transformers.AutoModelForCausalLM.from_config(config).num_parameters() / 1e8) == 13
