@@ -7,6 +7,7 @@
 
 cases.py has the cases, and an option changes any of their settings. `run` starts real processes on this
 machine, with emulated links. To compare with a release, give that release's interpreter as `--python`.
+`shaped` runs them behind real routers and queues, in network namespaces, and needs root.
 `scenario` and `show` serve a run on several machines, by swarm.py.
 """
 
@@ -17,7 +18,9 @@ import subprocess
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import redirect_stdout
 from dataclasses import fields, replace
+from io import StringIO
 from pathlib import Path
 
 import msgspec
@@ -26,9 +29,12 @@ from cases import CASES, Case
 from launching import local, report_of, synthetic
 from simulating import simulate
 
+from swarmgrad.cli import local as local_command
+from swarmgrad.lab.internet import Line, internet
 from swarmgrad.lab.local.plan import Plan
 from swarmgrad.lab.local.report import Report
 from swarmgrad.lab.local.scenario import Scenario, Traits
+from swarmgrad.lab.local.sites import Houses
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 
@@ -89,6 +95,22 @@ def describe(name: str, case: Case, report: Report, *, marks: bool) -> str:
     return "\n".join([*lines, *(f"  BROKEN: {violation}" for violation in report["violations"])])
 
 
+def run_in_houses(case: Case, loss: float, words: list[str]) -> None:
+    """`swarmgrad local`, with the kernel's TCP, NAT and queues in place of the emulated links."""
+
+    def line(peer: Traits) -> Line:
+        router = "open" if not peer.nat else "drop" if peer.punch_odds else "random"
+        return Line(router, peer.upload_mbit, peer.download_mbit, peer.delay_ms, loss)
+
+    parser, scenario = argparse.ArgumentParser(), plan_of(case).scenario
+    local_command.configure(parser)
+    with (
+        internet([line(scenario.traits(n)) for n in range(case.peers)]) as houses,
+        redirect_stdout(StringIO()),
+    ):
+        local_command.run(parser.parse_args(words), Houses(houses))
+
+
 def measure(options: argparse.Namespace, case: Case) -> Report:
     if options.command == "show":
         return json.loads(options.report.read_bytes())
@@ -98,19 +120,23 @@ def measure(options: argparse.Namespace, case: Case) -> Report:
         folder = options.dir or Path(scratch, "run")
         size = synthetic(case.peers, case.floats, case.steps)
         _, *line = local(folder, *size, "--seed", case.seed, scenario=case.scenario())
-        subprocess.run([options.python, *line], check=True, stdout=subprocess.DEVNULL)
+        if options.command == "shaped":
+            run_in_houses(case, options.loss, line[line.index("local") + 1 :])
+        else:
+            subprocess.run([options.python, *line], check=True, stdout=subprocess.DEVNULL)
         return report_of(folder)
 
 
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("command", choices=["simulate", "run", "scenario", "show"])
+    add("command", choices=["simulate", "run", "shaped", "scenario", "show"])
     add("cases", nargs="+", choices=CASES)
     add("--seeds", type=int, default=1, help="repeat each case with this many seeds")
     add("--jobs", type=int, default=1, help="how many to run at once")
     add("--marks", action="store_true", help="also print where a step's time goes, and each step's time")
     add("--python", default=sys.executable, help="the interpreter that `run` starts the swarm with")
+    add("--loss", type=float, default=0.001, help="the share of packets that a `shaped` line loses")
     add("--dir", type=Path, help="keep the folder of a `run` here")
     add("--report", type=Path, default=Path("report.json"), help="what `show` reads")
     for setting in fields(Case):

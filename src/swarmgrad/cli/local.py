@@ -10,7 +10,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.local.launcher import Launcher
 from swarmgrad.lab.local.plan import add_options
 from swarmgrad.lab.local.report import Report, build_report, summary, write_report
-from swarmgrad.lab.local.sites import Loopback
+from swarmgrad.lab.local.sites import Loopback, Site
 from swarmgrad.lab.local.swarm import open_swarm
 from swarmgrad.node.compute.divergence import blown_up, has_blown_up
 from swarmgrad.node.compute.engine import regenerate
@@ -42,9 +42,9 @@ def _inspect_model(home: Home, report: Report) -> str | None:
     return sample
 
 
-def run(options: argparse.Namespace) -> int:
+def run(options: argparse.Namespace, site: Site | None = None) -> int:
     options.dir = options.dir or Path("runs", f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}")
-    with open_swarm(options, Loopback()) as swarm:
+    with open_swarm(options, site or Loopback()) as swarm:
         plan, path, launcher = swarm.plan, options.dir / "report.json", Launcher(swarm)
         size = f"{swarm.run.calibration.floats:,} floats"
         print(f"{len(swarm.numbers)} peers train {plan.task} ({size}) in {options.dir}", flush=True)

@@ -55,6 +55,8 @@ class Parts:
     peer: Callable[[Options, Memory], Peer] = Peer
     engine: Callable[..., Engine] = Engine
     shaper: Shaper | None = None
+    punches: Callable[[bytes], bool] = lambda _: True
+    """Stands for the router, which may let no link to some key be punched."""
     observers: list[Callable[[Event], None]] = field(default_factory=list)
 
 
@@ -187,6 +189,10 @@ class Shell:
                 self.transport.want(wanted, searching=effect.searching)
             case fx.Probe() if effect.peer in self._keys:
                 self.transport.call_back(self._keys[effect.peer], effect.address)
+            case fx.OpenPort(peer):
+                self.transport.open_port(self._keys[peer], lambda found: self.feed(fx.PortOpen(peer, found)))
+            case fx.Punch() if self._parts.punches(self._keys[effect.peer]):
+                self.transport.punch(self._keys[effect.peer], effect.endpoints)
             case fx.Disconnect() if effect.peer in self._keys:
                 self._complain(
                     "dropped", f"peer {effect.peer} keeps sending invalid messages: {effect.reason}"

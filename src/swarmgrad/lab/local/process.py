@@ -4,7 +4,9 @@ import asyncio
 import signal
 import time
 from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +14,8 @@ import msgspec
 import uvloop
 from msgspec import Struct
 
-from swarmgrad.lab.links import EmulatedLink
+from swarmgrad.lab.internet import inside
+from swarmgrad.lab.links import EmulatedLink, lets_through
 from swarmgrad.lab.local.scenario import Attack, Traits
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.home import Home
@@ -34,6 +37,7 @@ class Role(Struct, frozen=True):
     allies: tuple[int, ...]
     partitionable: bool
     """Emulating a link costs time, so only peers that need it get one."""
+    namespace: str = ""
 
 
 class Orders(Struct, frozen=True):
@@ -86,7 +90,8 @@ def _parts(role: Role, line: EmulatedLink) -> Parts:
         )
     if traits.slowdown > 1 or traits.gradient_seconds:
         parts = replace(parts, engine=_slowed(parts.engine, traits))
-    if role.partitionable or traits.upload_mbit or traits.download_mbit or traits.delay_ms:
+    limited = traits.upload_mbit or traits.download_mbit or traits.delay_ms
+    if (role.partitionable or limited) and not role.namespace:
         parts = replace(parts, shaper=line)
     return parts
 
@@ -94,7 +99,7 @@ def _parts(role: Role, line: EmulatedLink) -> Parts:
 async def _serve(role: Role, wait_for_start: Callable[[], None] | None) -> None:
     home, traits, loop = Home(Path(role.home)), role.traits, asyncio.get_running_loop()
     line = EmulatedLink(traits.upload_mbit, traits.download_mbit, traits.delay_ms / 1000)
-    parts = _parts(role, line)
+    parts = replace(_parts(role, line), punches=partial(lets_through, traits.punch_odds, home.identity().key))
     parts.observers.append(lambda event: shell.stop() if event["event"] == "departed" else None)
     shell = Shell(home, parts)
 
@@ -117,4 +122,5 @@ async def _serve(role: Role, wait_for_start: Callable[[], None] | None) -> None:
 
 def run_peer(role: Role, wait_for_start: Callable[[], None] | None) -> None:
     keep_freed_memory()
-    uvloop.run(_serve(role, wait_for_start))
+    with inside(role.namespace) if role.namespace else nullcontext():
+        uvloop.run(_serve(role, wait_for_start))

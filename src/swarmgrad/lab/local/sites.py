@@ -9,6 +9,7 @@ from typing import Protocol
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
+from swarmgrad.lab.internet import House
 
 LOOPBACK_PORTS = range(16384, 32768)
 """Below the ports that most systems give to outgoing connections."""
@@ -27,10 +28,15 @@ class Site(Protocol):
 
     def address(self, number: int, before: str = "") -> str: ...
 
-    def close(self) -> None: ...
+    def namespace(self, number: int) -> str:
+        """The network namespace in which a peer has a real line, or none if its line is to be emulated."""
+        return ""
+
+    def close(self) -> None:
+        return
 
 
-class Loopback:
+class Loopback(Site):
     """Every peer on this machine."""
 
     listen_host = "127.0.0.1"
@@ -76,7 +82,30 @@ class Loopback:
         self._claims.close()
 
 
-class Spread:
+class Houses(Site):
+    """Every peer on this machine, each in a house of `lab.internet`."""
+
+    listen_host = "0.0.0.0"
+    holds_all = True
+    linger_seconds = 0.0
+
+    def __init__(self, houses: Sequence[House]) -> None:
+        self._houses = houses
+
+    def holds(self, number: int) -> bool:
+        return True
+
+    def key_seed(self, seed: int, number: int) -> bytes:
+        return derive("lab key", seed, number)
+
+    def address(self, number: int, before: str = "") -> str:
+        return f"{self._houses[number].address}:{SPREAD_PORTS[0]}"
+
+    def namespace(self, number: int) -> str:
+        return self._houses[number].machine
+
+
+class Spread(Site):
     """One of several machines that derive the same run. Anyone can compute its keys: for labs only."""
 
     listen_host = "0.0.0.0"
@@ -96,6 +125,3 @@ class Spread:
         if (port := self._first_port + number) not in SPREAD_PORTS:
             raise UserError(f"peer {number} would need port {port}: keep to 10000 to 16383")
         return f"{self._hosts[number % len(self._hosts)]}:{port}"
-
-    def close(self) -> None:
-        pass

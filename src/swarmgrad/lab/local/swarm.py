@@ -65,7 +65,9 @@ class Swarm:
         partitionable = any(fault.action == "partition" and number in fault.named for fault in scenario.event)
         allies = tuple(self.attackers) if attack else ()
         home = str(self.home(number).path.absolute())
-        return Role(number, home, scenario.traits(number), attack, allies, partitionable)
+        return Role(
+            number, home, scenario.traits(number), attack, allies, partitionable, self.site.namespace(number)
+        )
 
     def configure(self, *, archive: bool) -> None:
         """Write every peer's settings for this launch."""

@@ -240,6 +240,10 @@ class Simulation:
                 self._wires.connect(host, effect)
             case fx.Probe():
                 self._wires.probe(host, effect)
+            case fx.OpenPort():
+                self._wires.open_port(host, effect.peer)
+            case fx.Punch():
+                self._wires.punch(host, effect.peer)
             case fx.Disconnect():
                 self._wires.disconnect(host, effect.peer)
 
