@@ -17,6 +17,8 @@ import traceback
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, fields
+from functools import partial
+from itertools import islice
 from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
@@ -41,6 +43,8 @@ from swarmgrad.tasks.sketch import sketch
 
 HELD_OUT_ROWS = 128
 """The task's held-out loss covers eight times as many windows."""
+LOADED: list[Task] = []
+"""Forked workers find the task here."""
 
 Work = Callable[[Vector, int], Sequence[Vector]]
 """From the parameters and a step to what each peer sends. Step 0 asks for the founder's trials."""
@@ -78,11 +82,21 @@ def dealt(case: Case, batches: int) -> Iterator[bytes]:
             yield draws.bytes(32 - BATCH_NUMBER_BYTES) + number.to_bytes(BATCH_NUMBER_BYTES)
 
 
-def one_by_one(task: Task, peers: int, seeds: Iterator[bytes]) -> Work:
+def contribute(parameters: Vector, step: int, seed: bytes) -> Vector:
+    if not step:
+        return LOADED[0].gradient(parameters, seed, 1.0).copy()
+    return LOADED[0].contribution(parameters, seed, FULL_EFFORT, step).copy()
+
+
+def one_by_one(task: Task, peers: int, seeds: Iterator[bytes], workers: int) -> Work:
+    LOADED[:] = [task]
+
     def work(parameters: Vector, step: int) -> list[Vector]:
-        if not step:
-            return [task.gradient(parameters, next(seeds), 1.0).copy() for _ in range(BATCHES)]
-        return [task.contribution(parameters, next(seeds), FULL_EFFORT, step).copy() for _ in range(peers)]
+        each, due = partial(contribute, parameters, step), islice(seeds, peers if step else BATCHES)
+        if workers == 1:
+            return list(map(each, due))
+        with ProcessPoolExecutor(workers, get_context("fork")) as pool:
+            return list(pool.map(each, due))
 
     return work
 
@@ -123,7 +137,7 @@ def train(arguments: argparse.Namespace, folder: Path, given: dict[str, Any]) ->
     initial = task.initial().copy()
     model = Model(with_spans(swarms, task.table()), len(initial) - task.buffer_floats, initial)
     if arguments.device == "cpu" and case.bits and not arguments.side_by_side:
-        parameters = train_in_swarm(case, model, one_by_one(task, case.peers, seeds))
+        parameters = train_in_swarm(case, model, one_by_one(task, case.peers, seeds, arguments.workers))
     else:
         import side_by_side
 
@@ -152,7 +166,8 @@ def main() -> None:
     parser.add_argument("--all", default="", help="settings of every run")
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--side-by-side", action="store_true", help="in bfloat16 on a CPU too")
-    parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--jobs", type=int, default=1, help="runs at a time")
+    parser.add_argument("--workers", type=int, default=1, help="processes for each run's peers")
     arguments = parser.parse_args()
     with ProcessPoolExecutor(arguments.jobs, get_context("spawn")) as pool:
         for result in [pool.submit(report, arguments, run) for run in arguments.runs]:

@@ -62,7 +62,7 @@ def test_a_file_saved_on_windows_reads_the_same(tmp_path):
         ("[optimizer]\nlr = 0.1", "lr"),
         ("[rules]\naudit_rate = 2", "audit_rate"),
         ("[[peer]\n", "line 1"),
-        ("[precision]\ninput_bits = 99", "precision.*3 to 8 bits"),
+        ("[precision]\ninput_bits = 99", "precision.*2 to 8 bits"),
         ("[precision]\nslice_bits = 99999999999999999999", "precision"),
         ("[optimizer]\nlearning_rate = inf", "learning_rate is inf"),
         ("[optimizer]\nwarmup_steps = 99999999999999999999", "warmup_steps"),

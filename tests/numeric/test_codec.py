@@ -224,7 +224,7 @@ def test_any_bytes_of_the_right_length_are_harmless(data, floats, radius):
         lambda codec: codec.decode("slice", 0, bytes(codec.size("slice") - 1)),
         lambda codec: codec.aggregate([bytes(codec.size("slice"))], 1.0),
         lambda codec: Codec(100, 2, Precision(input_bits=9)),
-        lambda codec: Codec(100, 2, Precision(tile_bits=2)),
+        lambda codec: Codec(100, 2, Precision(tile_bits=1)),
         lambda codec: codec.tile(2, [bytes(codec.size("input"))], 1.0, b""),
         lambda codec: codec.tile(0, [bytes(codec.size("input"))], float("nan"), b""),
         lambda codec: codec.slice(0, [bytes(codec.size("tile"))], [2**64], 1.0, b""),

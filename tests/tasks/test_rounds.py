@@ -187,6 +187,20 @@ def test_the_run_file_sets_the_length_and_both_optimizers(tmp_path):
     assert run.calibration.floats - run.calibration.trainable == 2 * (256 + 16)
 
 
+@pytest.mark.parametrize(
+    ("task", "rest"),
+    [
+        ("", ""),
+        ('local_steps = 2\narithmetic = "plain"', ""),
+        ("local_steps = 2", '[optimizer]\nname = "sgd"'),
+        ("local_steps = 2", '[optimizer]\ngroups = [{tensors = ["norm.*"], learning_rate = 1e-6}]'),
+    ],
+)
+def test_two_bits_are_refused_where_neighbours_may_differ_in_size(tmp_path, task, rest):
+    with pytest.raises(UserError, match="2 bits suit only"):
+        found_run(tmp_path, TINY_TEXT + task, f"{rest}\n[precision]\nslice_bits = 2")
+
+
 def test_an_outer_optimizer_without_rounds_is_refused(tmp_path):
     with pytest.raises(UserError, match=r"\[outer\] follows rounds"):
         found_run(tmp_path, 'name = "synthetic"', "[outer]\nmomentum = 0.5")

@@ -6,15 +6,19 @@ from blake3 import blake3
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.model import Model
-from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision
 
-EXPECTED = "4bbc30a627f7ac2e"
+EXPECTED = "4bbc30a627f7ac2e", "c93d5ddd002b2fbf"
+_CASES = (
+    (Precision(3, 4, 8), OptimizerSpec(warmup_steps=2, decay_steps=4)),
+    (Precision(2, 2, 2), OptimizerSpec("sgd", nesterov=True)),
+)
 _RADII = (1e9, 30.0, 0.25, 1e9)
 
 
 def check_arithmetic() -> None:
     """Call once before signing anything. It takes a few milliseconds."""
-    if transcript(4001, 2, Precision(3, 4, 8), OptimizerSpec(warmup_steps=2, decay_steps=4)) != EXPECTED:
+    if tuple(transcript(4001, 2, *case) for case in _CASES) != EXPECTED:
         raise UserError(
             "this build's arithmetic differs from other peers': reinstall swarmgrad with CFLAGS unset"
         )
@@ -36,8 +40,9 @@ def transcript(floats: int, columns: int, precision: Precision, spec: OptimizerS
             for result in (*tiles, final, kept):
                 record.update(bytes(result.data) + bytes(result.residue or b""))
                 record.update(np.array([*result.lengths, result.norm], "<f8").tobytes())
-            gaps = codec.gaps(j, codec.take(j, gradients[1]), held[0])
-            record.update(b"".join(held) + gaps.tobytes())
+            record.update(b"".join(held))
+            if precision.input_bits > FITTED_BITS:
+                record.update(codec.gaps(j, codec.take(j, gradients[1]), held[0]).tobytes())
             slices.append(final.data)
         record.update(model.apply(codec, slices, radius))
     for array in model.arrays:

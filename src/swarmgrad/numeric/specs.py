@@ -12,6 +12,8 @@ Points = tuple[tuple[Amount, Amount], ...]
 """Steps in rising order, each with a value. Straight lines join them."""
 Role = Literal["trained", "averaged", "fixed", "scratch"]
 
+FITTED_BITS = 2
+"""With so few, the levels are fitted to values of like size, and far smaller values are sent as zero."""
 SHORT_VECTOR_FLOATS = 1 << 14
 """Such a vector takes a dozen packets at any precision, and many of its groups span unlike tensors."""
 

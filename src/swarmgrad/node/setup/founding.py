@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict, astuple, replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
@@ -17,7 +17,7 @@ from swarmgrad.node.storage.shelf import Shelf, room_for
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.rates import with_spans
-from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
+from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision, TensorSpec
 from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Rules, Run, TaskSpec
 from swarmgrad.tasks.arithmetic import choose_arithmetic
 from swarmgrad.tasks.base import Machine, Vector
@@ -117,8 +117,7 @@ def found(
         spec = replace(spec, data_bytes=room_for(files), plain_bytes=room_for(plain))
     origin, inviter = (inherited.origin, inherited.inviter) if inherited else (None, founders[0].key)
     blobs = checkpoints.initial(initial, *((inherited.origin.step, inherited.moments) if inherited else ()))
-    averaged = any(tensor.role == "averaged" for tensor in spec.tensors)
-    precision = charter.precision.for_floats(len(initial), buffers=averaged)
+    precision = _precision(charter.precision, spec, calibration)
     run = Run(
         FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, optimizer,
         precision, charter.rules, blobs[0].digest, inviter,
@@ -126,6 +125,17 @@ def found(
         {} if by_each_member else loaded_versions(),
     )  # fmt: skip
     return run, [] if task.portable_initial and not run.start else blobs
+
+
+def _precision(given: Precision, spec: TaskSpec, calibration: Calibration) -> Precision:
+    averaged, local = any(tensor.role == "averaged" for tensor in spec.tensors), spec.local_optimizer
+    alike = local and local.name != "sgd" and not any(g.learning_rate or g.schedule for g in local.groups)
+    if FITTED_BITS in astuple(given) and not (alike and calibration.exact and not averaged):
+        raise UserError(
+            f"{FITTED_BITS} bits suit only exact rounds of Muon or AdamW at one rate, without running "
+            f"statistics: give each stage under [precision] {FITTED_BITS + 1} or more"
+        )
+    return given.for_floats(calibration.floats, buffers=averaged)
 
 
 def _check_memory(floats: int) -> None:

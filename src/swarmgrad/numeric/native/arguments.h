@@ -28,8 +28,8 @@ static int to_layout(PyObject *shape, void *target) {
 
 static int to_bits(PyObject *number, void *target) {
     if (!PyArg_Parse(number, "i", target)) return false;
-    return (*(int *)target >= MIN_BITS && *(int *)target <= MAX_BITS) ||
-           refuse("each stage takes 3 to 8 bits");
+    return (*(int *)target >= FITTED_BITS && *(int *)target <= MAX_BITS) ||
+           refuse("each stage takes 2 to 8 bits");
 }
 
 static int to_radius(PyObject *number, void *target) {

@@ -17,10 +17,6 @@ static void encode(const Layout *layout, const float *vector, const Slice *colum
 
 INLINE Floats magnitudes(Floats values) { return (Floats)((Ints)values & INT32_MAX); }
 
-INLINE Floats choose(Ints first, Floats a, Floats b) {
-    return (Floats)(((Ints)a & first) | ((Ints)b & ~first));
-}
-
 /* The share by which a number grows when its logarithm does by `amount`, to first order. */
 #define GROWTH(amount) ((amount) * (0.6931472f / OCTAVE))
 

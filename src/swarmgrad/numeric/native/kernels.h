@@ -19,7 +19,10 @@
 #error "swarmgrad needs a little-endian processor"
 #endif
 
-enum { BLOCK = 128, KEY_BYTES = 8, HEADER_BYTES = 4, MIN_BITS = 3, MAX_BITS = 8 };
+enum { BLOCK = 128, KEY_BYTES = 8, HEADER_BYTES = 4, FITTED_BITS = 2, MIN_BITS = 3, MAX_BITS = 8 };
+
+/* Half a block, with a header of two bytes. */
+enum { GROUP = BLOCK / 2 };
 
 /* A vector is cut into runs of `width` floats, and run i is block i / columns of column i % columns.
  * `width` is BLOCK unless the vector is too short to give each column a whole block. */

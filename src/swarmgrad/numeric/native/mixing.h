@@ -26,7 +26,8 @@ static void pack_residue(const Layout *layout, const Mix *mix, const float *exac
     float lost[BLOCK] ALIGNED;
     unpack_block(layout, mix->result, block, lost);
     for (int group = 0; group < 2; group++) {
-        float step = spacing_for(packed_block(mix->result, block) + 2 * group, mix->result.bits).step;
+        const uint8_t *header = packed_block(mix->result, block) + 2 * group;
+        float step = mix->result.bits == FITTED_BITS ? 0 : spacing_for(header, mix->result.bits).step;
         float gain = step > WIDEST_CARRIED_STEP ? 0 : (float)mix->residue_gain;
         for (int i = group * GROUP; i < (group + 1) * GROUP; i++) lost[i] = (exact[i] - lost[i]) * gain;
     }

@@ -113,6 +113,7 @@ static PyObject *gaps(PyObject *self, PyObject *args) {
                           &out)) {
         return NULL;
     }
+    if (bits == FITTED_BITS) return PyErr_Format(PyExc_ValueError, "fitted levels are audited by digest");
     Loan *loans = NULL;
     Slice input;
     float *values, *found;

@@ -5,16 +5,16 @@
  * to a level, and the receiver subtracts the same noise. So a value comes back multiplied by a random factor
  * whose mean is 1 and which does not depend on the value. In a group with zeros, level 0 stands for them.
  *
+ * With FITTED_BITS, fitted.h applies instead.
+ *
  * From a table, the receiver subtracts the noise only to an eighth of a step, and what is left of it rounds
  * at random between two eighths. With steps of 1.5 octaves, that leaves the factor's mean within 0.15% of 1.
  */
 #pragma once
 
-#include "lanes.h"
+#include "fitted.h"
 
-/* Half a block, with a header of two bytes: the top's code, then the span's code and whether it has no zero. */
-enum { GROUP = BLOCK / 2 };
-
+/* A group's header is its top's code, then its span's code and whether it has no zero. */
 INLINE int32_t top_of(const uint8_t *header) { return SMALLEST + header[0] * TOP_STRIDE; }
 
 INLINE Spacing spacing_for(const uint8_t *header, int bits) { return spacings[bits][header[1]]; }
@@ -200,6 +200,10 @@ INLINE void measure_block(const float *values, int32_t *logs, uint8_t *headers) 
 APART void pack_block(const Layout *layout, const float *values, Slice slice, int64_t block) {
     int32_t logs[BLOCK] ALIGNED;
     uint8_t *packed = packed_block(slice, block);
+    if (slice.bits == FITTED_BITS) {
+        write_fitted(values, packed);
+        return;
+    }
     measure_block(values, logs, packed);
     const float *noise = block_noise(layout, slice, block);
     WITH_CONSTANT(bits, slice.bits, write_levels(values, logs, noise, bits, packed, packed + HEADER_BYTES))
@@ -210,5 +214,9 @@ APART void unpack_block(const Layout *layout, Slice slice, int64_t block, float 
     uint64_t window = noise_window(layout, slice, block);
     /* Mixing reads more slices side by side than the processor follows by itself. */
     fetch_ahead(packed, 384, 128);
+    if (slice.bits == FITTED_BITS) {
+        read_fitted(packed, values);
+        return;
+    }
     WITH_CONSTANT(bits, slice.bits, read_levels(packed, window, bits, values))
 }
