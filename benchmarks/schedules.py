@@ -1,6 +1,6 @@
 """Run seeded fault schedules in the simulator: `python benchmarks/schedules.py --count 10000`.
 
-`--lifetimes` runs the long ones, of a collective's life.
+`--lifetimes` runs the long ones, of a collective's life, and `--rounds` those of runs with local rounds.
 `--show SEED` prints one schedule's faults and every peer's log.
 """
 
@@ -14,7 +14,7 @@ from functools import partial
 
 from swarmgrad.lab.lifetimes import Lifetime
 from swarmgrad.lab.promises import BrokenPromise
-from swarmgrad.lab.schedules import Schedule
+from swarmgrad.lab.schedules import RoundsSchedule, Schedule
 from swarmgrad.protocol.sync import stripes
 
 
@@ -58,6 +58,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=200)
     parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--lifetimes", dest="kind", action="store_const", const=Lifetime, default=Schedule)
+    parser.add_argument("--rounds", dest="kind", action="store_const", const=RoundsSchedule)
     parser.add_argument("--show", type=int, metavar="SEED")
     parser.add_argument("--piece-bytes", type=int, default=stripes.CHUNK_BYTES, help="try 64")
     options = parser.parse_args()

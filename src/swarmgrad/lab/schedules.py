@@ -3,7 +3,9 @@
 import random
 from dataclasses import dataclass, replace
 
-from swarmgrad.lab.attacks import BUILT_IN, parts_for
+from msgspec import structs
+
+from swarmgrad.lab.attacks import BUILT_IN, colluders, parts_for
 from swarmgrad.lab.mishaps import Mishaps, Remedy
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
@@ -45,6 +47,7 @@ class Setting:
     uneven: bool
     steps: int
     rules: Rules
+    local_steps: int = 1
 
 
 def _draw_setting(chance: random.Random) -> Setting:
@@ -71,14 +74,18 @@ def _draw_setting(chance: random.Random) -> Setting:
 class Schedule:
     def __init__(self, seed: int) -> None:
         self._random = random.Random(f"schedule {seed}")
-        self.setting = setting = _draw_setting(self._random)
+        self.setting = setting = self._draw()
         profiles = [self._profile(number) for number in range(setting.peers)]
+        options = {"floats": 64, "local_steps": setting.local_steps}
         self.simulation = Simulation(
-            profiles, seed, steps=setting.steps, rules=setting.rules, options={"floats": 64}
+            profiles, seed, steps=setting.steps, rules=setting.rules, options=options
         )
         self.healing_seconds = 0.0
         self.checker = Checker(self.simulation, setting.hostile)
         self.mishaps = Mishaps(self.simulation, self.checker, setting.hostile, setting.usual)
+
+    def _draw(self) -> Setting:
+        return _draw_setting(self._random)
 
     def _profile(self, number: int) -> Profile:
         setting, chance = self.setting, self._random
@@ -162,3 +169,15 @@ class Schedule:
             and any(bitmap.contains(s.contributors, me) for s in block.work.slices)
             for block in self.checker.blocks[healed:]
         )
+
+
+class RoundsSchedule(Schedule):
+    """The same faults in a run of rounds, where half of the attacks are on the checks."""
+
+    def _draw(self) -> Setting:
+        setting, chance = super()._draw(), self._random
+        rules = structs.replace(setting.rules, trainers=chance.choice([32, 32, max(3, setting.peers // 2)]))
+        attack = chance.choice(
+            [setting.attack, f"{colluders.__name__}:{chance.choice(colluders.ALL).__name__}"]
+        )
+        return replace(setting, rules=rules, attack=attack if setting.hostile else "", local_steps=2)

@@ -197,7 +197,7 @@ class Leader:
         elif slices := self.planner.slices(self._keys):
             entries, news = ledger.select_entries(stage.view, self._entries) if self._entries else ((), [])
             confirmed = confirmations.allow_step(stage.view, entries, slices, stage.model.state_hash)
-            if cases.justifies_veto(stage.view, news, confirmed=confirmed):
+            if cases.justifies_veto(stage.view, news, refutations=confirmed is False):
                 self._propose(None, entries)
             elif stage.view.lineup:
                 if confirmed:
@@ -225,7 +225,7 @@ class Leader:
         self._considered = len(self._entries)
         _, news = ledger.select_entries(view, self._entries)
         vetoes = (
-            item.case for item in news if item.case and cases.justifies_veto(view, [item], confirmed=True)
+            item.case for item in news if item.case and cases.justifies_veto(view, [item], refutations=False)
         )
         # It must outlast this height and reach a jury, or an accuser could end my round at no risk.
         if grounds := [case for case in vetoes if _dated(case) >= view.state.height]:

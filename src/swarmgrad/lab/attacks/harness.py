@@ -2,11 +2,12 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import numpy as np
 
-from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.node.compute.engine import Engine
@@ -70,6 +71,8 @@ class HostilePeer(Peer):
         if self._height and self._hooked_height != self.ctx.view.height:
             self._hooked_height = self.ctx.view.height
             _hook_planner(self._height._leader.planner, attack)
+            if attack.covers and (checker := self._height._cell.checker):
+                checker._duties = sorted((rank * (p not in self._allies), p) for rank, p in checker._duties)
             attack.on_height()
             effects += super().handle(fx.Tick(), now)
         kept: list[fx.Effect] = []
@@ -137,6 +140,8 @@ class HostileEngine(Engine):
             finding = _partisan_finding(job.claim, attack)
             if finding is not None:
                 return finding
+        if attack.covers and isinstance(job, jobs.Repeat) and job.spec.peer in attack.allies:
+            return self._at_origin(job.spec, partial(self._vouch, attack, job))
         result = super().perform(job)
         if isinstance(job, jobs.Contribute) and isinstance(result, jobs.Contribution):
             inputs = [Blob.of(data) for data in attack.inputs([b.data for b in result.inputs], job.view)]
@@ -146,6 +151,14 @@ class HostileEngine(Engine):
         if (reported := attack.result(job, result)) is not result:
             attack.lied = True
         return reported
+
+    def _vouch(self, attack: Attack, job: jobs.Repeat, parameters: Vector) -> tuple[bytes, float]:
+        """The round that an ally with my attack sends."""
+        view, true = self.peer.ctx.view, np.array(self.gradient(parameters, job.spec))
+        sent = attack.gradient(true.copy(), Scene(view, self, parameters, job.spec, attack.allies))
+        attack.lied |= not np.array_equal(sent, true)
+        inputs = view.codec(job.columns).encode(np.asarray(sent, np.float32), job.spec.rounding_key)
+        return b"".join(map(digest, inputs)), 0.0
 
 
 def _partisan_finding(claim: Claim, attack: Attack) -> Finding | None:

@@ -94,8 +94,7 @@ class Calculator:
 
     def confirm(self, parameters: Vector, claim: Claim) -> Finding | Unsteady | None:
         """Compute a gradient again whose input has failed `claims.check`, before anybody acts on that."""
-        signed, first = claim.accusation.statement, claim.expected
-        spec, given = gradients.signed(claim.view, signed), read_as(signed, Input)
+        (spec, given), first = gradients.disputed(claim.accusation), claim.expected
         if (results := self.expect(parameters, spec, given.columns, [given.column])) is None:
             return None
         if not self._agree(first, results[given.column]):

@@ -12,7 +12,7 @@ from swarmgrad.protocol.rules.claims import Claim
 from swarmgrad.protocol.rules.state import News, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding, require
-from swarmgrad.protocol.types.statements import Charge, Input, read_as
+from swarmgrad.protocol.types.statements import Charge, Input
 from swarmgrad.tasks.calibrate import self_test
 
 
@@ -32,7 +32,7 @@ class Ban:
         case = self.news.case
         if case is None or case.charge is not Charge.GRADIENT:
             return None
-        return read_as(cases.accusation_of(case).statement, Input)
+        return gradients.disputed(cases.accusation_of(case))[1]
 
     @property
     def needs_step(self) -> int | None:
@@ -82,7 +82,7 @@ def _judge_gradient(claim: Claim, given: Input, reader: Reader, model: Model) ->
     calculator = Calculator(
         run, lambda: task, lambda at, spec: task.contribution(at, spec.batch_seed, spec.effort, spec.step)
     )
-    spec = gradients.signed(claim.view, claim.accusation.statement)
+    spec, _ = gradients.disputed(claim.accusation)
     result = None
     if results := calculator.expect(model.parameters, spec, given.columns, [given.column]):
         claim = replace(claim, expected=results[given.column])

@@ -65,7 +65,9 @@ class Court:
 
     def accusations(self) -> list[Signed]:
         """Those that the next block could take, or else why I make none. The rest wait for their turn."""
-        wanted = [*self.health.report(), *(self._pending if self.health.fit else ())]
+        # Each peer has an order of its own, so that many who have found the same liars accuse them all.
+        pending = sorted(self._pending, key=lambda signed: signed.digest)
+        wanted = [*self.health.report(), *(pending if self.health.fit else ())]
         return [signed for signed in wanted if self._admissible(signed)]
 
     def _admissible(self, signed: Signed) -> bool:
@@ -108,7 +110,7 @@ class Court:
                     if results:
                         self.examine(accusation, blobs, expected=results[tile.column])
 
-                ctx.forever.run(recomputation(ctx.view, accusation), recomputed)
+                ctx.forever.run(recomputation(accusation), recomputed)
 
         self.examine(
             Accusation(tile.height, Charge.TILE, signed, attestation=attestation), [bundle], check_gradient

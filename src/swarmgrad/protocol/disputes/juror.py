@@ -16,7 +16,7 @@ from swarmgrad.protocol.rules.claims import Claim, Expected
 from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding
-from swarmgrad.protocol.types.statements import Accusation, Ballot, Charge, Input, read_as
+from swarmgrad.protocol.types.statements import Accusation, Ballot, Charge
 
 ROTA_BLOCKS = 3
 ROTA_SHARE = 0.25
@@ -37,9 +37,9 @@ class _Trial:
     ballots: dict[Finding, Ballot] = field(default_factory=dict)
 
 
-def recomputation(view: View, accusation: Accusation) -> Recompute:
-    given = read_as(accusation.statement, Input)
-    return Recompute(gradients.signed(view, accusation.statement), [given.column], given.columns)
+def recomputation(accusation: Accusation) -> Recompute:
+    spec, given = gradients.disputed(accusation)
+    return Recompute(spec, [given.column], given.columns)
 
 
 def _rota_blocks(view: View) -> int:
@@ -155,7 +155,7 @@ class Juror:
             self.work()
 
         trial.attempted = len(trial.case.panels)
-        scope.run(recomputation(self._ctx.view, trial.accusation), recomputed)
+        scope.run(recomputation(trial.accusation), recomputed)
 
     def _weigh(self, trial: _Trial) -> None:
         view, accusation, blobs, expected = self._ctx.view, trial.accusation, trial.blobs, trial.expected

@@ -109,7 +109,7 @@ class Loader:
         view, dataset = self._ctx.view, self._task.dataset
         for case in cases.behind_bans(view.news):
             if dataset and self._room < 1 and case.charge is Charge.GRADIENT:
-                spec = gradients.signed(view, cases.accusation_of(case).statement)
+                spec, _ = gradients.disputed(cases.accusation_of(case))
                 self._order(dataset.batch(spec.batch_seed).name).needed = True
 
     def review(self) -> None:

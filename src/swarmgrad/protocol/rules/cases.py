@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import confirmations, evidence, fitness, juries
+from swarmgrad.protocol.rules import confirmations, evidence, fitness, gradients, juries
 from swarmgrad.protocol.rules.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.state import Case, News, State
 from swarmgrad.protocol.rules.view import View
@@ -60,7 +60,7 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
 
     step = state.step if isinstance(subject, Recipe) else subject.step
     if accusation.charge is Charge.GRADIENT and confirmations.contradicts(
-        view, state.rounds, accusation.statement
+        state.rounds, *gradients.disputed(accusation)
     ):
         return _refute(view, state, Case(signed, Charge.GRADIENT, False, accused, step, state.height))
     # A charge of poison acts before its trial, if it comes from a peer that has never lost a case.
@@ -84,20 +84,20 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
 
 
 def _refute(view: View, state: State, case: Case) -> list[News]:
-    """The input contradicts a confirmed round, so its trainer sits out. Only a jury is enough to ban it.
+    """The statement contradicts a confirmed round, so its signer sits out. Only a jury is enough to ban it.
 
     Where machines may round differently no jury could tell more, and it sits out for ever longer terms.
     """
-    case, trainer = replace(case, hearing=Finding.GUILTY, refuted=True), case.accused[0]
+    case, liar = replace(case, hearing=Finding.GUILTY, refuted=True), case.accused[0]
     if view.run.calibration.exact:
         others = (other for other in state.cases.values() if other.upheld)
-        require(all(other.matter != case.matter for other in others), "this trainer sits out already")
+        require(all(other.matter != case.matter for other in others), "this peer sits out already")
         state.cases[case.accusation.digest] = case
-        return [News("accused", trainer, _NAMES[case.charge], case)]
-    term = state.suspensions.get("trainer", {}).get(trainer)
+        return [News("accused", liar, _NAMES[case.charge], case)]
+    term = state.suspensions.get("trainer", {}).get(liar)
     require(term is None or term.until <= _dated(case), "this round has been punished")
-    state.suspend(trainer, "trainer")
-    return [News("suspended", trainer, "trainer: its checkers got other bytes", case)]
+    state.suspend(liar, "trainer")
+    return [News("suspended", liar, "trainer: its checkers got other bytes", case)]
 
 
 def _dated(case: Case) -> int:
@@ -121,13 +121,13 @@ def _punished(state: State, peer: PeerId, height: int) -> bool:
     return height <= state.judged.get(peer, 0)
 
 
-def justifies_veto(view: View, news: Sequence[News], *, confirmed: bool = False) -> bool:
+def justifies_veto(view: View, news: Sequence[News], *, refutations: bool = True) -> bool:
     """Whether a block's new cases are grounds to drop the step at hand and redo it without the accused.
 
-    A refuted round is no ground if the step's inputs are all `confirmed`, since it is then not among them.
+    A leader passes over `refutations` unless it knows that one of the step's inputs is wrong.
     """
     fresh_cases = [item.case for item in news if item.case and item.case.opened == view.height]
-    if not confirmed and any(case.refuted and _dated(case) == view.height for case in fresh_cases):
+    if refutations and any(case.refuted and _dated(case) == view.height for case in fresh_cases):
         return True
     opened = [item.case for item in news if item.event == "accused" and item.case]
     # An audit often ends just after its step, and a steady liar is then in the step at hand as well.

@@ -10,7 +10,7 @@ from swarmgrad.numeric.codec import Floats
 from swarmgrad.protocol.rules import evidence, gradients
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding
-from swarmgrad.protocol.types.statements import Accusation, Charge, Input, read_as
+from swarmgrad.protocol.types.statements import Accusation, Charge
 
 ACCUSER_MARGIN = 2
 """Where machines round differently, an honest peer accuses only on this many times the gap that convicts."""
@@ -59,15 +59,15 @@ def check(claim: Claim) -> Finding:
     elif isinstance(expected, Failure):
         return Finding.UNCOMPUTABLE
     elif isinstance(expected, bytes):
-        right = expected == read_as(accusation.statement, Input).digest
+        right = expected == gradients.disputed(accusation)[1].digest
     else:
         right = _is_close(claim, expected)
     return Finding.INNOCENT if right else Finding.GUILTY
 
 
 def _is_close(claim: Claim, values: Floats) -> bool:
-    view, signed = claim.view, claim.accusation.statement
-    given, key = read_as(signed, Input), gradients.signed(view, signed).rounding_key
+    view, (spec, given) = claim.view, gradients.disputed(claim.accusation)
+    key = spec.rounding_key
     allowed = slack(values, view.run.calibration.suspend_gap, claim.wobble, accusing=claim.accusing)
     return view.codec(given.columns).fits(given.column, values, allowed, claim.exhibits[0].data, key)
 

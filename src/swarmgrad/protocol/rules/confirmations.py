@@ -42,17 +42,15 @@ def enter(view: View, state: State, entry: Confirmed) -> None:
     state.rounds.update(proven)
 
 
-def _true_digest(known: Known, spec: GradientSpec, column: int, columns: int) -> bytes | None:
+def true_digest(known: Known, spec: GradientSpec, column: int, columns: int) -> bytes | None:
     """Empty if the batch has no round, and None if nothing is known of it."""
     found = known.get(name_of(spec, columns))
     return found.digests[DIGEST_BYTES * column :][:DIGEST_BYTES] if found else None
 
 
-def contradicts(view: View, known: Known, signed: Signed) -> bool:
-    """Whether an input differs from what the checkers of its round have got."""
-    given = read_as(signed, Input)
-    true = _true_digest(known, gradients.signed(view, signed), given.column, given.columns)
-    return true is not None and true != given.digest
+def contradicts(known: Known, spec: GradientSpec, given: Input) -> bool:
+    """Whether a slice's digest differs from what the checkers of its round have got."""
+    return true_digest(known, spec, given.column, given.columns) not in (None, given.digest)
 
 
 def summary(view: View, inputs: Iterable[Signed]) -> bytes:
@@ -63,24 +61,24 @@ def summary(view: View, inputs: Iterable[Signed]) -> bytes:
     return digest(b"".join(read_as(signed, Input).digest for signed in ordered))
 
 
-def cover(view: View, known: Known, slices: Sequence[SliceResult], state_hash: bytes) -> bool:
-    """Whether every input of every slice is confirmed."""
+def cover(view: View, known: Known, slices: Sequence[SliceResult], state_hash: bytes) -> bool | None:
+    """Whether all inputs are the confirmed ones. None while some of their rounds are unconfirmed."""
+    matching = True
     for column, result in enumerate(slices):
         digests = []
         for peer in bitmap.unpack(result.contributors):
-            spec = peer in view.grid.place and gradients.owed(view, peer, column, state_hash)
-            if not (spec and (true := _true_digest(known, spec, column, len(slices)))):
-                return False
+            spec = gradients.owed(view, peer, column, state_hash) if peer in view.grid.place else None
+            if spec is None or (true := true_digest(known, spec, column, len(slices))) is None:
+                return None
             digests.append(true)
-        if digest(b"".join(digests)) != result.inputs:
-            return False
-    return True
+        matching &= all(digests) and digest(b"".join(digests)) == result.inputs
+    return matching
 
 
 def allow_step(
     view: View, entries: Iterable[Entry], slices: Sequence[SliceResult], state_hash: bytes
-) -> bool:
-    """Whether a block with these entries, which are valid, may hold these slices."""
+) -> bool | None:
+    """`cover` for a block with these entries, which are valid. Always true in a run without rounds."""
     known = dict(view.state.rounds)
     for entry in entries:
         known.update(check(view, entry) if isinstance(entry, Confirmed) else {})

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Clipped, Codec
-from swarmgrad.protocol.rules import carries
+from swarmgrad.protocol.rules import carries, gradients
 from swarmgrad.protocol.rules.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.radius import pack_lengths
 from swarmgrad.protocol.rules.view import View
@@ -58,7 +58,7 @@ def subject_of(accusation: Accusation) -> Input | Tile | Recipe:
     if accusation.charge is Charge.SLICE:
         return _recipe(accusation)
     if accusation.charge is Charge.GRADIENT:
-        return read_as(accusation.statement, Input)
+        return gradients.disputed(accusation)[1]
     return read_as(accusation.statement, Tile)
 
 
@@ -68,6 +68,8 @@ def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
     require(subject.column < subject.columns, "no such column")
     require(accusation.gross or accusation.charge is Charge.GRADIENT, "only a gradient can be uncomputable")
     require(accusation.recipe is None or accusation.charge is Charge.SLICE, "a needless recipe")
+    if isinstance(subject, Input) and not view.run.calibration.exact:
+        read_as(signed, Input)  # A checker's digest is no evidence where honest machines differ.
     if isinstance(subject, Tile):
         require(accusation.suspect < len(subject.inputs) <= 3 * subject.columns + 3, "an impossible tile")
         require(all(len(given.body) <= MAX_INPUT_BYTES for given in subject.inputs), "an oversized input")

@@ -1,12 +1,15 @@
 """Which gradient is meant. Whoever computes, audits, judges or verifies one starts from the same record."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import islice
 
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Signed
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import DRAW_BYTES, Input, read_as
+from swarmgrad.protocol.types.statements import DRAW_BYTES, Accusation, Checked, Input, read, read_as
 
 
 @dataclass(frozen=True)
@@ -55,3 +58,26 @@ def signed(view: View, statement: Signed) -> GradientSpec:
     """The gradient of which a signed `Input` claims to be a slice. `view` may be of a later height."""
     given = read_as(statement, Input)
     return GradientSpec(statement.signer, given.step, given.state_hash, given.effort, given.draw)
+
+
+def vouched_for(statement: Signed) -> Iterator[tuple[GradientSpec, Input]]:
+    """Each slice whose digest a statement gives: a sender's own, or all those that a checker has repeated."""
+    content = read(statement)
+    if isinstance(content, Input):
+        yield (
+            GradientSpec(statement.signer, content.step, content.state_hash, content.effort, content.draw),
+            content,
+        )
+    elif isinstance(content, Checked):
+        for result in content.results:
+            spec = GradientSpec(result.trainer, content.step, content.state_hash, result.effort, result.draw)
+            for column in range(columns := len(result.digests) // DIGEST_BYTES):
+                digest = result.digests[DIGEST_BYTES * column :][:DIGEST_BYTES]
+                yield spec, spec.statement(content.height, column, columns, digest)
+
+
+def disputed(accusation: Accusation) -> tuple[GradientSpec, Input]:
+    """The slice that a charge of a wrong gradient is about."""
+    for found in islice(vouched_for(accusation.statement), accusation.suspect, None):
+        return found
+    raise Invalid("the accused statement gives no such digest")

@@ -79,7 +79,8 @@ def note_deliveries(view: View, state: State, work: Work) -> None:
         delivered = {grid.owner(row, column) for row in bitmap.unpack(result.rows)}
         # A stand-in uploads more, which among few owners would make it late in turn.
         room = (len(owners) - 2) // 3 - sum(peer in state.resting for peer in owners)
-        for owner in sorted(set(grid.owners(column)) - delivered):
+        due = {owner for row, owner in enumerate(grid.owners(column)) if view.dues.senders(row, column)}
+        for owner in sorted(due - delivered):
             state.missed[owner] = missed.get(owner, 0) + 1
             dead = state.missed[owner] >= SILENT_MISSES and state.seen[owner] <= state.height - SILENT_MISSES
             if state.missed[owner] >= MISSES_BEFORE_REST and room + dead > 0:

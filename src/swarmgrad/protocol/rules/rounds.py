@@ -5,6 +5,7 @@ order that is drawn at random. It counts once so many from the front of that lin
 they cannot all be hostile, or hardly ever are. journal/checked-rounds.md has the measurements.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from fractions import Fraction
@@ -86,6 +87,17 @@ def rounds_per_peer(peers: int, trainers: int, steps: int) -> int:
     return -(-training * copies // peers)
 
 
+def _ring(layout: Layout, trainers: int, draw: bytes) -> list[PeerId]:
+    """A shuffle of all seats, whose first `trainers` come from each row in turn, so that tiles are even."""
+    seats, rows = layout.seats + layout.probationers, len(layout.seats) // layout.columns
+    order, turns = (
+        draws.shuffled(range(len(seats)), derive("lineup", draw)),
+        defaultdict[int, Iterator[int]](count),
+    )
+    first = sorted(order, key=lambda seat: next(turns[seat // layout.columns % rows]))[:trainers]
+    return [seats[seat] for seat in dict.fromkeys(first + order)]
+
+
 class Lineup:
     """One step's trainers and their lines.
 
@@ -105,10 +117,10 @@ class Lineup:
         benched: Collection[PeerId],
     ) -> None:
         """The `unable` neither train nor check, and the `benched` only check."""
-        self._ring = draws.shuffled(layout.seats + layout.probationers, derive("lineup", draw))
-        self._place = {peer: place for place, peer in enumerate(self._ring)}
-        self.size = trainer_count(len(self._ring), limit)
+        self.size = trainer_count(len(layout.seats + layout.probationers), limit)
         """How many train, if as many can."""
+        self._ring = _ring(layout, self.size, draw)
+        self._place = {peer: place for place, peer in enumerate(self._ring)}
         self.checkers = frozenset(layout.seats).difference(unable)
         self.standard = Standard.of(len(self.checkers), layout.hostile, self.size, steps)
         willing = [peer for peer in self._ring if peer not in unable and peer not in benched]

@@ -42,10 +42,11 @@ class Cell:
         }
         self.complainant = Complainant(stage, self.columns.values())
         tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []
-        self._owned = {tile: TileOwner(stage, *tile) for tile in tiles}
-        self.auditor = Auditor(stage, self.columns, contributor, court, fetcher)
         lineup = stage.view.lineup
         self.checker = Checker(stage, lineup, court, on_change) if lineup and stage.training else None
+        refuted = self.checker.refutes if self.checker else lambda _: False
+        self._owned = {tile: TileOwner(stage, *tile, refuted) for tile in tiles}
+        self.auditor = Auditor(stage, self.columns, contributor, court, fetcher)
         self._hurried: set[tuple[int, int]] = set()
         self._timed = self._sampled = False
 

@@ -6,6 +6,7 @@ has done its work, but has no say in whose rounds count.
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 
 from swarmgrad.errors import Invalid
@@ -17,7 +18,7 @@ from swarmgrad.protocol.jobs import Contribution, Repeat
 from swarmgrad.protocol.rules import confirmations, gradients
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.rounds import Lineup
-from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Confirmed, Signed
+from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Confirmed, Signed, require
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, Confirmations, RoundResult
 
@@ -47,7 +48,8 @@ class Checker:
         self._announced: defaultdict[int, set[PeerId]] = defaultdict(set)
         """For each round of voting, the trainers for whom its leader has said that it needs no more."""
         self._tallies: dict[tuple[PeerId, bytes], Tally] = {}
-        self._counted: set[tuple[PeerId, PeerId]] = set()
+        self._heard: defaultdict[PeerId, dict[PeerId, tuple[Signed, bytes]]] = defaultdict(dict)
+        """For each trainer and checker, the first report of that round, and its digests."""
         self._accused: set[PeerId] = set()
 
     def _spec(self, trainer: PeerId) -> GradientSpec:
@@ -119,10 +121,10 @@ class Checker:
         scope.run(Repeat(spec, stage.grid.columns, lambda: scope.open), repeated)
 
     def _report(self, trainer: PeerId, digests: bytes) -> None:
-        stage = self._stage
+        stage, spec = self._stage, self._spec(trainer)
         signature = stage.ctx.options.identity.bls_sign(self._message(trainer, digests))
-        self._results[trainer] = RoundResult(trainer, digests, signature)
-        stage.tell_leader(Checked(stage.height, tuple(self._results.values())))
+        self._results[trainer] = RoundResult(trainer, spec.effort, spec.draw, digests, signature)
+        stage.tell_leader(Checked(stage.height, stage.step, spec.state_hash, tuple(self._results.values())))
 
     def hear(self, signed: Signed, news: Checked | Confirmations) -> None:
         self._count(signed, news) if isinstance(news, Checked) else self._follow(signed, news)
@@ -130,24 +132,39 @@ class Checker:
 
     def _count(self, signed: Signed, checked: Checked) -> None:
         stage, lineup, checker = self._stage, self._lineup, signed.signer
-        sizes = 0, DIGEST_BYTES * stage.grid.columns
-        wanted = lineup.trainers.difference(self.confirmed, self._in_ledger)
-        news = [
-            r for r in checked.results if r.trainer in wanted and (checker, r.trainer) not in self._counted
-        ]
-        if not news or checker not in lineup.checkers:
+        trainers = {result.trainer for result in checked.results}
+        if not (checker in lineup.checkers and trainers <= lineup.trainers):
+            return
+        if not (news := [result for result in checked.results if checker not in self._heard[result.trainer]]):
             return
         stage.verify(signed, checked)
-        for trainer, digests, signature in ((r.trainer, r.digests, r.signature) for r in news):
-            if len(digests) in sizes and (checker, trainer) not in self._counted:
-                self._counted.add((checker, trainer))
-                if (trainer, digests) not in self._tallies:
-                    message, enough = self._message(trainer, digests), partial(lineup.confirms, trainer)
-                    self._tallies[trainer, digests] = Tally(stage.ctx, message, 0, enough)
-                if certificate := self._tallies[trainer, digests].add(checker, signature):
-                    entry = Confirmed(trainer, stage.model.state_hash, digests, certificate)
-                    stage.view.proven_rounds.add(entry)
-                    self._learn(entry)
+        # The statement is the evidence against a false share, so it must say what the share covers.
+        require(len(trainers) == len(checked.results), "two results for one round")
+        for result in checked.results:
+            spec = GradientSpec(result.trainer, checked.step, checked.state_hash, result.effort, result.draw)
+            sized = len(result.digests) in (0, DIGEST_BYTES * stage.grid.columns)
+            require(sized and spec == self._spec(result.trainer), "a result of a round that is not due")
+        for result in news:
+            trainer, digests = key = result.trainer, result.digests
+            self._heard[trainer][checker] = signed, digests
+            if trainer in self.confirmed or trainer in self._in_ledger:
+                self._expose(trainer)
+                continue
+            if key not in self._tallies:
+                self._tallies[key] = Tally(
+                    stage.ctx, self._message(*key), 0, partial(lineup.confirms, trainer)
+                )
+            if certificate := self._tallies[key].add(checker, result.signature):
+                entry = Confirmed(trainer, stage.model.state_hash, digests, certificate)
+                stage.view.proven_rounds.add(entry)
+                self._learn(entry)
+
+    def _expose(self, trainer: PeerId) -> None:
+        """Accuse the checkers that have told me of other digests than the confirmed ones."""
+        true = self._known[self._name(trainer)].digests
+        for signed, digests in self._heard[trainer].values():
+            if digests != true and self._stage.view.run.calibration.exact:
+                self.refutes(signed)
 
     def _follow(self, signed: Signed, news: Confirmations) -> None:
         stage = self._stage
@@ -167,6 +184,7 @@ class Checker:
         proven = confirmations.check(self._stage.view, entry)
         if self.confirmed.setdefault(entry.trainer, entry) is entry:
             self._known.update(proven)
+            self._expose(entry.trainer)
 
     def review(self, inputs: Iterable[Signed]) -> None:
         """`inputs` are those in the tiles that I hold."""
@@ -177,20 +195,20 @@ class Checker:
             stage.router.spread(me, stage.ctx.sign(Confirmations(stage.height, stage.round, rounds)))
         self._work()
         for signed in inputs if self._known else ():
-            self.refutes(signed)
+            if signed.signer not in self._accused:
+                self.refutes(signed)
 
     def refutes(self, signed: Signed) -> bool:
-        """Whether an input contradicts a confirmed round. If so, I accuse its sender."""
-        stage, trainer = self._stage, signed.signer
-        if not confirmations.contradicts(stage.view, self._known, signed):
-            return False
-        if trainer not in self._accused:
-            try:
+        """Whether an input or a report contradicts a confirmed round. If so, I accuse its signer."""
+        stage, liar, slices = self._stage, signed.signer, enumerate(gradients.vouched_for(signed))
+        place = next((place for place, told in slices if confirmations.contradicts(self._known, *told)), None)
+        if place is not None and liar not in self._accused:
+            with suppress(Invalid):
                 stage.view.check_signed(signed)
-            except Invalid:
-                return True
-            self._accused.add(trainer)
-            stage.ctx.note("suspect", peer=trainer, charge="gradient")
-            # I stake nothing on it, since I may not have computed the round myself.
-            self._court.file(Accusation(stage.height, Charge.GRADIENT, signed, gross=False))
-        return True
+                self._accused.add(liar)
+                stage.ctx.note("suspect", peer=liar, charge="gradient")
+                # I stake nothing on it, since I may not have computed the round myself.
+                self._court.file(
+                    Accusation(stage.height, Charge.GRADIENT, signed, gross=False, suspect=place)
+                )
+        return place is not None

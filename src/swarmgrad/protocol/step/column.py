@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
@@ -12,6 +12,7 @@ from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import carries, confirmations, radius
+from swarmgrad.protocol.rules.attesters import Attesters
 from swarmgrad.protocol.rules.evidence import bundle_size, recipe_for, split
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
 from swarmgrad.protocol.step.tiles import SMALL_TILE_BYTES
@@ -60,8 +61,9 @@ class Column:
         self.index, self._publish = index, publish
         grid = stage.grid
         self.tiles: dict[bytes, HeldTile] = {}
-        self._attestations: dict[tuple[int, bytes], Signed] = {}
-        """By row and whole digest, so that no auditor can take the place of another's word."""
+        self._attesters = cache(lambda row: Attesters(stage.view, row, index))
+        self._attestations: dict[tuple[int, bytes], dict[PeerId, Signed]] = {}
+        """By row, whole digest and signer, so that no auditor can take the place of another's word."""
         self.ready: dict[int, bytes] = {}
         """For each row, the fingerprint of the first attested tile."""
         self.reported = False
@@ -154,7 +156,7 @@ class Column:
             self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)
 
     def _auditors(self, row: int) -> list[PeerId]:
-        return self._stage.grid.tile_auditors(row, self.index, self._stage.view.state.beacon)
+        return self._attesters(row).line
 
     def on_tile(self, signed: Signed, tile: Tile, blob: Blob) -> None:
         stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
@@ -169,13 +171,15 @@ class Column:
 
     def on_attestation(self, sender: PeerId, signed: Signed, attestation: Attestation) -> None:
         stage, row, fingerprint = self._stage, attestation.row, attestation.tile[:FINGERPRINT_BYTES]
-        key = row, attestation.tile
-        if key in self._attestations or row >= stage.grid.rows or signed.signer not in self._auditors(row):
+        known = self._attestations.get((row, attestation.tile), {})
+        if row >= stage.grid.rows or signed.signer in known or signed.signer not in self._auditors(row):
+            return
+        if self._attesters(row).suffice(known):
             return
         stage.verify(signed, attestation)
         # Counted by who brings it, or an auditor could use up the room for the one that the owner passes on.
-        if self._has_room(f"attestation from {sender}", row, fingerprint):
-            self._attestations[key] = signed
+        if self._has_room(f"attestation of {signed.signer} from {sender}", row, fingerprint):
+            self._attestations[row, attestation.tile] = known | {signed.signer: signed}
             self._complete(fingerprint)
 
     def close(self) -> None:
@@ -188,7 +192,12 @@ class Column:
         return [self.tiles[fingerprint] for fingerprint in self.ready.values()]
 
     def attestation_of(self, held: HeldTile) -> Signed | None:
-        return self._attestations.get((held.tile.row, held.signed.digest))
+        return next(iter(self._attestations_of(held)), None)
+
+    def _attestations_of(self, held: HeldTile) -> list[Signed]:
+        """None until they suffice."""
+        known = self._attestations.get((held.tile.row, held.signed.digest), {})
+        return list(known.values()) if self._attesters(held.tile.row).suffice(known) else []
 
     def _complete(self, fingerprint: bytes) -> None:
         stage, held = self._stage, self.tiles.get(fingerprint)
@@ -231,7 +240,7 @@ class Column:
         """Stop waiting for each tile whose senders, or possible auditors, are all gone."""
         stage, ctx, grid = self._stage, self._stage.ctx, self._stage.grid
         gone = ctx.down.union(filter(ctx.is_silent, grid.column_voters[self.index]))
-        for row in range(grid.rows) if gone else ():
+        for row in range(grid.rows) if gone or stage.view.lineup else ():
             if stage.view.dues.senders(row, self.index) <= gone or gone.issuperset(self._auditors(row)):
                 self.give_up(row)
 
@@ -316,8 +325,9 @@ class Column:
 
     def serve(self, peer: PeerId, fingerprint: bytes, lane: Urgency) -> None:
         ctx = self._stage.ctx
-        if (held := self._attested.get(fingerprint)) and (attestation := self.attestation_of(held)):
-            ctx.send([peer], attestation)
+        if held := self._attested.get(fingerprint):
+            for attestation in self._attestations_of(held):
+                ctx.send([peer], attestation)
             ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), lane, self._stage.expiry)
 
     @property

@@ -1,6 +1,7 @@
 """Computing my gradient, and sending each owner the slice that I owe it."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from math import inf
 
 from swarmgrad.crypto.hashing import Blob
@@ -40,7 +41,7 @@ class Contributor:
         self.auditing_at = 0
         """A height into which an audit from the one before will run."""
         self.last: Contribution | None = None
-        """The last that I have sent."""
+        """The last round that I have sent."""
         self._prepared: dict[int, float] = {}
         """The task's seconds for a gradient that I have computed ahead, under its step."""
         self._sent: dict[tuple[GradientSpec, int], Blob] = {}
@@ -125,6 +126,10 @@ class Contributor:
                 then()
             return None
 
+        due = gradients.due(view, ctx.me, stage.model.state_hash)
+        if self.last and (self.last.spec, len(self.last.inputs)) == (due, len(columns)):
+            # The step is being redone, and the model's queue may be taken for as long as a round.
+            return computed(replace(self.last, seconds=0))
         return stage.scope.run(Contribute(view, ctx.me, view.effort(ctx.me)), computed, even_if_closed=True)
 
     def _debts(self, stage: Stage) -> Slices:

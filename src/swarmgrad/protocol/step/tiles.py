@@ -1,8 +1,11 @@
 """An owner's duty: clip a row's inputs into a tile, have it audited, and hand it to the committee."""
 
+from collections.abc import Callable
+
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
+from swarmgrad.protocol.rules.attesters import Attesters
 from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS
 from swarmgrad.protocol.rules.debts import is_overdue
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
@@ -17,19 +20,20 @@ SMALL_TILE_BYTES = 16 << 10
 
 
 class TileOwner:
-    def __init__(self, stage: Stage, row: int, column: int) -> None:
-        self._stage, self._row, self._column = stage, row, column
+    def __init__(self, stage: Stage, row: int, column: int, refuted: Callable[[Signed], bool]) -> None:
+        """`refuted` tells whether an input is known to be wrong."""
+        self._stage, self._row, self._column, self._refuted = stage, row, column, refuted
         ctx = stage.ctx
         self._senders = stage.view.dues.senders(row, column) - stage.view.benched
         # A guest's link is made for the occasion, and may not come up at all.
         awaited = self._senders & {*stage.grid.row_members[row], *ctx.links, ctx.me}
         self._inputs: dict[PeerId, tuple[Signed, Blob]] = {}
         self.gather = Gather(ctx, stage.scope, "input", sorted(awaited), INPUT_SLACK, self._clip)
-        self._auditors = stage.grid.tile_auditors(row, column, stage.view.state.beacon)
+        self._attesters = Attesters(stage.view, row, column)
         self._asked: dict[PeerId, float] = {}
         self._tile: Signed | None = None
         self._unsent: Blob | None = None
-        self._attested = False
+        self._attestations: dict[PeerId, Signed] = {}
         carries = stage.view.state.carries
         due = carries.of_tile(ctx.me, row, column)
         self._carry = ctx.held(due) if due else None
@@ -68,6 +72,10 @@ class TileOwner:
             return
         carry = self._carry
         inputs = [self._inputs.pop(peer) for peer in sorted(self._inputs)]
+        inputs = [(signed, blob) for signed, blob in inputs if not self._refuted(signed)]
+        if not inputs:
+            self._abstain()
+            return
         statements = tuple(signed for signed, _ in inputs)
 
         def publish(result: Clipping) -> None:
@@ -109,15 +117,19 @@ class TileOwner:
             self._unsent = result.blob
 
     def _ask_auditor(self, tile: Signed, bundle: Blob) -> None:
+        """Ask as many more as would do, if none of those who are late ever answers."""
         stage, ctx = self._stage, self._stage.ctx
-        untried = [peer for peer in self._auditors if peer not in self._asked]
-        if self._attested or not untried:
+        untried = [peer for peer in self._attesters.line if peer not in self._asked]
+        if self._attesters.suffice(self._attestations) or not untried:
             return
-        for late in self._asked:
+        for late in self._asked.keys() - self._attestations.keys():
             ctx.strike("attest", late)
-        auditor = min(untried, key=self._unreliability)
-        self._asked[auditor] = ctx.now
-        stage.post([auditor], Inspect(stage.height, tile), bundle, relay=True)
+        hoped = set(self._attestations)
+        for auditor in sorted(untried, key=self._unreliability):
+            if not self._attesters.suffice(hoped):
+                hoped.add(auditor)
+                self._asked[auditor] = ctx.now
+                stage.post([auditor], Inspect(stage.height, tile), bundle, relay=True)
         patience = JITTER_SECONDS + 2 * ctx.pace.typical("attest", stage.exchanging)
         stage.scope.after(patience, lambda: self._ask_auditor(tile, bundle))
 
@@ -130,12 +142,16 @@ class TileOwner:
         stage, ctx = self._stage, self._stage.ctx
         if self._tile and attestation.tile == self._tile.digest and signed.signer in self._asked:
             stage.verify(signed, attestation)
-            ctx.forgive("attest", signed.signer, struck=len(self._asked) > 1)
-            if not self._attested:
-                self._attested = True
-                ctx.pace.record("attest", ctx.now - self._asked[signed.signer])
+            asked = self._asked[signed.signer]
+            ctx.forgive("attest", signed.signer, struck=asked < max(self._asked.values()))
+            if self._attesters.suffice(self._attestations):
+                return
+            self._attestations[signed.signer] = signed
+            if self._attesters.suffice(self._attestations):
+                ctx.pace.record("attest", ctx.now - asked)
                 members = stage.grid.column_members[self._column]
                 # To myself as well: the auditor may have used up its own room in my column with false ones.
-                stage.post(members, signed)
+                for word in self._attestations.values():
+                    stage.post(members, word)
                 if self._unsent:
                     stage.post(members, self._tile, self._unsent)

@@ -169,7 +169,9 @@ class AuditNote(Statement, frozen=True):
 
 
 class RoundResult(Record, frozen=True):
-    trainer: PeerId
+    trainer: Annotated[PeerId, Meta(ge=0)]
+    effort: Eighths
+    draw: Draw
     digests: Digests
     signature: BlsSignature
     """My share of a `Confirmed`."""
@@ -178,6 +180,8 @@ class RoundResult(Record, frozen=True):
 class Checked(Statement, frozen=True):
     """The rounds of this step that I have computed."""
 
+    step: Count
+    state_hash: Digest
     results: Annotated[tuple[RoundResult, ...], Meta(max_length=MAX_ENTRIES)]
 
 
@@ -253,7 +257,10 @@ class Accusation(Statement, frozen=True):
     attestation: Signed | None = None
     recipe: Recipe | None = None
     suspect: Count = 0
-    """In a challenge, the place in the tile of the input that I wanted to audit."""
+    """In a challenge, the place in the tile of the input that I wanted to audit.
+
+    Against a `Checked`, the place of the wrong digest among all of its results' digests.
+    """
 
 
 class Presence(Statement, frozen=True):

@@ -1,0 +1,90 @@
+"""Attacks on the lines that check each round and tile in a run of rounds. They do nothing in other runs."""
+
+from collections.abc import Iterable
+from itertools import islice
+from typing import Annotated, Any, ClassVar
+
+import numpy as np
+from msgspec import Meta, structs
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.lab.attacks.base import Attack, Scene
+from swarmgrad.lab.attacks.gradients import Size, drift_direction
+from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.lab.attacks.roles import BadTile
+from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.jobs import ClipTile, Job, Repeat
+from swarmgrad.protocol.rules.attesters import Attesters
+from swarmgrad.protocol.types.statements import Checked, Statement
+from swarmgrad.tasks.base import Vector
+
+Allies = Annotated[int, Meta(ge=0)]
+
+
+class Bide(Attack):
+    """Lies about its round only when allies will check it. They sign the lie ahead of their other work."""
+
+    allies_first: Allies | None = 1
+    """How many at the front of its line must be allies. None waits until allies alone can confirm it."""
+    moments: bool = False
+    """It lies only in the shared moments and other buffers."""
+    scale: Size = 1.0
+
+    def is_covered(self, scene: Scene) -> bool:
+        lineup, hostile = scene.view.lineup, self.allies | {self.ctx.me}
+        if lineup is None:
+            return False
+        if self.allies_first is None:
+            return lineup.confirms(scene.me, hostile & lineup.checkers)
+        return hostile.issuperset(islice(lineup.line(scene.me), self.allies_first))
+
+    def gradient(self, honest: Vector, scene: Scene) -> Vector:
+        return self.lie(honest, scene) if self.is_covered(scene) else honest
+
+    def lie(self, honest: Vector, scene: Scene) -> Vector:
+        run = scene.view.run
+        start = run.calibration.trainable if self.moments else 0
+        honest[start:] += drift_direction(run)[start:] * np.float32(self.scale * np.linalg.norm(honest))
+        return honest
+
+
+class BideTile(BadTile):
+    """Forges its tile only when one of the first that it may ask to attest it is an ally."""
+
+    def result(self, job: Job[Any], result: Any) -> Any:
+        if not isinstance(job, ClipTile) or job.view.grid.owner(job.row, job.column) != self.ctx.me:
+            return result
+        covered = self.allies.intersection(Attesters(job.view, job.row, job.column).line[:2])
+        return super().result(job, result) if covered else result
+
+
+class Frame(Attack):
+    """All allies sign the same false result for each honest trainer's round."""
+
+    def result(self, job: Job[Any], result: Any) -> Any:
+        if isinstance(job, Repeat) and result and job.spec.peer not in self.allies:
+            return derive("framed", result[0]) * job.columns, result[1]
+        return result
+
+
+class Favour(Attack):
+    """Checks only the rounds of every other trainer, to have the rest left out of the step."""
+
+    punishable: ClassVar[bool] = False
+
+    def statement(self, statement: Statement) -> Statement:
+        if isinstance(statement, Checked):
+            return structs.replace(statement, results=tuple(r for r in statement.results if r.trainer % 2))
+        return statement
+
+
+class Shirk(Attack):
+    """Trains, and reports no result at all, not even its own."""
+
+    punishable: ClassVar[bool] = False
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        return [] if isinstance(statement_in(send.message), Checked) else [send]
+
+
+ALL = Bide, BideTile, Frame, Favour, Shirk

@@ -1,0 +1,34 @@
+"""Who may attest a tile, and whose attestations make it count."""
+
+from collections.abc import Collection
+
+from swarmgrad.crypto import draws
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.rules.grid import majority
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.run import PeerId
+
+
+class Attesters:
+    """One of two drawn members does for a tile of gradients. A tile of rounds has a line, as a round has."""
+
+    def __init__(self, view: View, row: int, column: int) -> None:
+        grid, beacon = view.grid, view.state.beacon
+        self._lineup, self._owner = view.lineup, grid.owner(row, column)
+        self._committee = grid.column_voters[column]
+        self.line: list[PeerId]
+        """In the order in which they count."""
+        if view.lineup:
+            drawn = draws.shuffled(self._committee, derive("attesters", beacon, row, column))
+            self.line = [peer for peer in drawn if peer != self._owner] or [self._owner]
+        else:
+            self.line = grid.tile_auditors(row, column, beacon)
+
+    def suffice(self, signers: Collection[PeerId]) -> bool:
+        """`signers` are of the line. The slice rests on a majority of the committee, so a tile may too."""
+        if not (signers and self._lineup):
+            return bool(signers)
+        agreeing = {self._owner, *signers}
+        if len(agreeing) >= majority(len(self._committee)):
+            return True
+        return self._lineup.standard.is_met(self._owner, self.line, agreeing)
