@@ -394,6 +394,36 @@ was cut off for 12 s.
   cut-off machine was back, since two rounds each took about 10 s to time out.
 - The next longest took 20 s. It came after the first restart of the swarm with all its newcomers behind NAT, and spans the next cut.
 
+## Seeded tests that were not
+
+On b63b8b0 four simulated tests failed in the whole suite and passed alone. The run file lists the libraries that its founder has
+imported, the run's id is its hash, and every draw follows from the id. So a test's leaders depended on whether an earlier test had imported
+PyTorch, and each new field of the run reshuffled them all. Our first guess was Python's hash seed. A simulation's id now comes from its seed alone.
+
+That would have hidden the four, so each was run on ten other draws (`pytest --draw N`). Each failed on three.
+
+| Test | At fault | Cause |
+|---|---|---|
+| newcomers convict nobody | the system | The third of the seniors was counted among the first 32 jurors, of whom only 8 might be seniors. It is now of the whole panel |
+| a voter gets one aggregate a step | the system | The ration began only once a certificate happened to hold the voter's vote. A greedy one got up to 22 aggregates |
+| slow steps | the system | Under 7 voters one auditor was on duty, and 6 of 30 calm steps lost a round and a gradient's time. The test's limit had been raised from 10,000 to 14,400 s to pass |
+| a resting leader is passed over | the test | It timed the wait for the plan, which also holds other columns' tiles. It now demands the new round before the tiles, and halves the bound for the median |
+
+## The tests that changed between a9ad0b6 and b63b8b0
+
+| Test | Verdict | Why |
+|---|---|---|
+| a lie in the last step, and all others with `two-versions` | weaker, restored | The effort had become part of an input's slot, so the attacker's second input conflicted with nothing. Only its tiles were still caught |
+| the checker's `signs-its-gradient` | weaker, restored | It asked the product which batch was due, so an input that was stale or used twice would have passed |
+| the shift in `test_robustness` | weaker, restored | It was pinned to 4 bits, although small models had moved to 8 |
+| machines that round differently (`test_wobble`) | weaker, as the product is | At the old error of 3e-6 the swarm now halts at step 32. [The tolerance was narrowed](claims.md) against a backdoor, and only tasks that are not exact have one |
+| the founder's memory (`test_calibrate`) | weaker, as the product is | The self-test's second point is one more copy of the parameters |
+| the checker's `radius` | weaker, as the product is | The floor is 1e-9, and a radius may jump when the columns change. No trial was long enough to reach the old floor |
+| copies of a request | as strict | It fails when requests are taken from others than the owner |
+| the full disk in `test_overview` | moved | `test_errors` fills a real disk and reads `status` |
+| the cap on evictions, in Spin and `test_ledger` | replaced | The floor of seats took its place, with four mutants of its own |
+| promise 3, `test_records`, absences, silence, waiting, routes, handovers, exhibits, shams, withdrawals, `hoard`, `Turnstile`, `test_verify`, `test_cases` | as strict, by reading | They follow changed rules with the same limits. The deleted handover test pinned a block that no longer exists |
+
 ## Wrong guesses
 
 - Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a
