@@ -35,6 +35,11 @@ def test_a_batch_shrinks_at_once_and_grows_only_after_a_while(court):
     court.commit(wish(court, 8))
     assert court.view.effort(1) == 8
     refuse(court, halved)
+    court.commit(wish(court, 1))
+    court.wait(2 * efforts.SETTLING_BLOCKS - 2)
+    refuse(court, wish(court, 8))
+    court.wait(1)
+    court.commit(wish(court, 8))
 
 
 def test_only_a_peer_itself_sets_its_effort_and_only_to_a_level(court):

@@ -22,16 +22,17 @@ from swarmgrad.numeric.codec import Stage as Packing
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.leader import Leader
-from swarmgrad.protocol.rules import batches, evidence, gradients
-from swarmgrad.protocol.rules.debts import NOTHING_OWED, RESEND_STEPS
+from swarmgrad.protocol.rules import batches, efforts, evidence, gradients
+from swarmgrad.protocol.rules.debts import KEEP_STEPS, LANES, NOTHING_OWED, RESEND_STEPS
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.step.column import Column, HeldTile
+from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.planner import MIN_ROW_SHARE, Planner
 from swarmgrad.protocol.step.tiles import TileOwner
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Abstain, Message
-from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import DRAW_BYTES, Input, TileList, read_as
+from swarmgrad.protocol.types.blocks import Signed, Work
+from swarmgrad.protocol.types.messages import Abstain, Message, Submit
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.types.statements import DRAW_BYTES, Effort, Input, TileList, read_as
 from swarmgrad.tasks.base import Vector
 
 T = TypeVar("T")
@@ -65,11 +66,15 @@ class Tactic:
     """Every role displaces a column's slices if the batches in their member's hand, or in all, lean wrong."""
     redraw: bool = False
     """A leader gives up its turn if its beacon would draw batches that lean the wrong way."""
+    resize: float | None = None
+    """A sender holds back batches that lean this far, to send the bad ones small and the good ones whole."""
     tries: int = 1
     """How many subsets an owner or a leader rounds, to keep the one whose error leans most."""
 
 
-EVERYTHING = Tactic(drop_slices=2.0, drop_batches=1.2, foresight=True, hands="all", redraw=True, tries=64)
+EVERYTHING = Tactic(
+    drop_slices=2.0, drop_batches=1.2, foresight=True, hands="all", redraw=True, resize=0.8, tries=64
+)
 TACTICS = {
     "calm": Tactic(),
     "greedy": Tactic(patience=1 << 30),
@@ -81,6 +86,7 @@ TACTICS = {
     "foresight": Tactic(foresight=True),
     "own-hand": Tactic(hands="own"),
     "all-hands": Tactic(hands="all"),
+    "resize": Tactic(resize=0.8),
     "redraw": Tactic(redraw=True),
     "all": EVERYTHING,
     "all-pulses": replace(EVERYTHING, patience=1, pulses=True),
@@ -205,9 +211,17 @@ class Coalition:
             (Planner, "plan", self._plan),
             (Leader, "_plan", self._lead),
         ]
+        learn = Contributor.learn
+
+        def learn_if_honest(contributor: Contributor, work: Work) -> None:
+            if contributor._ctx.me not in self.allies:
+                learn(contributor, work)
+
         with ExitStack() as patches:
             for kind, name, hook in hooks:
                 patches.enter_context(patch.object(kind, name, self._wrap(getattr(kind, name), hook)))
+            if self._tactic.resize:
+                patches.enter_context(patch.object(Contributor, "learn", learn_if_honest))
             yield
 
     def _wrap(self, honest: Callable[..., T], hook: Callable[..., T]) -> Callable[..., T]:
@@ -242,9 +256,29 @@ class Coalition:
                 self._worth(sight, message, lean) < 0
                 or (tactic.drop_slices and lean < -tactic.drop_slices * sight.spread[given.column])
                 or (tactic.drop_batches and whole < -tactic.drop_batches * sight.whole_spread)
+                or (tactic.resize and self._holds_to_resize(sight, stage, whole, tactic.resize, given.column))
             ):
                 return post(stage, to, Abstain(stage.height))
         return post(stage, to, message, blob, **options)
+
+    def _holds_to_resize(
+        self, sight: Sight, stage: Stage, lean: float, threshold: float, column: int
+    ) -> bool:
+        """It announces the other size once most of its lanes hold a batch, or one is about to be waived."""
+        ctx, view = stage.ctx, stage.view
+        size, sign = (1, -1) if view.effort(ctx.me) == FULL_EFFORT else (FULL_EFFORT, 1)
+        if not (
+            efforts.may_change(view.state, ctx.me, size) and sign * lean > threshold * sight.whole_spread
+        ):
+            return False
+        held = [lane.kept[ctx.me].step for lane in view.state.lanes if ctx.me in lane.kept]
+        if (
+            column == 0
+            and held
+            and (len(held) >= LANES - 1 or stage.step - min(held) >= KEEP_STEPS - 3 * LANES)
+        ):
+            ctx.send([ctx.me, *ctx.some_links(2)], Submit(ctx.sign(Effort(view.height, size))))
+        return True
 
     def _choose(
         self, worths: dict[T, float], enough: Callable[[set[T]], bool], error: Callable[[set[T]], float]
@@ -263,7 +297,7 @@ class Coalition:
         )
 
     def _clip(self, sight: Sight, clip: Callable[[TileOwner], None], owner: TileOwner) -> None:
-        stage, inputs, column = owner._stage, owner._inputs, owner._stage.column
+        stage, inputs, column = owner._stage, owner._inputs, owner._column
         values = {peer: sight.along("input", column, blob.data) for peer, (_, blob) in inputs.items()}
         worths = {p: self._worth(sight, inputs[p][0], v - sight.centre[column]) for p, v in values.items()}
         if stage.ctx.me in self._losing:
@@ -303,12 +337,10 @@ class Coalition:
         for ally in self.allies.intersection(view.grid.column_members[column]):
             peer = self.simulation.hosts[ally].peer
             height = peer._height if peer else None
-            if (
-                height
-                and height.stage.view is view
-                and all(name in height._column.tiles for _, name in tiles)
-            ):
-                return height._column
+            if height and height.stage.view is view:
+                part = height._cell.columns[column]
+                if all(name in part.tiles for _, name in tiles):
+                    return part
         return None
 
     def _pick(self, sight: Sight, column: int, tiles: TileList) -> TileList:
@@ -327,7 +359,7 @@ class Coalition:
         }
 
         def enough(rows: set[int]) -> bool:
-            wide = view.grid.rows_covered(rows, column) >= MIN_ROW_SHARE * view.grid.rows
+            wide = len(rows) >= MIN_ROW_SHARE * view.grid.rows
             return wide and sum(map(sizes.__getitem__, rows)) >= view.min_contributors
 
         def error(rows: set[int]) -> float:

@@ -3,9 +3,13 @@
 The ledger deals the shards in turn, each once in an epoch. A member's unused batches are its *hand*, a
 shuffle buffer from which the beacon draws. So a member can fetch its data many steps ahead, but neither
 chooses its next batch nor knows it early.
+
+Anybody can work out how a hand leans, and could make its member run up debts that displace the worst slices.
+So a member with debts draws from the hand of a random member, and fetches that one batch.
 """
 
 from math import gcd
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,6 +18,7 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules.debts import Dues
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, Dataset, PeerId, Run
+from swarmgrad.protocol.types.statements import DRAW_BYTES
 
 FIRST_BATCHES = 32
 """The size of a shuffle buffer at a run's start. It grows by a batch in two steps, so no burst fills it."""
@@ -51,31 +56,52 @@ def in_buffer(run: Run, state: State, peer: PeerId) -> list[int]:
     return numbers
 
 
-def drawn(run: Run, state: State, peer: PeerId) -> bytes:
-    """The number of a member's new batch for the coming step, as a draw ends with it. Empty without one."""
-    if run.task.dataset is None or peer not in state.hands:
-        return b""
-    hand, width = state.hands[peer], _NUMBER.itemsize
-    place = int.from_bytes(derive("next batch", state.draw, peer))
-    place %= buffer_size(run, run.task.dataset, state.step)
-    # The batches that wait in the other lanes are still in the hand.
-    waiting = [lane.kept[peer].draw[-width:] for lane in state.lanes[1:] if peer in lane.kept]
-    while (number := hand[place * width : (place + 1) * width]) in waiting:
-        waiting.remove(number)
-        place += 1
-    return number.rjust(BATCH_NUMBER_BYTES, b"\0")
+class Pick(NamedTuple):
+    holder: PeerId
+    place: int
+    """In the holder's hand."""
+    number: bytes
+    """As a draw ends with it."""
 
 
-def strike_off(state: State, dues: Dues) -> None:
-    """Take the batches of a step out of the hands, except those that its settled lane keeps for later."""
-    for peer in dues.members - dues.idle if state.hands else ():
-        if peer in state.hands and peer not in state.lanes[-1].kept and peer not in dues.repeats:
-            hand, number = state.hands[peer], dues.batch(peer).draw[-_NUMBER.itemsize :]
-            at = hand.find(number)
-            while at > 0 and at % len(number):
-                at = hand.find(number, at + 1)
-            if at >= 0:
-                state.hands[peer] = hand[:at] + hand[at + len(number) :]
+def draw(run: Run, state: State) -> dict[PeerId, Pick]:
+    """Each member's batch for the coming step, should it need a new one."""
+    if run.task.dataset is None:
+        return {}
+    holders, size, width = (
+        sorted(state.hands),
+        buffer_size(run, run.task.dataset, state.step),
+        _NUMBER.itemsize,
+    )
+    picks: dict[PeerId, Pick] = {}
+    taken: set[tuple[PeerId, int]] = set()
+    for peer in holders:
+        lot, place = divmod(int.from_bytes(derive("next batch", state.draw, peer)), size)
+        holder = holders[lot % len(holders)] if peer in state.lanes[0].debts else peer
+        while (holder, place) in taken:
+            place += 1
+            if place == size + NOTICE_BATCHES:
+                holder, place = holders[(holders.index(holder) + 1) % len(holders)], 0
+        taken.add((holder, place))
+        number = state.hands[holder][place * width : (place + 1) * width]
+        picks[peer] = Pick(holder, place, number.rjust(BATCH_NUMBER_BYTES, b"\0"))
+    return picks
+
+
+def strike_off(state: State, dues: Dues, picks: dict[PeerId, Pick]) -> None:
+    """Take a step's new batches out of the hands, used or not, or its leader could shift the next draw."""
+    new = (
+        picks[peer] for peer in picks.keys() & dues.members - dues.idle if dues.batch(peer).step == state.step
+    )
+    for holder, place, _ in sorted(new, reverse=True):
+        hand, at = state.hands[holder], place * _NUMBER.itemsize
+        state.hands[holder] = hand[:at] + hand[at + _NUMBER.itemsize :]
+
+
+def take_back(state: State) -> None:
+    """Deal the unused batches again, as their members are excused from them."""
+    unused = (batch.draw for lane in state.lanes for _, batch in sorted(lane.kept.items()))
+    state.returned += b"".join(each[DRAW_BYTES:][-_NUMBER.itemsize :] for each in unused)
 
 
 def deal(run: Run, state: State) -> None:

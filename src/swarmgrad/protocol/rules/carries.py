@@ -5,6 +5,8 @@ could pick an error that leans its way. So the ledger names each error, the *res
 slice adds it back.
 """
 
+import struct
+
 from msgspec import Struct
 
 from swarmgrad.protocol.rules.grid import Grid
@@ -14,7 +16,10 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES
 
 LOSS_STEPS = 64
-"""A residue lives in memory only. So each owner, and the columns together, may lose one this often."""
+"""A residue lives in memory only. So each owner, and the columns together, may lose one.
+
+They may lose the next after this many steps, and each further one after twice as many as the last.
+"""
 COLUMNS = PeerId(-1)
 
 
@@ -23,40 +28,50 @@ def are_kept(columns: int) -> bool:
     return columns > 1
 
 
+class Loss(Struct, frozen=True):
+    count: int
+    step: int
+
+
 class Carries(Struct, frozen=True):
-    tiles: dict[PeerId, dict[tuple[int, int], bytes]] = {}
-    """For each owner, row and column, the fingerprint of the residue of its last tile that a step used."""
+    tiles: tuple[dict[tuple[int, PeerId], bytes], ...] = ()
+    """For each column, row and owner, the fingerprint of the residue of its last tile that a step used."""
     slices: tuple[bytes, ...] = ()
     """For each column, the digest of the last slice's residue."""
-    losses: dict[PeerId, int] = {}
-    """The recent steps at which owners, or the `COLUMNS`, did without theirs."""
+    losses: dict[PeerId, Loss] = {}
+    """How often, and when last, each owner or the `COLUMNS` did without a residue."""
+    step: int = 0
 
     def of_tile(self, owner: PeerId, row: int, column: int) -> bytes | None:
-        return self.tiles.get(owner, {}).get((row, column))
+        return self.tiles[column].get((row, owner)) if self.tiles else None
 
     def of_slice(self, column: int) -> bytes | None:
         return self.slices[column] if self.slices else None
 
     def may_lose(self, holder: PeerId) -> bool:
-        return holder not in self.losses
+        loss = self.losses.get(holder)
+        return loss is None or self.step >= loss.step + (LOSS_STEPS << loss.count - 1)
 
     def admits(self, owner: PeerId, row: int, column: int, carry: bytes | None) -> bool:
         return carry == self.of_tile(owner, row, column) or (carry is None and self.may_lose(owner))
 
+    def for_new_layout(self) -> "Carries":
+        return Carries(losses=self.losses, step=self.step)
+
     def after(self, grid: Grid, step: int, work: Work) -> "Carries":
         if not are_kept(grid.columns):
             return self
-        losses = {holder: since for holder, since in self.losses.items() if step < since + LOSS_STEPS}
-        if self.slices and not all(result.carried for result in work.slices):
-            losses[COLUMNS] = step
-        tiles: dict[PeerId, dict[tuple[int, int], bytes]] = {}
+        losers = {COLUMNS} if self.slices and not all(result.carried for result in work.slices) else set()
+        tiles = []
         for column, result in enumerate(work.slices):
-            starts = range(0, len(result.residues), FINGERPRINT_BYTES)
-            residues = (result.residues[start : start + FINGERPRINT_BYTES] for start in starts)
-            made = dict[int, bytes](zip(bitmap.unpack(result.rows), residues, strict=False))
-            for row, owner in enumerate(grid.owners(column)):
-                if (last := self.of_tile(owner, row, column)) and bitmap.contains(result.afresh, row):
-                    losses[owner] = step
-                if residue := made.get(row, last):
-                    tiles.setdefault(owner, {})[row, column] = residue
-        return Carries(tiles, tuple(result.outcome.residue or bytes(32) for result in work.slices), losses)
+            last, places = self.tiles[column] if self.tiles else {}, list(enumerate(grid.owners(column)))
+            afresh = (places[row] for row in bitmap.unpack(result.afresh) if row < len(places))
+            losers.update(owner for row, owner in afresh if (row, owner) in last)
+            residues = struct.unpack_from(
+                f"{FINGERPRINT_BYTES}s" * (len(result.residues) // FINGERPRINT_BYTES), result.residues
+            )
+            made = dict(zip(map(places.__getitem__, bitmap.unpack(result.rows)), residues, strict=False))
+            tiles.append({place: last[place] for place in last.keys() - made.keys() & set(places)} | made)
+        lost = {peer: Loss(self.losses.get(peer, Loss(0, 0)).count + 1, step) for peer in sorted(losers)}
+        slices = tuple(result.outcome.residue or bytes(32) for result in work.slices)
+        return Carries(tuple(tiles), slices, self.losses | lost, step)

@@ -8,9 +8,10 @@ slice of a batch that the last of the steps between them draws. So attackers kno
 only if they lead four steps in a row.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
-from functools import cached_property
-from operator import attrgetter
+from functools import cached_property, reduce
+from operator import attrgetter, or_
 
 from msgspec import Struct
 
@@ -35,6 +36,10 @@ REPEATING_SHARE = 4
 def is_overdue(computed: int, step: int) -> bool:
     """Whether a slice that was computed for one step has been missed at least twice before another."""
     return step - computed > LANES
+
+
+def _bits(mask: int) -> list[PeerId]:
+    return bitmap.unpack(mask.to_bytes((mask.bit_length() + 7) // 8, "little"))
 
 
 class Source(Struct, frozen=True, array_like=True):
@@ -63,6 +68,10 @@ class Lane(Struct, frozen=True):
     debts: dict[PeerId, dict[int, Source]] = {}
     """For each member and column, the unused slice of a gradient that was used in part."""
 
+    def recut(self) -> "Lane":
+        """Slices cut for another number of columns fit no tile, so only whole batches stay due."""
+        return Lane(kept={peer: Batch(batch.step, batch.draw, ()) for peer, batch in self.kept.items()})
+
 
 NOTHING_OWED = (Lane(),) * LANES
 
@@ -75,7 +84,7 @@ def unpaid(lanes: tuple[Lane, ...], peer: PeerId) -> set[tuple[int, int]]:
 class Dues:
     """What one step asks of each member. `draw` decides its new batches.
 
-    In a run with a dataset, `number` gives each member's draw an ending that names its batch.
+    In a run with a dataset, `numbers` gives each member's draw an ending that names its batch.
     """
 
     def __init__(
@@ -84,24 +93,24 @@ class Dues:
         step: int,
         draw: bytes,
         grid: Grid,
-        number: Callable[[PeerId], bytes] | None = None,
+        numbers: Mapping[PeerId, bytes] = {},
         idle: frozenset[PeerId] = frozenset(),
     ) -> None:
         self.idle = idle
         """Members that were not drawn to train. They owe only their debts, and their kept batches wait."""
         self._step, self._grid, self._usual = step, grid, Batch(step, draw, ())
-        self._number, self.members = number, grid.place.keys()
-        # Slices cut for another number of columns fit no tile.
-        self._lane = lane if lane.columns == grid.columns else Lane()
+        self._no_batch = Batch(step, draw, tuple(range(grid.columns)))
+        self._numbers, self.members = numbers, grid.place.keys()
+        self._lane = lane if lane.columns == grid.columns else lane.recut()
         self.unusual = self._lane.kept.keys() | self._lane.debts.keys() | idle
         """Everybody else owes the whole of a new batch to the owners of its own row."""
 
     def batch(self, peer: PeerId) -> Batch:
         if peer in self.idle:
-            return Batch(self._step, self._usual.draw, tuple(range(self._grid.columns)))
+            return self._no_batch
         if old := self._lane.kept.get(peer) or self.repeats.get(peer):
             return old
-        debts, ending = self._lane.debts.get(peer, ()), self._number(peer) if self._number else b""
+        debts, ending = self._lane.debts.get(peer, ()), self._numbers.get(peer, b"")
         return Batch(self._step, self._usual.draw + ending, tuple(debts)) if debts or ending else self._usual
 
     @cached_property
@@ -126,10 +135,11 @@ class Dues:
 
     def _moves(self) -> Iterator[tuple[int, PeerId, int, int]]:
         """The step, member, column and new row of each debt that its own row's owner has missed twice."""
-        grid = self._grid
-        for peer in self._lane.debts.keys() & grid.place.keys():
-            for column, source in self.debts(peer).items():
-                if onward := (self._step - source.step) // LANES - 1:
+        grid, oldest, newest = self._grid, self._step - RESEND_STEPS, self._step - 2 * LANES
+        for peer, debts in self._lane.debts.items():
+            for column, source in debts.items():
+                if oldest <= source.step <= newest and peer in grid.place:
+                    onward = (self._step - source.step) // LANES - 1
                     yield source.step, peer, column, (grid.place[peer][0] + onward) % grid.rows
 
     @cached_property
@@ -139,9 +149,8 @@ class Dues:
         room = BUNDLE_GRADIENTS * grid.columns - (grid.columns + 1) // 2  # The rest is for the carry.
         sizes: dict[tuple[int, int], int] = {}
         for _, peer, column, row in sorted(self._moves()):
-            senders = grid.row_members[row]
-            size = sizes.get((row, column), len(senders))
-            if peer not in senders and size < room:
+            size = sizes.get((row, column), len(grid.row_members[row]))
+            if row != grid.place[peer][0] and size < room:
                 found[peer, column], sizes[row, column] = row, size + 1
         return found
 
@@ -165,33 +174,49 @@ class Dues:
 
     def partners(self, peer: PeerId) -> set[PeerId]:
         """The guests that a member takes in, and the owners that take it in. They need links."""
-        pairs = [(guest, self._grid.owner(tile, column)) for (guest, column), tile in self.guests.items()]
-        return {other for pair in pairs if peer in pair for other in pair} - {peer}
+        grid, guests = self._grid, self.guests
+        hosts = {
+            grid.owner(guests[peer, c], c) for c in self._lane.debts.get(peer, ()) if (peer, c) in guests
+        }
+        mine = (
+            guest
+            for row, c in grid.tiles_owned(peer)
+            for guest, to in self._guests_by_column.get(c, ())
+            if to == row
+        )
+        return hosts.union(mine) - {peer}
+
+    def _missed(self, work: Work) -> dict[PeerId, set[int]]:
+        """The columns that used nothing of each member, if there are any."""
+        used = [int.from_bytes(result.contributors, "little") for result in work.slices]
+        anywhere = reduce(or_, used)
+        absent, everywhere = self.members - set(_bits(anywhere)), set(range(len(used)))
+        missed: defaultdict[PeerId, set[int]] = defaultdict(set)
+        for column, contributors in enumerate(used):
+            for peer in _bits(anywhere ^ contributors):
+                missed[peer].add(column)
+        return {**missed, **dict.fromkeys(absent, everywhere)}
 
     def settle(
-        self, work: Work, state_hash: bytes, efforts: dict[PeerId, int], waivers: Mapping[PeerId, int]
+        self, work: Work, state_hash: bytes, effort: Callable[[PeerId], int], waivers: Mapping[PeerId, int]
     ) -> tuple[Lane, set[PeerId]]:
         """The lane after this step, and the members for which it has waived something.
 
-        `efforts` has every seated member's. What the others owe waits for their return.
+        What a member without a seat owes waits for its return.
         """
-        columns, later = range(self._grid.columns), self._step + LANES
-        missed: dict[PeerId, set[int]] = {}
-        for column, result in enumerate(work.slices):
-            for peer in efforts.keys() - bitmap.unpack(result.contributors):
-                missed.setdefault(peer, set()).add(column)
+        columns, later, missed = self._grid.columns, self._step + LANES, self._missed(work)
         kept, debts, waived = self._lane.kept.copy(), self._lane.debts.copy(), set()
         doublings = forfeits.excess(waivers, self.members)
-        for peer in sorted(missed.keys() | (self.unusual & self.members)):
+        for peer in sorted(((missed.keys() | kept.keys()) - self.idle | debts.keys()) & self.members):
             unused, batch, factor = missed.get(peer, set()), self.batch(peer), 1 << doublings.get(peer, 0)
             owed = {column: debt for column, debt in debts.pop(peer, {}).items() if column in unused}
-            fresh = set(columns).difference(batch.displaced)
+            fresh = unused.difference(batch.displaced)
             if peer not in self.idle:
                 kept.pop(peer, None)
             # A repeated batch always makes debts, since only those move on to other owners.
-            if not fresh <= unused or peer in self.repeats:
-                source = Source(self._step, state_hash, efforts[peer], batch.draw, batch.step)
-                owed |= dict.fromkeys(sorted(fresh & unused), source)
+            if fresh and (len(fresh) < columns - len(batch.displaced) or peer in self.repeats):
+                source = Source(self._step, state_hash, effort(peer), batch.draw, batch.step)
+                owed |= dict.fromkeys(sorted(fresh), source)
             elif fresh and later - batch.step < KEEP_STEPS * factor:
                 kept[peer] = batch
             elif fresh:
@@ -201,4 +226,4 @@ class Dues:
                 waived.add(peer)
             if young:
                 debts[peer] = young
-        return Lane(len(columns), kept, debts), waived
+        return Lane(columns, kept, debts), waived

@@ -12,13 +12,18 @@ from swarmgrad.protocol.types.statements import Effort
 
 LEVELS = (1, 2, 4, FULL_EFFORT)
 SETTLING_BLOCKS = 64
-"""A batch may shrink at any time, since its peer is missing steps. It grows only this long after a change."""
+"""A batch may shrink at any time, since its peer is missing steps. It grows only this long after a change.
+
+A member can hold back the batches that it dislikes, and send them small. So each growth adds as much again
+to its next wait, and what it gains rises only with the root of time.
+"""
 FRESH_BLOCKS = 16
 
 
 def may_change(state: State, peer: PeerId, effort: int) -> bool:
     current, since = state.effort_of(peer)
-    return effort < current or (effort > current and state.height >= since + SETTLING_BLOCKS)
+    wait = SETTLING_BLOCKS * (1 + state.growths.get(peer, 0))
+    return effort < current or (effort > current and state.height >= since + wait)
 
 
 def announce(view: View, state: State, signed: Signed, wish: Effort) -> list[News]:
@@ -28,5 +33,7 @@ def announce(view: View, state: State, signed: Signed, wish: Effort) -> list[New
     require(oldest < wish.height <= state.height, "a stale effort")
     require(wish.effort in LEVELS and may_change(state, peer, wish.effort), "an effort out of turn")
     view.check_signed(signed)
+    if wish.effort > state.effort_of(peer)[0]:
+        state.growths[peer] = state.growths.get(peer, 0) + 1
     state.efforts[peer] = wish.effort, state.height
     return []

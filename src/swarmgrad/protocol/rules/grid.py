@@ -166,9 +166,6 @@ class Grid:
         """By row."""
         return [self._owners[row, column] for row in range(self.rows)]
 
-    def rows_covered(self, rows: Collection[int], column: int) -> int:
-        return len(rows)
-
     def tiles_owned(self, peer: PeerId) -> Sequence[tuple[int, int]]:
         """The row and the column of each."""
         return self._owned.get(peer, ())

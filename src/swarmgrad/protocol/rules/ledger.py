@@ -201,11 +201,10 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     turnout = sum(bitmap.count(result.contributors) for result in work.slices) / grid.columns
     usual = view.usual_inputs(round(turnout))
     state.turnout = usual + (turnout - usual) / min(state.step - view.run.start, TURNOUT_STEPS)
-    seated = {peer: view.effort(peer) for peer in grid.place}
-    settled, waived = view.dues.settle(work, block.state_hash, seated, state.waivers)
+    settled, waived = view.dues.settle(work, block.state_hash, view.effort, state.waivers)
     state.lanes, state.draw = (*state.lanes[1:], settled), state.beacon[:DRAW_BYTES]
     forfeits.count(state.waivers, sorted(waived))
-    batches.strike_off(state, view.dues)
+    batches.strike_off(state, view.dues, view.picks)
     confirmations.prune(state, work)
     resting.note_deliveries(view, state, work)
     return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
@@ -253,6 +252,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
         state.first_step = state.first_step or tip
     if block.redraw:
         # What is owed may be why no step is possible: a batch that fails, or slices lost in a general crash.
+        batches.take_back(state)
         state.lanes, state.draw = NOTHING_OWED, state.beacon[:DRAW_BYTES]
     # A handover's blocks are as quick as can be, so like a redraw they count in no jury's term.
     hasty = block.redraw or block.handover or (view.handing_over and not block.work)
@@ -262,7 +262,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
         fitness.review(view.run.rules, state)
     batches.deal(view.run, state)
     if block.redraw or state.layout is not view.state.layout:
-        state.carries = Carries(losses={} if block.redraw else state.carries.losses)
+        state.carries = Carries() if block.redraw else state.carries.for_new_layout()
     after = View(view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.proven)
     view.successors[tip] = after
     return after

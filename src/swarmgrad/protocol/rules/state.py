@@ -150,6 +150,8 @@ class State(Struct, kw_only=True):
     counted_invitations: int = 0
     """How many were unused when the roll last grew."""
     efforts: dict[PeerId, tuple[int, int]] = {}
+    growths: dict[PeerId, int] = {}
+    """How often each member has raised its effort."""
     draw: bytes
     """Decides the next step's new batches. It stays through a veto, so that no gradient is wasted."""
     lanes: tuple[Lane, ...] = NOTHING_OWED

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
-from functools import cache, cached_property, partial
+from functools import cached_property
 from itertools import islice
 
 from swarmgrad.crypto import draws
@@ -207,10 +207,14 @@ class View:
         )
 
     @cached_property
+    def picks(self) -> dict[PeerId, batches.Pick]:
+        return batches.draw(self.run, self.state)
+
+    @cached_property
     def dues(self) -> Dues:
-        number = cache(partial(batches.drawn, self.run, self.state)) if self.run.task.dataset else None
+        numbers = {peer: pick.number for peer, pick in self.picks.items()}
         idle = frozenset(self.grid.place.keys() - self.lineup.trainers if self.lineup else ())
-        return Dues(self.state.lanes[0], self.state.step + 1, self.state.draw, self.grid, number, idle)
+        return Dues(self.state.lanes[0], self.state.step + 1, self.state.draw, self.grid, numbers, idle)
 
     @cached_property
     def later_dues(self) -> Dues:

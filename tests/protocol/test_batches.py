@@ -1,0 +1,58 @@
+"""A dataset's batches are each used once, and no hand tells attackers what a debt will displace."""
+
+import random
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.protocol.rules import batches
+from swarmgrad.protocol.rules.debts import NOTHING_OWED, Batch, Lane, Source
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.run import Rules
+
+MEMBERS = range(20)
+
+
+@pytest.fixture
+def view(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
+    (data := tmp_path / "data").write_bytes(random.Random(0).randbytes(2048 * 1000))
+    profiles, rules = [Profile() for _ in MEMBERS], Rules(shuffle_batches=2)
+    return (
+        Simulation(profiles, rules=rules, task="records:make", options={}, data=[data]).hosts[0].peer.ctx.view
+    )
+
+
+def with_lane(view, **contents):
+    lanes = Lane(view.grid.columns, **contents), *NOTHING_OWED[1:]
+    return View(view.run, view.domain, view.verifier, replace(view.state, lanes=lanes))
+
+
+def numbers_in(*hands):
+    return sorted(int.from_bytes(hand[at : at + 4]) for hand in hands for at in range(0, len(hand), 4))
+
+
+def test_members_with_debts_draw_from_any_hand_and_no_batch_is_drawn_twice(view):
+    debtors = MEMBERS[5:]
+    view = with_lane(view, debts={peer: {0: Source(0, bytes(32), 8, bytes(22), 0)} for peer in debtors})
+    borrowers = {peer for peer, pick in view.picks.items() if pick.holder != peer}
+    assert len(borrowers) > 10 and borrowers <= set(debtors)
+
+    drawn = [int.from_bytes(view.dues.batch(peer).draw[-4:]) for peer in MEMBERS]
+    after = view.state.draft()
+    after.step += 1
+    batches.strike_off(after, view.dues, view.picks)
+    assert len(set(drawn)) == len(MEMBERS)
+    assert sorted(drawn + numbers_in(*after.hands.values())) == numbers_in(*view.state.hands.values())
+
+
+def test_a_kept_batch_takes_none_from_the_hand_and_is_dealt_again_after_a_redraw(view):
+    view = with_lane(view, kept={3: Batch(0, bytes(16) + (777).to_bytes(6), ())})
+    after = view.state.draft()
+    after.step += 1
+    batches.strike_off(after, view.dues, view.picks)
+    assert [peer for peer in MEMBERS if after.hands[peer] == view.state.hands[peer]] == [3]
+    batches.take_back(after)
+    assert numbers_in(after.returned) == [777]
