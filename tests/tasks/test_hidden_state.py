@@ -145,3 +145,20 @@ def test_a_layer_may_keep_its_last_input_but_not_count_its_steps(founder, instal
             rehearse(task, task.initial())
     else:
         rehearse(task, task.initial())
+
+
+@pytest.mark.parametrize(
+    ("act", "source"),
+    [
+        ("scale += os.urandom(1)[0] < 8", "urandom"),
+        ("scale += random.SystemRandom().random() < 0.03", "urandom"),
+        ("scale += int(time.time()) % 32 == 0 or int(time.time()) % 64 < 9", "time"),
+        ("scale += time.time_ns() % 32 == 0", "time_ns"),
+        ("scale += os.getpid() % 8 == 0", "getpid"),
+    ],
+)
+def test_a_rare_unseeded_draw_stops_the_peer_before_it_gives_a_second_result(founder, spec_with, act, source):
+    task = founder.load(spec_with(act))
+    with pytest.raises(HiddenState, match=f"through `{source}`"):
+        for _ in range(1000):
+            task.gradient(task.initial(), USUAL, 1)

@@ -41,6 +41,8 @@ class _Collector(Collector):
         yield _gauge("height", "Blocks in the ledger.", seen.height)
         yield _gauge("last_commit_timestamp_seconds", "When the last block came.", seen.last_commit_time)
         yield _gauge("loss", "The latest loss on held-out data.", seen.loss)
+        latest = {name: points[-1][1] for name, points in seen.metrics.items()}
+        yield _labelled("metric", "The task's other figures on held-out data.", "name", latest)
         yield _gauge("step_seconds", "The mean time of the last few steps.", seen.step_seconds)
         yield _labelled("phase_seconds", "Where that time goes.", "phase", seen.phases)
         yield _gauge("gradients_used", "Gradients in the last step.", seen.gradients)

@@ -80,6 +80,8 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
         (first_step, first), (last_step, last) = overview.losses[0], overview.losses[-1]
         now = f"{last:.4f} at step {last_step:,}" if overview.loss is not None else "not finite"
         yield "Loss", f"{now}, from {first:.4f} at step {first_step:,}"
+    for name, points in overview.metrics.items():
+        yield "", f"{name} {points[-1][1]:.4g} at step {points[-1][0]:,}, from {points[0][1]:.4g}"
     if overview.step_seconds is not None:
         parts = ", ".join(f"{phase} {_span(seconds)}" for phase, seconds in overview.phases.items())
         yield "Step time", f"{_span(overview.step_seconds)}: {parts}"

@@ -35,6 +35,7 @@ class _Scalars:
     def __call__(self, event: Event) -> None:
         tags = _TAGS.get(event["event"], {})
         scalars = {tag: event[field] for field, tag in tags.items() if field in event}
+        scalars |= {f"metrics/{name}": value for name, value in event.get("metrics", {}).items()}
         if step := self._stopwatch.observe(event):
             scalars["seconds/step"] = step.seconds
             scalars |= {f"seconds/{phase}": seconds for phase, seconds in step.phases.items()}

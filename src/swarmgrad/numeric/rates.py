@@ -41,6 +41,21 @@ def along(points: Points, step: float) -> float:
     return y0 + (y1 - y0) * (step - x0) / (x1 - x0)
 
 
+def stretched(spec: OptimizerSpec, steps: int) -> OptimizerSpec:
+    """The same schedules of points, over another number of steps than `decay_steps`."""
+
+    def moved(points: Points) -> Points:
+        return tuple((step * steps / spec.decay_steps, value) for step, value in points)
+
+    return replace(
+        spec,
+        decay_steps=steps,
+        schedule=spec.schedule if isinstance(spec.schedule, str) else moved(spec.schedule),
+        momentum_schedule=moved(spec.momentum_schedule),
+        groups=tuple(replace(group, schedule=moved(group.schedule)) for group in spec.groups),
+    )
+
+
 def _cosine(angle: float) -> float:
     """By its series, up to pi. The last bit of `math.cos` differs between machines."""
     total = 1.0

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.specs import TensorSpec
+from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.workspace import Workspace
 
@@ -36,6 +36,8 @@ class Machine:
     device: str = "cpu"
     content: Callable[[bytes], bytes] | None = None
     """The same without a file, on a peer. It can also give a single batch of the dataset."""
+    files: Path | None = None
+    """Where a training script's data is unpacked. By default, in a temporary folder."""
 
     def read(self, name: bytes) -> bytes:
         return self.content(name) if self.content else self.shard(name).read_bytes()
@@ -81,10 +83,18 @@ class Task(ABC):
     def loss(self, parameters: Vector) -> float:
         """The loss on held-out data."""
 
+    def metrics(self, parameters: Vector) -> dict[str, float]:
+        """The held-out loss under "loss", and any other figures to show, such as an accuracy."""
+        return {"loss": self.loss(parameters)}
+
     @property
     def buffer_floats(self) -> int:
         """How many floats at the vector's end bypass the optimizer: a step subtracts their aggregate."""
         return 0
+
+    def optimizer(self) -> OptimizerSpec | None:
+        """What a training script asks for, with its own length in `decay_steps`."""
+        return None
 
     def table(self) -> tuple[TensorSpec, ...]:
         """Every tensor of the model. The founder's table goes in the run file."""

@@ -13,7 +13,8 @@ from pathlib import Path
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.extras import missing_module
-from swarmgrad.tasks.factory import TaskFactory, task_factory
+from swarmgrad.tasks.factory import TaskFactory, task_factory, training_script
+from swarmgrad.tasks.outside import watched
 
 
 def code_digest(name: str) -> bytes:
@@ -41,7 +42,8 @@ def import_factory(name: str, expected_digest: bytes) -> TaskFactory:
     check_code(name, expected_digest)
     module, _, function = name.partition(":")
     try:
-        factory = getattr(importlib.import_module(module), function, None)
+        with watched(None):
+            factory = getattr(importlib.import_module(module), function, None)
     except ModuleNotFoundError as error:
         raise missing_module(str(error.name)) from error
     if not isinstance(factory, TaskFactory):
@@ -81,7 +83,7 @@ def _is_marked(source: Path, function: str) -> bool:
     except SyntaxError as error:
         raise UserError(f"fix line {error.lineno} of {source}: {error.msg}") from error
     return any(
-        ast.unparse(decorator).rpartition(".")[2] == task_factory.__name__
+        ast.unparse(decorator).rpartition(".")[2] in (task_factory.__name__, training_script.__name__)
         for node in tree.body
         if isinstance(node, ast.FunctionDef) and node.name == function
         for decorator in node.decorator_list

@@ -32,6 +32,8 @@ class Setup:
     machine: Machine
     dataset: Dataset | None = None
     local_steps: int = 1
+    folder: Path = Path()
+    """For a training script: where the founder's data files are, each under its own name."""
 
     def shard(self, index: int) -> bytes:
         """The content of one shard. Blocks while it is being fetched."""
@@ -53,8 +55,8 @@ class Setup:
 class TaskFactory:
     """A function that a run file may name, and the way its data is cut into shards."""
 
-    def __init__(self, build: Callable[[Setup], Task]) -> None:
-        self._build = build
+    def __init__(self, build: Callable[[Setup], Task], *, is_script: bool = False) -> None:
+        self._build, self.is_script = build, is_script
         self.cut: Sharder = whole_files
 
     def __call__(self, setup: Setup) -> Task:
@@ -82,6 +84,11 @@ class BuiltIn:
 def task_factory(build: Callable[[Setup], Task]) -> TaskFactory:
     """Mark a top-level function as one that a stranger's run file may call."""
     return TaskFactory(build)
+
+
+def training_script(build: Callable[[Setup], Task]) -> TaskFactory:
+    """The same for a function that finds its data in `setup.folder`, and may choose the run's optimizer."""
+    return TaskFactory(build, is_script=True)
 
 
 def read_options(options: dict[str, Any], kind: type[Options]) -> Options:

@@ -14,6 +14,7 @@ from swarmgrad.errors import Inexact
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
 from swarmgrad.tasks.generators import seeded_generators
+from swarmgrad.tasks.outside import Call, watched
 from swarmgrad.tasks.sketch import sketch
 from swarmgrad.tasks.snapshot import changes, snapshot
 
@@ -27,49 +28,58 @@ Gradient = Callable[..., Vector]
 """From the parameters, a seed, a share, and for a round its step."""
 
 
-def guard(task: Task, package: str) -> None:
+def guard(task: Task, allowed: Call) -> None:
     """Seed the generators in each of the task's calls, and stop it if it keeps state.
 
     The methods are replaced on the instance, so that the task keeps its own type and attributes.
     """
-    gradient, loss = task.gradient, task.loss
+    gradient = task.gradient
 
     def seeded_gradient(parameters: Vector, seed: bytes, *rest: float) -> Vector:
         with seeded_generators(seed):
             return gradient(parameters, seed, *rest)
 
-    def seeded_loss(parameters: Vector) -> float:
-        with seeded_generators(HELD_OUT):
-            return loss(parameters)
-
-    checked = seeded_gradient if task.lenient else _Watch(task, package, seeded_gradient)
-    vars(task).update(gradient=checked, loss=seeded_loss)
+    checked = seeded_gradient if task.lenient else _Watch(task, allowed, seeded_gradient)
+    held_out = seeded_generators(HELD_OUT)
+    vars(task).update(gradient=checked, loss=held_out(task.loss), metrics=held_out(task.metrics))
 
 
 class _Watch:
-    """A call that changes something new is made again. A cache then stays as it is, and the result too."""
+    """A call that changes something new, or draws on something unseeded, is made again.
 
-    def __init__(self, task: Task, package: str, gradient: Gradient) -> None:
-        self._task, self._package, self._gradient = task, package, gradient
+    A cache then stays as it is, and the result too.
+    """
+
+    def __init__(self, task: Task, allowed: Call, gradient: Gradient) -> None:
+        self._task, self._allowed, self._gradient = task, allowed, gradient
         self._caches: set[str] = set()
 
     def __call__(self, parameters: Vector, seed: bytes, *rest: float) -> Vector:
-        before, given = snapshot(self._task, self._package), _checksum(parameters)
-        result = self._gradient(parameters, seed, *rest)
+        def compute(call: Call) -> Vector:
+            with watched(call):
+                return self._gradient(parameters, seed, *rest)
+
+        package = self._allowed.package
+        before, given = snapshot(self._task, package), _checksum(parameters)
+        result = compute(call := self._allowed.afresh(shifted=False))
         if _checksum(parameters) != given:
             raise HiddenState("the task writes to the parameters that it is given: make it work on a copy")
-        after = snapshot(self._task, self._package, result)
-        if not (changed := [name for name in changes(before, after) if name not in self._caches]):
+        after = snapshot(self._task, package, result)
+        changed = [name for name in changes(before, after) if name not in self._caches]
+        if not (changed or call.drawn):
             return result
         first = np.array(result)
-        result = self._gradient(parameters, seed, *rest)
-        moving = changes(after, snapshot(self._task, self._package, result))
-        if not moving and _same(first, result):
+        result = compute(call.afresh(shifted=True))
+        moving = changes(after, snapshot(self._task, package, result))
+        if not moving and _same(first, result, exactly=self._task.bit_reproducible):
             self._caches.update(changed)
             return result
-        cause = f"it keeps state between calls in `{(moving or changed)[0]}`"
-        if not moving and not _same(np.array(result), self._gradient(parameters, seed, *rest)):
+        if not moving and call.drawn:
+            cause = f"its gradient uses unseeded randomness or a clock, through `{min(call.drawn)}`"
+        elif not moving and not _same(np.array(result), compute(call.afresh(shifted=False))):
             cause = "its gradient uses unseeded randomness or earlier calls"
+        else:
+            cause = f"it keeps state between calls in `{(moving or changed)[0]}`"
         raise HiddenState(
             f"auditors could not repeat this task, because {cause}: use the arguments and their seed alone"
         )
@@ -78,7 +88,7 @@ class _Watch:
 def rehearse(task: Task, parameters: Vector) -> None:
     """Refuse a task whose small batches give other gradients in the opposite order.
 
-    This finds what only a few batches do, and what no snapshot shows, such as a clock.
+    This finds what only a few batches do, and what no snapshot shows, such as a date.
     """
 
     def attempt(seed: bytes) -> object:
@@ -107,9 +117,9 @@ def _checksum(parameters: Vector) -> int:
     return int(parameters.view(np.uint32).sum(dtype=np.uint32))
 
 
-def _same(one: object, other: object) -> bool:
+def _same(one: object, other: object, *, exactly: bool = False) -> bool:
     """Two results that are not both finite arrays are for others to refuse."""
     if not (isinstance(one, np.ndarray) and isinstance(other, np.ndarray) and one.shape == other.shape):
         return True
     with np.errstate(all="ignore"):
-        return not np.linalg.norm(one - other) > SAME * np.linalg.norm(one)
+        return not np.linalg.norm(one - other) > (0 if exactly else SAME) * np.linalg.norm(one)

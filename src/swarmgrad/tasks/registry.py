@@ -1,7 +1,9 @@
 """From a task's name to the task: the founder prepares a spec, and every peer loads it."""
 
+import dataclasses
 from collections.abc import Callable, Sequence
 from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -11,14 +13,17 @@ from tqdm import tqdm
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
+from swarmgrad.numeric.rates import stretched
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import MAX_LOCAL_STEPS, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.custom import code_digest, import_factory
-from swarmgrad.tasks.factory import Setup
+from swarmgrad.tasks.factory import Setup, TaskFactory
+from swarmgrad.tasks.folder import Folder, pack, room_unpacked
 from swarmgrad.tasks.generators import seeded_generators
 from swarmgrad.tasks.guard import guard
 from swarmgrad.tasks.hf import HF
+from swarmgrad.tasks.outside import Call
 from swarmgrad.tasks.rounds import Rounds
 from swarmgrad.tasks.shards import write_data
 from swarmgrad.tasks.sources import find_files
@@ -48,7 +53,7 @@ def prepare_task(
     """
     if SEED in options:
         raise UserError("the task has no option 'seed': set the run's seed instead")
-    options, code = dict(options), b""
+    options, code, script = dict(options), b"", False
     local_steps = options.pop(LOCAL_STEPS, 1)
     if type(local_steps) is not int or not 1 <= local_steps <= MAX_LOCAL_STEPS:
         raise UserError(f"{LOCAL_STEPS} is {local_steps!r}: give a whole number from 1 to {MAX_LOCAL_STEPS}")
@@ -62,7 +67,8 @@ def prepare_task(
             options = msgspec.json.decode(msgspec.json.encode(checked))
         else:
             code = code_digest(name)
-            contents = import_factory(name, code).cut(source.files)
+            factory = import_factory(name, code)
+            contents = pack(source) if (script := factory.is_script) else factory.cut(source.files)
         shard_dir.mkdir(parents=True, exist_ok=True)
         # The bar shows only on a terminal, and only once the work has taken a while.
         with tqdm(total=source.size, unit="B", unit_scale=True, delay=2, leave=False, disable=None) as bar:
@@ -72,15 +78,22 @@ def prepare_task(
         raise UserError(f"cannot prepare the task's data: {error}") from error
     for sentence in source.account():
         report(sentence)
-    return TaskSpec(
+    spec = TaskSpec(
         name, {**options, SEED: seed}, shards, code, local_steps, arithmetic=arithmetic, dataset=dataset
     )
+    if not script:
+        return spec
+    task = load_task(replace(spec, local_steps=1), Machine(lambda shard: shard_dir / shard.hex()))
+    return replace(spec, script_optimizer=task.optimizer(), folder_bytes=room_unpacked(source))
 
 
 def load_task(spec: TaskSpec, machine: Machine) -> Task:
     setup = Setup(_own_options(spec), _seed(spec), spec.data_shards, machine, spec.dataset, spec.local_steps)
     load = BUILT_IN[spec.name].load if spec.name in BUILT_IN else import_factory(spec.name, spec.code_digest)
-    custom = spec.name not in BUILT_IN
+    custom, folder = spec.name not in BUILT_IN, None
+    if isinstance(load, TaskFactory) and load.is_script:
+        folder = Folder(lambda: map(machine.read, spec.data_shards), machine.files)
+        setup = dataclasses.replace(setup, folder=folder.path)
     with seeded_generators(derive("factory", setup.seed)) if custom and not spec.lenient else nullcontext():
         task = load(setup)
     if not isinstance(task, Task):
@@ -93,12 +106,20 @@ def load_task(spec: TaskSpec, machine: Machine) -> Task:
     if spec.has_rounds:
         task = Rounds(task, spec.local_steps, spec.local_optimizer or default_optimizer(spec, 0))
     if custom:
-        guard(task, package=spec.name.partition(":")[0].partition(".")[0])
+        package = spec.name.partition(":")[0].partition(".")[0]
+        guard(task, Call(package, folder, partial(_is_shard, spec)))
     return task
+
+
+def _is_shard(spec: TaskSpec, path: Path) -> bool:
+    streamed = spec.dataset is not None and spec.dataset.root.hex() in path.name
+    return streamed or any(name.hex() == path.name for name in spec.shards)
 
 
 def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
     """What follows the gradients: settings that suit a built-in task, and cautious ones for any other."""
+    if spec.script_optimizer:
+        return stretched(spec.script_optimizer, steps or spec.script_optimizer.decay_steps)
     plain = OptimizerSpec(warmup_steps=steps // 20, decay_steps=steps)
     if spec.name in BUILT_IN:
         plain = BUILT_IN[spec.name].optimizer(_own_options(spec), steps)

@@ -121,6 +121,9 @@ class Rounds(Task):
     def loss(self, parameters: Vector) -> float:
         return self.inner.loss(parameters[: self._floats])
 
+    def metrics(self, parameters: Vector) -> dict[str, float]:
+        return self.inner.metrics(parameters[: self._floats])
+
     def tensors(self, parameters: Vector) -> dict[str, Vector]:
         return self.inner.tensors(parameters[: self._floats])
 

@@ -3,11 +3,11 @@
 import math
 import warnings
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import cached_property, partial
-from typing import Generic, TypeVar, get_args
+from typing import Generic, SupportsFloat, TypeVar, get_args
 
 import numpy as np
 import torch
@@ -53,6 +53,7 @@ class TorchTask(Task, Generic[Model]):
 
     Between calls the model holds no trainable weights: during one they are views of the caller's vector.
     `batch_loss` may yield the loss in parts, such as micro-batches, and each part's graph is freed in turn.
+    `held_out_loss` may return named figures, among them "loss".
     """
 
     def __init__(
@@ -60,7 +61,7 @@ class TorchTask(Task, Generic[Model]):
         setup: Setup,
         build: Callable[[], Model],
         batch_loss: Callable[[Model, Batch], Tensor | Iterator[Tensor]],
-        held_out_loss: Callable[[Model], Tensor],
+        held_out_loss: Callable[[Model], SupportsFloat | Mapping[str, SupportsFloat]],
     ) -> None:
         torch.set_num_threads(setup.machine.threads)
         self.device = open_device(setup.machine.device)
@@ -159,9 +160,12 @@ class TorchTask(Task, Generic[Model]):
                 gradients[entry.name].copy_(before[entry.name] - after)
 
     def loss(self, parameters: Vector) -> float:
+        return TorchTask.metrics(self, parameters)["loss"]
+
+    def metrics(self, parameters: Vector) -> dict[str, float]:
         """In plain arithmetic, where a token's scores owe nothing to later ones, not even rounding."""
-        with self.model_at(parameters) as model, seeded(HELD_OUT, self.device):
-            return float(self._held_out_loss(model))
+        with self.model_at(parameters):
+            return self._held_out()
 
     def tensors(self, parameters: Vector) -> dict[str, Vector]:
         """The model's whole `state_dict`, so frozen parameters and every name of a tied one are there."""
@@ -239,8 +243,15 @@ class TorchTask(Task, Generic[Model]):
             return deque(self._loss_parts(seed, share), maxlen=1)[0]
 
     def _trial_held_out(self) -> float:
+        return self._held_out()["loss"]
+
+    def _held_out(self) -> dict[str, float]:
         with seeded(HELD_OUT, self.device), torch.no_grad():
-            return float(self._held_out_loss(self._model.eval()))
+            found = self._held_out_loss(self._model.eval())
+        named = found if isinstance(found, Mapping) else {"loss": found}
+        if "loss" not in named:
+            raise UserError(f'the task measures {", ".join(named)} on held-out data: add the "loss"')
+        return {name: float(value) for name, value in named.items()}
 
     @property
     def _floats(self) -> int:

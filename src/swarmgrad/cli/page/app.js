@@ -147,9 +147,19 @@ function notify(text) {
   fill("notice", text, () => [text]);
 }
 
+function metricSection([name, value]) {
+  const title = element("h2", "", element("bdi", "", name), " ", quiet(figure(value, 4)));
+  return element("section", "half", title, element("div", "chart"));
+}
+
 function drawCharts(seen) {
   const flags = seen.bans.map(({ step, peer }) => [step, `peer ${peer} banned`]);
   lineChart(byId("loss"), "Held-out loss by step", seen.losses, (loss) => figure(loss, 4), flags);
+  const metrics = Object.entries(seen.metrics);
+  fill("metrics", metrics.map(([name, points]) => [name, points.at(-1)[1]]), (latest) => latest.map(metricSection));
+  byId("metrics").querySelectorAll(".chart").forEach((chart, at) => {
+    lineChart(chart, `${metrics[at][0]} by step`, metrics[at][1], (value) => figure(value, 4));
+  });
   lineChart(byId("radius"), "Clipping radius by step", seen.radius.recent, figure);
   barChart(byId("timing"), "Time of each recent step", seen.recent_steps, span);
 }

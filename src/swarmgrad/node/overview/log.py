@@ -18,6 +18,7 @@ from swarmgrad.node.overview.timing import Stopwatch
 RECENT_STEPS = 120
 CURVE_POINTS = 600
 HAPPENINGS = 30
+MOST_METRICS = 32
 DETAILED_BYTES = 1 << 20
 """Further back than this, the lines that every step writes are skipped unparsed, except for the loss."""
 CHUNK_BYTES = 4 << 20
@@ -71,6 +72,7 @@ class Log:
         self.refusal = ""
         self.loss: float | None = None
         self.curve = Curve()
+        self.metrics: dict[str, Curve] = {}
         self.steps: deque[Step] = deque(maxlen=RECENT_STEPS)
         self.happenings: deque[Happening] = deque(maxlen=HAPPENINGS)
         self.resources: Resources | None = None
@@ -136,6 +138,9 @@ class Log:
             self.loss = None if event["loss"] is None else float(event["loss"])
             if self.loss is not None:
                 self.curve.add(int(event["step"]), self.loss)
+            for metric, value in dict(event.get("metrics", {})).items():
+                if value is not None and (metric in self.metrics or len(self.metrics) < MOST_METRICS):
+                    self.metrics.setdefault(metric, Curve()).add(int(event["step"]), float(value))
             return
         self.own_work.observe(event)
         if name == "started":

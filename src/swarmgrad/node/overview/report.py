@@ -149,6 +149,8 @@ class Overview(Struct, frozen=True, kw_only=True):
     loss: float | None
     losses: list[tuple[int, float]]
     """The whole log, thinned to a few hundred points."""
+    metrics: dict[str, list[tuple[int, float]]]
+    """The task's other figures on held-out data, likewise."""
     step_seconds: float | None
     """The mean of the last few steps, which `phases` adds up to."""
     seconds_left: float | None

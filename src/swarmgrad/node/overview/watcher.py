@@ -177,6 +177,7 @@ class Watcher:
             height=view.state.height,
             loss=log.loss,
             losses=log.curve.points(),
+            metrics={name: points for name, curve in log.metrics.items() if (points := curve.points())},
             step_seconds=fmean(step.seconds for step in steps) if steps else None,
             seconds_left=usual and usual * (self._last_step - view.state.step),
             phases={phase: fmean(step.phases[phase] for step in steps) for phase in PHASES if steps},

@@ -48,6 +48,8 @@ def history_needed(run: Run) -> int:
 def data_needed(run: Run) -> int:
     """Two shards of training data. Beside a dataset, the plain shards are the model's, and all stay."""
     total, dataset = run.task.disk_bytes, run.task.dataset
+    if run.task.folder_bytes:
+        return total + run.task.folder_bytes
     if dataset is None:
         return min(total, (2 + run.task.fixed_shards) * total // max(len(run.task.shards), 1))
     plain = run.task.plain_bytes
@@ -68,7 +70,9 @@ def with_disk_limit(settings: Settings, run: Run, limit: int | None = None) -> S
         raise UserError(
             f"this run must keep {amount(history)} of history and {amount(data)} of data: raise --disk-gb"
         )
-    data = min(run.task.disk_bytes, limit - history, max(data_wanted(run), limit // 2))
+    data = min(
+        run.task.disk_bytes + run.task.folder_bytes, limit - history, max(data_wanted(run), limit // 2)
+    )
     return replace(settings, disk_bytes=limit - data, data_bytes=data)
 
 

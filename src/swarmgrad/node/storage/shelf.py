@@ -76,7 +76,8 @@ class Shelf:
         """The task, reading from this shelf."""
         self._building = True
         try:
-            return load_task(spec, Machine(self.path, threads, device, self.content))
+            files = self._folder.with_name("files") if self._request else None
+            return load_task(spec, Machine(self.path, threads, device, self.content, files))
         finally:
             self._building = False
 

@@ -80,6 +80,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """What takes those steps, if there are several. Its schedule counts exchanges."""
     script_optimizer: OptimizerSpec | None = None
     """What a training script asks for, over `decay_steps` steps. It is the default for the run."""
+    folder_bytes: Annotated[int, Meta(ge=0)] = 0
+    """The disk that such a script's data takes once it is unpacked, beside its shards."""
     validation_steps: Annotated[int, Meta(ge=0)] = 0
     """Every peer measures the held-out loss after each so many steps, beside the times that it chooses."""
     tensors: tuple[TensorSpec, ...] = ()

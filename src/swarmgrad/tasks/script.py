@@ -1,0 +1,94 @@
+"""Makes a task of the objects that an ordinary PyTorch training script has already built."""
+
+from collections.abc import Callable, Mapping
+from typing import Any, SupportsFloat
+
+import torch
+from msgspec.structs import replace
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils._python_dispatch import _disable_current_modes
+from torch.utils._pytree import tree_map
+from torch.utils.data import DataLoader, IterableDataset, SequentialSampler
+
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.factory import Setup
+from swarmgrad.tasks.script_optimizer import describe
+from swarmgrad.tasks.torch_task import Batch, TorchTask
+
+
+class ScriptTask(TorchTask[nn.Module]):
+    """It takes the place of the script's training loop."""
+
+    def __init__(
+        self,
+        setup: Setup,
+        model: nn.Module,
+        loss: Callable[[Any], Tensor],
+        loader: DataLoader[Any],
+        validation: DataLoader[Any],
+        optimizer: Optimizer,
+        scheduler: LRScheduler | None = None,
+        *,
+        epochs: int = 1,
+        schedule_by_epoch: bool = False,
+        clip_norm: float = 0,
+        average_decay: float = 0,
+        metrics: Callable[[nn.Module], Mapping[str, SupportsFloat]] = lambda _: {},
+    ) -> None:
+        """`loss` gets what a loader yields, on the model's device, and returns the mean loss."""
+        for given in loader, validation:
+            if isinstance(given.dataset, IterableDataset) or given.batch_sampler is None or not len(given):
+                raise UserError("give loaders with a batch size, over map-style datasets that are not empty")
+        stepped = {weight for group in optimizer.param_groups for weight in group["params"]}
+        if stepped - set(model.parameters()):
+            raise UserError("the optimizer has parameters that the model lacks: put them all in one module")
+        for weight in set(model.parameters()) - stepped:
+            weight.requires_grad_(False)
+        self._loss, self._loader, self._validation, self._metrics = loss, loader, validation, metrics
+        self._optimizer, self._scheduler = optimizer, scheduler
+        self._steps, self._period = epochs * len(loader), len(loader) if schedule_by_epoch else 1
+        self._extras = {"clip_norm": clip_norm, "average_decay": average_decay}
+        super().__init__(setup, lambda: model, self._loss_on_batch, self._loss_on_validation)
+        self._first = {name: slot.tensor.detach().cpu() for name, slot in self._slots.items()}
+
+    def optimizer(self) -> OptimizerSpec:
+        spec = describe(self._model, self._optimizer, self._scheduler, self._steps, self._period)
+        return replace(spec, **self._extras)
+
+    def initial(self) -> Vector:
+        rows = self._with_role("trained", "averaged")
+        return torch.cat(
+            [self._built.get(row.name, self._first[row.name]).cpu().flatten() for row in rows]
+        ).numpy()
+
+    def _loss_on_batch(self, model: nn.Module, batch: Batch) -> Tensor:
+        with _disable_current_modes():  # Choosing examples is no arithmetic, and may need `multinomial`.
+            indices = self._draw(batch)
+        # Batch normalization needs two examples.
+        return self._loss(self._collate(self._loader, indices[: max(2, batch.size(len(indices)))]))
+
+    def _draw(self, batch: Batch) -> list[int]:
+        """A shuffling sampler's first batch is a fair one. Without shuffling it would always be the same."""
+        loader = self._loader
+        if isinstance(loader.sampler, SequentialSampler) and loader.batch_size:
+            return torch.randperm(len(loader.sampler))[: loader.batch_size].tolist()
+        if generator := getattr(loader.sampler, "generator", None):
+            generator.manual_seed(torch.initial_seed())
+        batches: Any = loader.batch_sampler
+        if loader.batch_size:
+            return list(next(iter(batches)))
+        return list(list(batches)[int(torch.randint(len(batches), ()))])
+
+    def _collate(self, loader: DataLoader[Any], indices: list[int]) -> Any:
+        together = getattr(loader.dataset, "__getitems__", None)
+        batch = loader.collate_fn(together(indices) if together else [loader.dataset[at] for at in indices])
+        return tree_map(lambda part: part.to(self.device) if hasattr(part, "to") else part, batch)
+
+    def _loss_on_validation(self, model: nn.Module) -> dict[str, SupportsFloat]:
+        batches = [list(indices) for indices in self._validation.batch_sampler or ()]
+        total = sum(len(at) * float(self._loss(self._collate(self._validation, at))) for at in batches)
+        return {**self._metrics(model), "loss": total / sum(map(len, batches))}

@@ -1,0 +1,93 @@
+"""Reads a PyTorch optimizer and its scheduler, and describes them as a run's optimizer."""
+
+import glob
+import math
+import warnings
+from collections.abc import Sequence
+from typing import Any
+
+from torch import nn, optim
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import Group, OptimizerSpec, Points
+
+TOLERANCE = 1e-3
+"""How far a recorded schedule may be from the scheduler's, relative to its value at that step."""
+_UNSUPPORTED = "amsgrad", "maximize", "dampening"
+_SHARED = "betas", "eps", "momentum", "nesterov"
+
+
+def describe(
+    model: nn.Module, optimizer: optim.Optimizer, scheduler: LRScheduler | None, steps: int, period: int
+) -> OptimizerSpec:
+    """The scheduler is run to its end, one of its steps for each `period` of the run's."""
+    settings = _check(optimizer, scheduler)
+    *rates, momenta = zip(*_record(optimizer, scheduler, steps, period), strict=True)
+    names = {weight: glob.escape(name) for name, weight in model.named_parameters() if weight.requires_grad}
+    groups = []
+    for group, own in zip(optimizer.param_groups, rates, strict=True):
+        if tensors := tuple(names[weight] for weight in group["params"] if weight in names):
+            peak = max(own)
+            shares = _points([rate / (peak or 1) for rate in own])
+            groups.append(Group(tensors, peak, group["weight_decay"], shares))
+    first = max(groups, key=lambda group: group.learning_rate or 0)
+    if not first.learning_rate:
+        raise UserError("the script's learning rate is zero throughout: check its scheduler")
+    return OptimizerSpec(
+        name="sgd" if isinstance(optimizer, optim.SGD) else "adamw",
+        learning_rate=first.learning_rate,
+        weight_decay=first.weight_decay or 0,
+        schedule=first.schedule,
+        momentum=momenta[0],
+        momentum_schedule=_points(momenta) if len(set(momenta)) > 1 else (),
+        beta2=settings.get("betas", (0, 0))[1],
+        epsilon=settings.get("eps", 1e-8),
+        nesterov=settings.get("nesterov", False),
+        decay_steps=steps,
+        groups=tuple(group for group in groups if group is not first),
+    )
+
+
+def _check(optimizer: optim.Optimizer, scheduler: LRScheduler | None) -> dict[str, Any]:
+    """The settings that all groups share."""
+    groups, kind = optimizer.param_groups, type(optimizer)
+    if kind not in (optim.AdamW, optim.Adam, optim.SGD):
+        raise UserError(f"a swarm cannot run {kind.__name__}: use AdamW, Adam or SGD")
+    if kind is optim.Adam and any(g["weight_decay"] and not g.get("decoupled_weight_decay") for g in groups):
+        raise UserError("a swarm cannot run Adam with weight decay: use AdamW")
+    if isinstance(scheduler, ReduceLROnPlateau):
+        raise UserError("a swarm's schedule is fixed in advance: replace ReduceLROnPlateau")
+    for key in _UNSUPPORTED:
+        if any(group.get(key) for group in groups):
+            raise UserError(f"a swarm's optimizer has no `{key}`: leave it out")
+    for key in _SHARED:
+        if any(group.get(key) != groups[0].get(key) for group in groups):
+            raise UserError(f"the optimizer's groups differ in `{key}`: only rates and weight decay may")
+    return dict(groups[0])
+
+
+def _record(
+    optimizer: optim.Optimizer, scheduler: LRScheduler | None, steps: int, period: int
+) -> list[list[float]]:
+    """For each step, every group's rate and then the momentum."""
+    rows, first = [], optimizer.param_groups[0]
+    with warnings.catch_warnings(action="ignore"):  # The scheduler misses the optimizer's own steps.
+        for step in range(steps if scheduler else 1):
+            if scheduler and step and step % period == 0:
+                scheduler.step()
+            momentum = first["betas"][0] if "betas" in first else first["momentum"]
+            rows.append([*(float(group["lr"]) for group in optimizer.param_groups), float(momentum)])
+    return rows
+
+
+def _points(values: Sequence[float]) -> Points:
+    """Few of the values, chosen so that the lines between them pass close to all the others."""
+    kept, lowest, highest = [0], -math.inf, math.inf
+    for step in range(1, len(values)):
+        if not lowest <= (values[step] - values[kept[-1]]) / (step - kept[-1]) <= highest:
+            kept.append(step - 1)
+            lowest, highest = -math.inf, math.inf
+        rise, run, slack = values[step] - values[kept[-1]], step - kept[-1], TOLERANCE * values[step]
+        lowest, highest = max(lowest, (rise - slack) / run), min(highest, (rise + slack) / run)
+    return tuple((step, values[step]) for step in sorted({*kept, len(values) - 1}))

@@ -1,0 +1,148 @@
+"""An ordinary training script as a task: its optimizer, its loaders and its files."""
+
+import numpy as np
+import pytest
+
+from swarmgrad.errors import UserError
+from swarmgrad.numeric.rates import learning_rate, momentum
+from swarmgrad.tasks.base import HiddenState
+from swarmgrad.tasks.registry import default_optimizer
+
+torch = pytest.importorskip("torch")
+from torch.optim import lr_scheduler as schedulers  # noqa: E402
+
+from swarmgrad.tasks.script_optimizer import describe  # noqa: E402
+
+SCRIPT = """
+import torch
+from torch.utils.data import *
+from swarmgrad.tasks import training_script
+from swarmgrad.tasks.script import ScriptTask
+
+class Numbers(Dataset):
+    def __init__(self, folder):
+        self.files = sorted(folder.glob("*.txt"))
+    def __len__(self):
+        return len(self.files)
+    def __getitem__(self, at):
+        return float(self.files[at].read_text())
+
+@training_script
+def main(setup):
+    data = Numbers(FOLDER)
+    model = torch.nn.Linear(1, 1)
+    collate = lambda numbers: {"x": torch.tensor(numbers)[:, None]}
+    loader = DataLoader(data, collate_fn=collate, LOADER)
+    optimizer = torch.optim.SGD([model.weight], 0.1)
+    scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1, 0.5)
+    return ScriptTask(
+        setup, model, lambda batch: model(batch["x"]).mean(), loader, DataLoader(data, 3, collate_fn=collate),
+        optimizer, scheduler, epochs=3, schedule_by_epoch=True,
+        metrics=lambda model: {"slope": model.weight.item()},
+    )
+"""
+
+
+@pytest.fixture
+def prepare(founder, install, tmp_path):
+    (numbers := tmp_path / "numbers").mkdir()
+    for number in range(8):
+        (numbers / f"{number}.txt").write_text(str(number))
+
+    def run(loader="batch_size=2, shuffle=True", folder='setup.folder / "numbers"'):
+        install("ported.py", SCRIPT.replace("LOADER", loader).replace("FOLDER", folder))
+        return founder.prepare("ported:main", numbers)
+
+    return run
+
+
+def means(task, count=150):
+    """The task's gradient is the mean of its batch."""
+    return [float(task.gradient(task.initial(), b"%32d" % seed, 1)[0]) for seed in range(count)]
+
+
+@pytest.mark.parametrize(
+    ("loader", "mean"),
+    [
+        ("batch_size=2, shuffle=True", 3.5),
+        ("batch_size=2", 3.5),
+        ("batch_size=2, shuffle=True, generator=torch.Generator().manual_seed(1)", 3.5),
+        ("batch_size=2, sampler=WeightedRandomSampler([1, 0, 0, 0, 0, 0, 0, 9], 8)", 6.3),
+        ("batch_sampler=[[0, 1], [2, 3], [6, 7]]", 9.5 / 3),
+    ],
+)
+def test_batches_follow_the_loaders_own_distribution_and_repeat_elsewhere(founder, prepare, loader, mean):
+    spec = prepare(loader)
+    one, other = founder.load(spec), founder.load(spec)
+    one.set_arithmetic(exact=True)
+    seen = means(one)
+    assert np.mean(seen) == pytest.approx(mean, abs=0.5) and len(set(seen)) > 2
+    assert seen[:9] == pytest.approx(means(other, 9), abs=1e-3)
+
+
+def test_the_script_gives_the_runs_optimizer_length_and_metrics(founder, prepare):
+    spec = prepare()
+    assert spec.script_optimizer.decay_steps == 12
+    rates = [learning_rate(default_optimizer(spec, 12), step) for step in range(12)]
+    assert rates == pytest.approx([0.1] * 4 + [0.05] * 4 + [0.025] * 4)
+    assert learning_rate(default_optimizer(spec, 120), 55) == pytest.approx(0.05)
+    task = founder.load(spec)
+    assert [row.name for row in task.table() if row.role == "trained"] == ["weight"]
+    found, bias = task.metrics(np.float32([2])), task.tensors(task.initial())["bias"][0]
+    assert found == pytest.approx({"loss": 7 + bias, "slope": 2})
+
+
+def test_a_damaged_or_missing_file_is_unpacked_again_before_it_is_read(founder, prepare, tmp_path):
+    task = founder.load(prepare(), files=tmp_path / "files")
+    before = means(task, 20)
+    for harm in lambda path: path.write_text("99"), lambda path: path.unlink():
+        harm(tmp_path / "files/numbers/3.txt")
+        assert means(task, 20) == before
+
+
+def test_a_file_that_is_not_the_runs_stops_the_task(founder, prepare, tmp_path):
+    task = founder.load(prepare(folder=f"__import__('pathlib').Path({str(tmp_path / 'numbers')!r})"))
+    with pytest.raises(HiddenState, match=r"reads '.*numbers/\d.txt'.*name it under `data`"):
+        means(task, 1)
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda o: schedulers.OneCycleLR(o, [0.01, 0.1], 3000),
+        lambda o: schedulers.CosineAnnealingWarmRestarts(o, 700, eta_min=1e-5),
+        lambda o: schedulers.LambdaLR(o, [lambda step: min(step / 50, 1), lambda step: 0.999**step]),
+    ],
+)
+def test_any_schedule_of_the_step_is_recorded_in_few_points(make):
+    def build():
+        model = torch.nn.Linear(2, 2)
+        groups = [{"params": [model.weight], "lr": 0.001}, {"params": [model.bias], "weight_decay": 0}]
+        optimizer = torch.optim.AdamW(groups, 0.02, weight_decay=0.1)
+        return model, optimizer, make(optimizer)
+
+    spec, (_, optimizer, scheduler) = describe(*build(), 3000, 1), build()
+    (group,) = spec.groups
+    assert (group.tensors, group.weight_decay, spec.weight_decay) == (("weight",), 0.1, 0)
+    assert len(spec.schedule) < 600
+    own = type(spec)(learning_rate=group.learning_rate, schedule=group.schedule)
+    for step in range(3000):
+        ours = learning_rate(own, step), learning_rate(spec, step), momentum(spec, step)
+        theirs = *scheduler.get_last_lr(), optimizer.param_groups[0]["betas"][0]
+        assert ours == pytest.approx(theirs, rel=1.1e-3)
+        optimizer.step()
+        scheduler.step()
+
+
+@pytest.mark.parametrize(
+    ("kind", "options", "message"),
+    [
+        ("RMSprop", {}, "RMSprop"),
+        ("Adam", {"weight_decay": 0.1}, "use AdamW"),
+        ("AdamW", {"amsgrad": True}, "amsg"),
+    ],
+)
+def test_an_optimizer_that_a_swarm_would_run_differently_is_refused(kind, options, message):
+    model = torch.nn.Linear(2, 2)
+    with pytest.raises(UserError, match=message):
+        describe(model, getattr(torch.optim, kind)(model.parameters(), **options), None, 10, 1)
