@@ -85,7 +85,8 @@ def test_a_column_takes_a_debt_and_no_new_slice_in_its_place():
     owed = gradients.owed(stage.view, MEMBER, column, stage.model.state_hash)
     assert owed.step == debt.step == stage.step - debts.LANES
     for spec, admitted in (owed, True), (gradients.due(stage.view, MEMBER, stage.model.state_hash), False):
-        given = ctx.sign(spec.statement(stage.height, column, stage.grid.columns, bytes(32)))
+        statement = spec.statement(stage.height, column, stage.grid.columns, bytes(32))
+        given = ctx.view.domain.sign(ctx.options.identity, MEMBER, ctx.nonce, statement)
         assert stage.admits([given], column) == admitted
 
 

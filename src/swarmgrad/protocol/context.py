@@ -65,7 +65,11 @@ class Context:
         self.view = view
         self.me = NOBODY
         self.now = 0.0
+        self.ahead: View | None = None
+        """The view after a proposed block, while I work on the next height ahead of its commit."""
         self.committed_at = 0.0
+        self.height_began = 0.0
+        """When my latest height began, or could have, had I been quick to apply the block before it."""
         self.effects: list[Effect] = []
         self.loopback: deque[tuple[Message, Blob | None]] = deque()
         self.random = random.Random(derive("choices", options.secret))
@@ -154,7 +158,8 @@ class Context:
         return self.pace.typical("step", 3 + self.view.run.calibration.floats / 1e6 + computing)
 
     def sign(self, statement: Statement) -> Signed:
-        return self.view.domain.sign(self.options.identity, self.me, self.nonce, statement)
+        parent = self.ahead.state.tip if self.ahead and statement.height == self.ahead.height else None
+        return self.view.domain.sign(self.options.identity, self.me, self.nonce, statement, parent)
 
     def send(
         self,

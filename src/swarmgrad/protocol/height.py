@@ -8,7 +8,7 @@ from swarmgrad.protocol import repairs
 from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
 from swarmgrad.protocol.consensus.pacemaker import AUDITS, EMPTY_PREPARE, SLICES, Pacemaker
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.jobs import Promises
+from swarmgrad.protocol.jobs import ModelState, Promises
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules import cases, ledger
 from swarmgrad.protocol.services import Services
@@ -52,21 +52,19 @@ ROUNDS_AHEAD = 2
 
 
 class Height:
-    def __init__(
-        self, stage: Stage, services: Services, promises: Promises | None, parent: Certificate | None
-    ) -> None:
+    def __init__(self, stage: Stage, services: Services, promises: Promises | None) -> None:
         self.stage, self._services = stage, services
         self.agreement = Agreement(
             stage, promises, services.recovery.doubt, self._acceptable, self.touch, services.commit
         )
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
-        self._leader = Leader(stage, self.agreement, parent, self._flowing_plan, services.court.carry)
+        self._leader = Leader(stage, self.agreement, self._flowing_plan, services.court.carry)
         self._cell = cell = Cell(
             stage, services.contributor, services.court, services.fetcher, services.server, self.touch
         )
         self._slices, self.auditor = cell.slices, cell.auditor
         self._column = cell.columns[stage.column]
-        self._foresight = Foresight(stage, services.contributor)
+        self._foresight = Foresight(stage, services.foresee)
         self._plan: repairs.SignedPlan | None = None
         self._round, self._round_began = stage.round, stage.started
         self._asked: set[str] = set()
@@ -85,6 +83,11 @@ class Height:
         self.stage.close()
         self._cell.close()
 
+    def confirm(self, model: ModelState, parent: Certificate | None) -> None:
+        """The last block is committed, by the `parent` certificate, and is saved and applied."""
+        self._leader.parent, self._round_began, self.dirty = parent, self.stage.ctx.now, True
+        self.stage.confirm(model)
+
     def touch(self) -> None:
         self.dirty = True
 
@@ -93,7 +96,7 @@ class Height:
     ) -> None:
         stage, planner = self.stage, self._leader.planner
         place = stage.grid.place.get(signed.signer)
-        if place is None:
+        if place is None or signed.parent not in (None, stage.view.state.tip):
             return
         match statement:
             case Plan() | Proposal() | Vote() if statement.round > stage.round:
@@ -132,6 +135,13 @@ class Height:
                 ):
                     self._on_resignation(signed)
                 self._leader.on_vote(signed, statement)
+
+    def on_successor(self, block: Block) -> None:
+        """A proposal for the next height holds the certificate that commits this one."""
+        stage, certificate = self.stage, block.parent_certificate
+        if certificate:
+            commit = Certified(stage.height, Phase.COMMIT, block.parent, certificate, None, stage.leader)
+            self.agreement.on_certified(commit)
 
     def _on_resignation(self, signed: Signed) -> None:
         """A leader may end its own round, which spares everybody the rest of the timeout."""
@@ -283,6 +293,8 @@ class Height:
         if stage.round != self._round:
             self._enter_round()
         self._cell.review()
+        if stage.tentative:
+            return self._leader.review()
         candidate = self.agreement.candidate
         if candidate and (work := candidate.block.work) and not services.vault.saved(stage.step, work):
             hint = None if candidate.proposal.justification else self._slices.hint
@@ -312,6 +324,7 @@ class Height:
             self._pacemaker.expect(self._awaited(), self._cell.worked)
         if candidate and stage.scope.open and self._doubts_model(candidate):
             services.distrust()
+        return None
 
     def status(self) -> Status:
         return repairs.status(self.stage, self.agreement, self._plan, self._services.recovery)

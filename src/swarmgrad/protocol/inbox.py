@@ -11,9 +11,12 @@ from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.rules.view import Forged
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.types import messages as wire
-from swarmgrad.protocol.types.blocks import Commit, Phase, Signed
+from swarmgrad.protocol.types.blocks import Commit, Phase, Signed, decode_block
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Certified, Presence
+from swarmgrad.protocol.types.statements import Certified, Presence, Proposal, Vote
+
+AGREEING = Proposal, Vote, Certified, wire.Locked
+"""Messages that a tentative height does not take, since my disk holds promises for one height only."""
 
 
 class Inbox:
@@ -24,12 +27,16 @@ class Inbox:
         early: Early,
         *,
         height: Callable[[], Height | None],
+        ahead: Callable[[], Height | None],
         commit: Callable[[Sequence[Commit]], bool],
         reconsider: Callable[[], None],
     ) -> None:
         """`commit` tries blocks that others have decided, and `reconsider` follows news of a neighbour."""
         self._ctx, self._services, self._early = ctx, services, early
         self._sync, self._neighbourhood = services.sync, services.neighbourhood
+        self._ahead = ahead
+        self.spare_copies = Early()
+        """Of what a tentative height has been given, in case another takes its place."""
         self._height, self._commit, self._reconsider = height, commit, reconsider
 
     def receive(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
@@ -55,10 +62,8 @@ class Inbox:
             case Signed():
                 self._on_signed(sender, message, blob)
             case _ if isinstance(message, StepMessage):
-                if height and message.height == height.stage.height:
-                    height.on_message(sender, message, blob)
-                else:
-                    self._defer(sender, message.height, message, blob)
+                if taker := self._taker(sender, message.height, message, message, blob):
+                    taker.on_message(sender, message, blob)
             case wire.Routed():
                 self._services.router.relay(sender, message)
             case wire.Parcel():
@@ -120,22 +125,35 @@ class Inbox:
                 sender, signed, statement, stalled=height is None or neighbourhood.stalled
             ):
                 neighbourhood.update()
-        elif height and statement.height == height.stage.height:
-            height.on_statement(sender, signed, statement, blob)
-        else:
-            self._defer(sender, statement.height, signed, blob)
+        elif taker := self._taker(sender, statement.height, signed, statement, blob):
+            taker.on_statement(sender, signed, statement, blob)
+        elif isinstance(statement, Proposal) and height and statement.height == height.stage.height + 1:
+            height.on_successor(decode_block(statement.block))
 
-    def _defer(self, sender: PeerId, height: int, message: wire.Message, blob: Blob | None) -> None:
-        """Keep what I will need at this height or the next, and catch up if the sender is past mine."""
-        mine = self._ctx.view.height
-        if sender == self._ctx.me or height < mine:
-            return
-        decided = isinstance(message, Certified) and message.phase is Phase.COMMIT
-        near = sender in self._neighbourhood.wanted
-        if height + decided > mine:
-            self._sync.notice(sender, height + decided, chosen=near)
-        if height <= mine + 1 and sender >= 0:
-            self._early.keep(self._ctx.view, sender, height, message, blob, near=near)
+    def _taker(
+        self, sender: PeerId, number: int, message: wire.Message, content: object, blob: Blob | None
+    ) -> Height | None:
+        """The height that takes a message now. Otherwise I keep it if I will soon need it."""
+        ctx, height, ahead = self._ctx, self._height(), self._ahead()
+        if height and number == height.stage.height:
+            return height
+        agreeing, near = isinstance(content, AGREEING), sender in self._neighbourhood.wanted
+        parent = message.parent if isinstance(message, Signed) else None
+        taken = ahead and number == ahead.stage.height and not agreeing
+        if taken and ahead and parent == ahead.stage.view.state.tip:
+            return ahead
+        if sender == ctx.me or number < ctx.view.height:
+            return ahead if taken else None
+        # A sender may be working ahead of its ledger, unless it votes or its signature says otherwise.
+        proven = agreeing or (isinstance(message, Signed) and not parent)
+        reached = number + (isinstance(content, Certified) and content.phase is Phase.COMMIT) - (not proven)
+        # The commit follows my precommit closely, and a peer that is one ahead has merely had it first.
+        if reached > ctx.view.height + (height is not None and height.agreement.precommitted):
+            self._sync.notice(sender, reached, chosen=near)
+        if number <= ctx.view.height + 1 and sender >= 0:
+            store = self.spare_copies if taken else self._early
+            store.keep(ctx.view, sender, number, message, blob, near=near)
+        return ahead if taken else None
 
     def _on_status(self, sender: PeerId, status: wire.Status) -> None:
         mine, served = self._ctx.view.height, self._ctx.serves(sender)

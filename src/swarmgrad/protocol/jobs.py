@@ -149,8 +149,8 @@ class ModelState:
 
 
 @dataclass(frozen=True)
-class Preview(Job[None]):
-    """Compute the parameters that a proposed step would give, if my model is just before it.
+class Preview(Job[bytes | None]):
+    """Compute the parameters after a proposed step, and their hash. None if my model is elsewhere.
 
     `Contribute` may then start from them, and `Apply` of the same work only has to adopt them.
     """

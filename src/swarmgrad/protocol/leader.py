@@ -63,7 +63,6 @@ class Leader:
         self,
         stage: Stage,
         agreement: Agreement,
-        parent: Certificate | None,
         flowing: Callable[[], Plan | None],
         carry: Callable[[Signed], None],
     ) -> None:
@@ -71,7 +70,9 @@ class Leader:
 
         `carry` keeps offering an accusation to later leaders.
         """
-        self._stage, self._agreement, self._parent, self._flowing = stage, agreement, parent, flowing
+        self._stage, self._agreement, self._flowing = stage, agreement, flowing
+        self.parent: Certificate | None = None
+        """The certificate that committed the last block."""
         self.planner = Planner(stage)
         self._complaints = Complaints(stage)
         self._notes: dict[PeerId, tuple[Signed, AuditNote]] = {}
@@ -173,15 +174,19 @@ class Leader:
             return
         stage.verify(signed, vote)
         if vote.subject == subject and (certificate := tally.add(signed.signer, vote.signature)):
-            agreement.on_certified(
-                Certified(stage.height, vote.phase, subject, certificate, audit, stage.ctx.me)
-            )
+            # The next height's leader is only ahead of this one, whose broadcast it must not cross.
+            own = vote.phase is not Phase.COMMIT or stage.ctx.me == stage.deputy
+            origin = stage.ctx.me if own else stage.leader
+            agreement.on_certified(Certified(stage.height, vote.phase, subject, certificate, audit, origin))
 
     def review(self) -> None:
         stage, lock = self._stage, self._agreement.lock
         if stage.leader != stage.ctx.me:
             return
-        if self._proposed >= stage.round:
+        if stage.tentative:
+            if self._planned < stage.round:
+                self._plan()
+        elif self._proposed >= stage.round:
             # An earlier round's certificate has come after my proposal, so others will not vote for that.
             if lock and (candidate := self._agreement.candidate) and candidate.subject != lock.subject:
                 self.resign()
@@ -320,7 +325,7 @@ class Leader:
 
     def resign(self) -> None:
         ctx = self._stage.ctx
-        if self._resigned < self._stage.round:
+        if self._resigned < self._stage.round and not self._stage.tentative:
             self._resigned = self._stage.round
             self._agreement.wish(lambda wish: ctx.send([ctx.me], ctx.sign(wish)))
 
@@ -346,7 +351,7 @@ class Leader:
         refused = any(decode_block(block).seconds for block in self._agreement.blocks.values())
         seconds = 0 if refused else stage.ctx.stopwatch.tick(stage.ctx.now)
         block = Block(
-            stage.height, stage.round, state.tip, self._parent, beacon, state.step + (work is not None),
+            stage.height, stage.round, state.tip, self.parent, beacon, state.step + (work is not None),
             stage.model.state_hash, stage.model.checkpoint, work, redraw, entries, seconds, handover,
         )  # fmt: skip
         self._publish(encode(block), None)

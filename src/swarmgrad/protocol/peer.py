@@ -8,6 +8,7 @@ from functools import partial
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.consensus.agreement import Candidate
 from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.consensus.pacemaker import OUTLIER
 from swarmgrad.protocol.consensus.stage import Stage
@@ -17,7 +18,7 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.inbox import Inbox
-from swarmgrad.protocol.jobs import Promises
+from swarmgrad.protocol.jobs import ModelState, Promises
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.net.courier import Courier
 from swarmgrad.protocol.net.doorman import Doorman
@@ -66,6 +67,10 @@ class Peer:
         self._promises = memory.promises
         self._committed_at: float | None = None
         self._height: Height | None = None
+        self._ahead: Height | None = None
+        """The next height, which I have begun on a proposal and have yet to confirm."""
+        self._foreseen: tuple[tuple[bytes, ...], bytes] | None = None
+        """The slices that I have run ahead on at this height, and the hash that they gave."""
         self._begun = 0
         """The last height that I have taken part in."""
         self._finished = False
@@ -96,11 +101,12 @@ class Peer:
         self._services = Services(
             self.fetcher, self._server, self._vault, self._court, self._contributor, self._census,
             self._recovery, self._router, self._courier, self._sync, self._petitions, self._departures,
-            self._neighbourhood, self._doorman, self._decide, self._rebuild,
+            self._neighbourhood, self._doorman, self._decide, self._run_ahead, self._rebuild,
         )  # fmt: skip
         self._inbox = Inbox(
             ctx, self._services, self._early,
-            height=lambda: self._height, commit=self._commit, reconsider=self._reconsider,
+            height=lambda: self._height, ahead=lambda: self._ahead,
+            commit=self._commit, reconsider=self._reconsider,
         )  # fmt: skip
         last = memory.tail[-1] if memory.tail else None
         self._chain = Chain(ctx, last, self._end_height, self._saved)
@@ -109,6 +115,10 @@ class Peer:
     def deadline(self) -> float | None:
         """When the host owes me a `Tick`."""
         return self.ctx.timers[0][0] if self.ctx.timers else None
+
+    @property
+    def _heights(self) -> list[Height]:
+        return [height for height in (self._height, self._ahead) if height]
 
     def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
         ctx = self.ctx
@@ -119,6 +129,8 @@ class Peer:
                 self._inbox.receive(ctx.me, *ctx.loopback.popleft())
             elif self._height and self._height.dirty:
                 self._guarded(self._height.review)
+            elif self._ahead and self._ahead.dirty:
+                self._guarded(self._ahead.review)
             elif ctx.timers and ctx.timers[0][0] <= now and isinstance(event, fx.Tick):
                 _, _, scope, action = heapq.heappop(ctx.timers)
                 if scope.open:
@@ -154,16 +166,17 @@ class Peer:
                 self._puncher.link_changed(peer)
                 self._sync.say("hello", [peer])
                 self._neighbourhood.addresses.tell(peer)
-                if self._height:
-                    self._height.stage.repost(peer)
-                    if peer == self._height.stage.leader:
-                        self._height.stage.retell_leader(detour=False)
+                for height in self._heights:
+                    height.stage.repost(peer)
+                    if peer == height.stage.leader:
+                        height.stage.retell_leader(detour=False)
             case fx.LinkDown(peer):
                 self._neighbourhood.lost(peer)
                 self._doorman.link_down(peer)
                 self._reachability.link_down(peer)
                 self._puncher.link_changed(peer)
                 self._early.forget(peer)
+                self._inbox.spare_copies.forget(peer)
                 self._sync.forget(peer)
                 self.fetcher.refused(peer)
                 if self._height and peer in ctx.down:
@@ -209,8 +222,41 @@ class Peer:
             self._promises = self._height.agreement.promises
             self._height.close()
             self._height, self._begun = None, 0
-            # What I sign now may differ from what I have signed, as after a restart.
-            self.ctx.nonce = derive("nonce", self.ctx.nonce, self.ctx.options.secret)[:8]
+            self._drop_ahead()
+            self._renew_nonce()
+
+    def _renew_nonce(self) -> None:
+        """What I sign from now on may differ from what I have signed, as after a restart."""
+        self.ctx.nonce = derive("nonce", self.ctx.nonce, self.ctx.options.secret)[:8]
+
+    def _run_ahead(self, candidate: Candidate, model: ModelState) -> None:
+        """Begin the next height on a proposal. Its work counts only if that block commits."""
+        ctx, view, state, work = self.ctx, candidate.after, candidate.after.state, candidate.block.work
+        steady = state.layout is ctx.view.state.layout and ctx.me in view.grid.place
+        trains = state.step < ctx.options.stop_at and not (view.handing_over or state.halted_at)
+        # Where a step has time for one gradient only, a juror or a checker must know its duty as it begins.
+        free = not view.lineup and not (state.cases and self._contributor.compute_bound)
+        unpromised = self._promises is None or self._promises.height < view.height
+        if work and steady and trains and free and unpromised and self._contributor.gains_by_head_start:
+            self._foreseen = work.digests, model.state_hash
+            ctx.ahead, ctx.height_began = view, ctx.now
+            self._ahead = self._new_height(model)
+            self._send_docket()
+            self._replay(self._early)
+
+    def _drop_ahead(self) -> None:
+        if self._ahead:
+            self._ahead.close()
+            self._ahead.auditor.cancel()
+        self._ahead = self.ctx.ahead = None
+
+    def _new_height(self, model: ModelState) -> Height:
+        stage = Stage(self.ctx, self._router, self.fetcher, model, self._petitions.submit)
+        return Height(stage, self._services, self._promises)
+
+    def _replay(self, kept: Early) -> None:
+        for sender, message, blob in kept.take():
+            self._inbox.receive(sender, message, blob)
 
     def _decide(self, commit: Commit) -> None:
         self._commit([commit])
@@ -229,6 +275,7 @@ class Peer:
         self._neighbourhood.update()
         self._doorman.on_commit()
         self._early.expire(view.height)
+        self._inbox.spare_copies.expire(view.height)
         self._review_departures()
         return True
 
@@ -251,7 +298,11 @@ class Peer:
         self._last_auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         if block.seconds:
             ctx.stopwatch.restart(ctx.now, exact=height is not None)
-        self._height = None
+        if self._ahead and self._ahead.stage.view.state.tip != ctx.view.state.tip:
+            self._drop_ahead()
+        if self._foreseen and self._foreseen[0] != (block.work and block.work.digests):
+            self._court.void(self._foreseen[1])
+        self._height = self._foreseen = ctx.ahead = None
         self._recovery.end()
         if ctx.view.awaits_seat(ctx.me):
             # Once newcomers are most of the voters, the median would be their own default.
@@ -287,9 +338,17 @@ class Peer:
             if not was_blank:
                 self._sync.say("tell", sorted(ctx.links))
         self._begun = ctx.view.height
-        stage = Stage(ctx, self._router, self.fetcher, model, self._petitions.submit)
-        parent = self._chain.last.certificate if self._chain.last else None
-        self._height = Height(stage, self._services, self._promises, parent)
+        if self._ahead and self._ahead.stage.model.state_hash != model.state_hash:
+            # My memory has gone bad at some point.
+            self._drop_ahead()
+            self._renew_nonce()
+        if self._ahead:
+            self._inbox.spare_copies = Early()
+        else:
+            ctx.height_began = ctx.committed_at
+        self._height, self._ahead = self._ahead or self._new_height(model), None
+        self._height.confirm(model, self._chain.last.certificate if self._chain.last else None)
+        stage = self._height.stage
         for proof in recovery.proofs():
             self._inbox.receive(NOBODY, proof, None)
         recovery.begin(stage.round)
@@ -297,8 +356,8 @@ class Peer:
             # Not sooner: I am now a witness, and one without a lock tells others that no redraw has passed.
             self._sync.say("tell", sorted(ctx.links))
         self._send_docket()
-        for sender, message, blob in self._early.take():
-            self._inbox.receive(sender, message, blob)
+        self._replay(self._inbox.spare_copies)
+        self._replay(self._early)
         return None
 
     def _check_finished(self) -> None:
@@ -329,13 +388,11 @@ class Peer:
 
     def _send_docket(self) -> None:
         self._docket_due = False
-        if self._height:
-            entries = self._court.accusations()[:2] + self._petitions.entries()
+        for stage in (height.stage for height in self._heights):
+            entries = self._court.accusations(stage.view)[:2] + self._petitions.entries(stage.view)
             ballots = self._court.juror.ballots()
             if entries or ballots:
-                self._height.stage.tell_leader(
-                    Docket(self.ctx.view.height, tuple(entries), tuple(ballots[:MAX_ENTRIES]))
-                )
+                stage.tell_leader(Docket(stage.height, tuple(entries), tuple(ballots[:MAX_ENTRIES])))
 
     def _heartbeat(self) -> None:
         """The slow path that mends whatever a lost message has left undone."""

@@ -3,9 +3,11 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from swarmgrad.protocol.consensus.agreement import Candidate
 from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.petitions import Petitions
+from swarmgrad.protocol.jobs import ModelState
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.net.courier import Courier
 from swarmgrad.protocol.net.doorman import Doorman
@@ -38,5 +40,7 @@ class Services:
     doorman: Doorman
     commit: Callable[[Commit], None]
     """My own agreement has ended."""
+    foresee: Callable[[Candidate, ModelState], None]
+    """A proposed step would lead to this model."""
     distrust: Callable[[], None]
     """My model may be what holds the swarm up."""

@@ -199,9 +199,10 @@ class Engine:
         return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [], clipped.residue)
 
     @perform.register
-    def _preview(self, job: jobs.Preview) -> None:
-        if self._versions and self._versions.model.step == job.step - 1:
-            self._versions.preview(job.work, job.slices)
+    def _preview(self, job: jobs.Preview) -> bytes | None:
+        if self._versions is None or self._versions.model.step != job.step - 1:
+            return None
+        return self._versions.preview(job.work, job.slices)
 
     @perform.register
     def _apply(self, job: jobs.Apply) -> jobs.ModelState | None:

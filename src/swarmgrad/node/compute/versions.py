@@ -45,10 +45,8 @@ class Versions:
             self._pinned = version
 
     def recall(self, step: int) -> Version | None:
-        """The parameters after a committed step, if this peer holds them or can replay them."""
-        if step > self.model.step:
-            return None
-        if not self.held(step):
+        """The parameters after a step, if this peer holds them, has previewed them or can replay them."""
+        if step <= self.model.step and not self.held(step):
             # A replay needs a whole model's memory, so everything else makes way.
             self.model.settle()
             self._pinned = self._spare = self._preview = None
@@ -56,9 +54,9 @@ class Versions:
                 self._pinned = Version(step, past.state_hash(), past.parameters)
         return self.held(step)
 
-    def preview(self, work: Work, slices: Sequence[Blob]) -> None:
-        if self._previewed(work):
-            return
+    def preview(self, work: Work, slices: Sequence[Blob]) -> bytes:
+        if known := self._previewed(work):
+            return known.state_hash
         model, spare = self.model, self._spare
         self._spare = self._preview = None
         out = spare.parameters if spare and spare is not self._pinned else np.empty_like(model.parameters)
@@ -66,6 +64,7 @@ class Versions:
         preview = model.preview(codec, [blob.data for blob in slices], work.radii, out)
         self._spare = Version(model.step + 1, preview.state_hash, out)
         self._preview = work.digests, work.radii, preview
+        return preview.state_hash
 
     def apply(self, work: Work, slices: Sequence[Blob | None]) -> bool:
         """False if a slice is neither given nor intact on disk."""

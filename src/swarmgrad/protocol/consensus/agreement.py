@@ -76,6 +76,10 @@ class Agreement:
         return self._prevoted == self._stage.round
 
     @property
+    def precommitted(self) -> bool:
+        return self._precommitted == self._stage.round
+
+    @property
     def lacks_block(self) -> bool:
         return any(proof and proof.subject not in self.blocks for proof in (self.lock, self.decided))
 
@@ -191,8 +195,13 @@ class Agreement:
 
     def _vote(self, phase: Phase, subject: bytes) -> None:
         def send() -> None:
-            self._stage.mark("precommit" if phase is Phase.COMMIT else "prevote")
-            self._stage.tell_leader(self._ballot(phase, subject))
+            stage = self._stage
+            stage.mark("precommit" if phase is Phase.COMMIT else "prevote")
+            signed = stage.tell_leader(self._ballot(phase, subject))
+            ahead = stage.ctx.ahead
+            if phase is Phase.COMMIT and ahead and ahead.leader(0) != stage.leader:
+                # The next leader's proposal waits for nothing else, so it certifies these votes too.
+                stage.router.to(ahead.leader(0), signed)
 
         self._save(send)
 

@@ -32,7 +32,10 @@ class Stage:
         submit: Callable[[Entry], None],
     ) -> None:
         self.ctx, self.router, self.model, self._submit = ctx, router, model, submit
-        self.view = view = ctx.view
+        self.view = view = ctx.ahead or ctx.view
+        self.tentative = ctx.ahead is not None
+        """It began on a proposal. Until that is committed and saved, nothing is proposed or voted on."""
+        self._on_confirmation: list[Callable[[], None]] = []
         self.grid, self.height, self.step = view.grid, view.height, view.state.step + 1
         self.row, self.column = self.grid.place[ctx.me]
         self.columns = self.grid.columns_of(ctx.me)
@@ -110,6 +113,15 @@ class Stage:
             if 2 * len(absent) >= len(column)
         )
 
+    def once_confirmed(self, action: Callable[[], None]) -> None:
+        self._on_confirmation.append(action) if self.tentative else action()
+
+    def confirm(self, model: ModelState) -> None:
+        """`model` has the hash that was foreseen, and names a checkpoint if one is due."""
+        self.model, self.tentative = model, False
+        while self._on_confirmation:
+            self._on_confirmation.pop(0)()
+
     def model_matches(self, block: Block) -> bool:
         return (block.state_hash, block.checkpoint) == (self.model.state_hash, self.model.checkpoint)
 
@@ -150,10 +162,11 @@ class Stage:
     def stop_uploading_tiles(self) -> None:
         self.ctx.effects.append(Expire(self.expiry))
 
-    def tell_leader(self, statement: Statement, column: int = 0) -> None:
+    def tell_leader(self, statement: Statement, column: int = 0) -> Signed:
         """The latest statement of each type and column is repeated to a leader that is slow or new."""
         signed = self._for_leader[type(statement), column] = self.ctx.sign(statement)
         self._report(signed, detour=False)
+        return signed
 
     def retell_leader(self, *, detour: bool) -> None:
         for signed in self._for_leader.values():
@@ -171,7 +184,7 @@ class Stage:
         """Check a signature, and report a second version of anything that may be signed only once."""
         if statement.slot is None:
             return self.view.check_signed(signed)
-        key = signed.signer, signed.nonce, type(statement), statement.slot
+        key = signed.signer, signed.nonce, signed.parent, type(statement), statement.slot
         first = self._signed.get(key)
         if first is None or first[0] != signed:
             self.view.check_signed(signed)

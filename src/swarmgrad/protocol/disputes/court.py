@@ -1,5 +1,6 @@
 """My part in accusations: making them, and the jury duty and exhibits that follow from anybody's."""
 
+from collections import deque
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -15,8 +16,9 @@ from swarmgrad.protocol.jobs import SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import cases, evidence, ledger
 from swarmgrad.protocol.rules.claims import Claim, Expected
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding, Signed
-from swarmgrad.protocol.types.statements import Accusation, Charge, Tile, read_as
+from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Tile, read_as
 
 MAX_PENDING = 8
 
@@ -25,6 +27,7 @@ class Court:
     def __init__(self, ctx: Context, fetcher: Fetcher, on_change: Callable[[], None]) -> None:
         self._ctx, self._on_change = ctx, on_change
         self._pending: list[Signed] = []
+        self._void: deque[bytes] = deque(maxlen=MAX_PENDING)
         self.exhibits = Exhibits(ctx, fetcher)
         self.health = Health(ctx, on_change)
         self.juror = Juror(ctx, self.exhibits, self.health, on_change, self._follow_up)
@@ -56,23 +59,32 @@ class Court:
         weigh(self.health, ctx.forever, Claim(ctx.view, accusation, blobs, expected, accusing=True), found)
 
     def file(self, accusation: Accusation) -> None:
-        self.carry(self._ctx.sign(accusation))
+        if not self._is_void(accusation):
+            self.carry(self._ctx.sign(accusation))
+
+    def void(self, state_hash: bytes) -> None:
+        """These parameters were foreseen but not committed, so no jury could check a gradient at them."""
+        self._void.append(state_hash)
+
+    def _is_void(self, accusation: Accusation) -> bool:
+        gradient = accusation.charge is Charge.GRADIENT
+        return gradient and read_as(accusation.statement, Input).state_hash in self._void
 
     def carry(self, signed: Signed) -> None:
         """Offer an accusation to every leader until one takes it."""
         self._pending = [*self._pending[1 - MAX_PENDING :], signed]
         self._on_change()
 
-    def accusations(self) -> list[Signed]:
-        """Those that the next block could take, or else why I make none. The rest wait for their turn."""
+    def accusations(self, view: View) -> list[Signed]:
+        """Those that the block after `view` could take, or else why I make none. The rest wait."""
         # Each peer has an order of its own, so that many who have found the same liars accuse them all.
         pending = sorted(self._pending, key=lambda signed: signed.digest)
         wanted = [*self.health.report(), *(pending if self.health.fit else ())]
-        return [signed for signed in wanted if self._admissible(signed)]
+        return [signed for signed in wanted if self._admissible(view, signed)]
 
-    def _admissible(self, signed: Signed) -> bool:
+    def _admissible(self, view: View, signed: Signed) -> bool:
         try:
-            ledger.check_entry(self._ctx.view, signed)
+            ledger.check_entry(view, signed)
         except Invalid:
             return False
         return True
@@ -86,7 +98,7 @@ class Court:
     def _is_live(self, signed: Signed) -> bool:
         state, made = self._ctx.view.state, read_as(signed, Accusation)
         limit = cases.CHALLENGE_BLOCKS if made.charge is Charge.WITHHOLDING else cases.LIMITATION_BLOCKS
-        moot = signed.digest in state.cases or made.statement.signer in state.banned
+        moot = signed.digest in state.cases or made.statement.signer in state.banned or self._is_void(made)
         return not moot and state.height - made.height < limit
 
     def _follow_up(self, challenge: Accusation, bundle: Blob) -> None:

@@ -6,6 +6,7 @@ from functools import partial
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.rules import clock, ledger, membership
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import (
     MAX_ENTRIES,
     Confirmed,
@@ -32,9 +33,9 @@ class Petitions:
         self._refusal = ""
         self._knocked = (0, 0.0)
 
-    def _objection(self, entry: Entry) -> str:
+    def _objection(self, entry: Entry, view: View | None = None) -> str:
         try:
-            ledger.check_entry(self._ctx.view, entry)
+            ledger.check_entry(view or self._ctx.view, entry)
         except Invalid as error:
             return str(error)
         return ""
@@ -56,9 +57,10 @@ class Petitions:
             if grew:
                 self._on_change()
 
-    def entries(self) -> list[Entry]:
+    def entries(self, view: View) -> list[Entry]:
+        """Those that the block after `view` could take. It may be one ahead of my ledger."""
         self._waiting = [entry for entry in self._waiting if not self._objection(entry)]
-        return [*(entry for entry in self._own() if not self._objection(entry)), *self._waiting]
+        return [entry for entry in (*self._own(), *self._waiting) if not self._objection(entry, view)]
 
     @property
     def holds_proof(self) -> bool:

@@ -199,6 +199,10 @@ class Auditor:
         for audit in self._audits:
             audit.end()
 
+    def cancel(self) -> None:
+        """Call if the height was begun on a block that has not been committed."""
+        self._scope.close()
+
     def retire(self) -> None:
         """Call a block after `end`. Inputs that have still not come are being withheld."""
         self._scope.after(4 * self._stage.ctx.step_seconds, self._scope.close)

@@ -78,7 +78,14 @@ class Cell:
                 column.write_off()
             contributor.begin(stage, auditing or judging, self._contributed, fit=self._health.fit)
         juror.work()
+        if stage.tentative:
+            # The last block may call me to a jury, of which the court learns only at its commit.
+            stage.once_confirmed(self._judge)
         self.auditor.judging = one_gradient_fits and juror.busy and not auditing
+
+    def _judge(self) -> None:
+        self._juror.plan(one_gradient_fits=False, auditing=False)
+        self._juror.work()
 
     def _contributed(self) -> None:
         def arm() -> None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from math import inf
 
 from swarmgrad.crypto.hashing import Blob
@@ -12,7 +13,6 @@ from swarmgrad.protocol.rules import efforts, gradients
 from swarmgrad.protocol.rules.claims import Failure
 from swarmgrad.protocol.rules.debts import is_overdue, unpaid
 from swarmgrad.protocol.rules.gradients import GradientSpec
-from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Work
 from swarmgrad.protocol.types.messages import Abstain, Submit
 from swarmgrad.protocol.types.run import PeerId
@@ -23,6 +23,7 @@ COMPUTE_BOUND_SHARE = 0.35
 DOMINANCE = 4
 MIN_DOMINANT_SECONDS = 0.5
 """Shorter steps jitter by as much as an audit takes, and are not worth giving up gradients for."""
+HEAD_START_FACTOR = 10
 MAX_MISSES = 6
 """An audit or a trial can make any peer miss a few steps. Shrinking for that would hurry all the others."""
 TIMELY_SHARE = 0.5
@@ -42,8 +43,6 @@ class Contributor:
         """A height into which an audit from the one before will run."""
         self.last: Contribution | None = None
         """The last round that I have sent."""
-        self._prepared: dict[int, float] = {}
-        """The task's seconds for a gradient that I have computed ahead, under its step."""
         self._sent: dict[tuple[GradientSpec, int], Blob] = {}
         """Slices that I may have to send again, by gradient and column."""
 
@@ -62,19 +61,10 @@ class Contributor:
         half_exchange = pace.typical("attest", 0) + pace.typical("agreement", inf)
         return self._seconds > max(DOMINANCE * 2 * half_exchange, MIN_DOMINANT_SECONDS)
 
-    def prepare(self, stage: Stage, after: View) -> None:
-        """Compute my next gradient from a preview, if it fits in the voting: the commit must wait for it."""
-        ctx, start = self._ctx, self._ctx.now
-        seated = ctx.me in after.grid.place and ctx.me not in after.benched | after.dues.idle
-
-        def computed(result: Contribution | Failure | None) -> None:
-            if isinstance(result, Contribution) and result.seconds:
-                ctx.pace.record("gradient", (ctx.now - start) / result.spec.effort)
-                self._prepared = {after.state.step + 1: result.seconds}
-
-        fits = not self.compute_bound and self._seconds <= ctx.pace.typical("agreement", 0)
-        if seated and fits and after.state.step < ctx.options.stop_at:
-            stage.scope.run(Contribute(after, ctx.me, after.effort(ctx.me)), computed, even_if_closed=True)
+    @property
+    def gains_by_head_start(self) -> bool:
+        """The votes take a fair part of my gradient's time. Their block cannot be applied during it."""
+        return 0 < self._seconds <= HEAD_START_FACTOR * self._ctx.pace.typical("agreement", 0)
 
     def begin(self, stage: Stage, auditing: bool, then: Callable[[], None], *, fit: bool = True) -> None:
         """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
@@ -109,14 +99,15 @@ class Contributor:
                 self._misses -= 1
                 then()
 
-        def computed(result: Contribution | Failure | None) -> None:
+        def computed(result: Contribution | Failure | None, *, tentative: bool) -> None:
             if isinstance(result, Failure):
                 return skip(result)
             if result and result.seconds:
                 ctx.pace.record("gradient", stage.elapsed / result.spec.effort)
-            ahead = self._prepared.pop(stage.step, 0)
-            if result and (seconds := result.seconds or ahead):
-                ctx.note("computed", step=stage.step, effort=result.spec.effort, seconds=seconds)
+                ctx.note("computed", step=stage.step, effort=result.spec.effort, seconds=result.seconds)
+            if result is None and tentative and stage.scope.open:
+                # A trial's replay has taken the previewed parameters' memory.
+                stage.once_confirmed(partial(compute, tentative=False))
             if result and stage.scope.open:
                 stage.mark("gradient")
                 self.last = result if view.lineup else None
@@ -129,14 +120,25 @@ class Contributor:
         due = gradients.due(view, ctx.me, stage.model.state_hash)
         if self.last and (self.last.spec, len(self.last.inputs)) == (due, len(columns)):
             # The step is being redone, and the model's queue may be taken for as long as a round.
-            return computed(replace(self.last, seconds=0))
-        return stage.scope.run(Contribute(view, ctx.me, view.effort(ctx.me)), computed, even_if_closed=True)
+            return computed(replace(self.last, seconds=0), tentative=False)
+
+        def compute(*, tentative: bool) -> None:
+            job = Contribute(view, ctx.me, view.effort(ctx.me))
+            stage.scope.run(job, partial(computed, tentative=tentative), even_if_closed=True)
+
+        return compute(tentative=stage.tentative)
 
     def _debts(self, stage: Stage) -> Slices:
         """Those that this step accepts and that I still hold. I forget whatever is owed no longer."""
         view, me = stage.view, self._ctx.me
-        owed = unpaid(view.state.lanes, me)
-        self._sent = {(spec, c): blob for (spec, c), blob in self._sent.items() if (spec.step, c) in owed}
+        # The ledger decides that, and not a proposal that I may be running ahead on.
+        ledger = self._ctx.view.state
+        owed = unpaid(ledger.lanes, me)
+        self._sent = {
+            (spec, column): blob
+            for (spec, column), blob in self._sent.items()
+            if (spec.step, column) in owed or (stage.tentative and spec.step == ledger.step + 1)
+        }
         return {
             column: (spec, blob)
             for (spec, column), blob in self._sent.items()

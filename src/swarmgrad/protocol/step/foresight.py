@@ -1,17 +1,16 @@
-"""Starting on the next step while this one is saved and voted on, when the processor would be idle.
+"""Computing the parameters that a proposal would give, so that the next height can begin during the votes."""
 
-The proposal may yet fail, so nothing that is computed here is stored, signed or sent.
-"""
+from collections.abc import Callable
 
 from swarmgrad.protocol.consensus.agreement import Candidate
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.jobs import Preview
-from swarmgrad.protocol.step.contributor import Contributor
+from swarmgrad.protocol.jobs import ModelState, Preview
 
 
 class Foresight:
-    def __init__(self, stage: Stage, contributor: Contributor) -> None:
-        self._stage, self._contributor = stage, contributor
+    def __init__(self, stage: Stage, then: Callable[[Candidate, ModelState], None]) -> None:
+        """`then` gets the first proposed step that I can compute, and the model after it."""
+        self._stage, self._then = stage, then
         self._previewed: tuple[bytes, ...] = ()
 
     def consider(self, candidate: Candidate) -> None:
@@ -22,8 +21,13 @@ class Foresight:
         # Nobody has vouched for these digests yet, and the leader may have named any blob that I hold.
         held, size = map(stage.ctx.held, work.digests), stage.codec.size("slice")
         slices = [blob for blob in held if blob and blob.size == size]
-        if len(slices) == len(work.slices):
-            self._previewed = work.digests
-            stage.scope.run(
-                Preview(stage.step, work, slices), lambda _: self._contributor.prepare(stage, candidate.after)
-            )
+        if len(slices) < len(work.slices):
+            return
+        # To come back to a parent that I had given up would be to sign a second tile on top of it.
+        first, self._previewed = not self._previewed, work.digests
+
+        def previewed(state_hash: bytes | None) -> None:
+            if state_hash and first and self._previewed == work.digests:
+                self._then(candidate, ModelState(stage.step, state_hash, None))
+
+        stage.scope.run(Preview(stage.step, work, slices), previewed)

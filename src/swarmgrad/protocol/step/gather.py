@@ -36,7 +36,7 @@ class Gather:
     ) -> None:
         self._ctx, self._scope, self._duty, self._slack, self._then = ctx, scope, duty, slack, then
         # From the last commit, since a peer that was slow to apply it finds half of the others here at once.
-        self._start = max(ctx.committed_at, ctx.now - ctx.step_seconds / 2)
+        self._start = max(ctx.height_began, ctx.now - ctx.step_seconds / 2)
         self._deadline: float | None = None
         self._tier = 0
         self._arrived: set[PeerId] = set()

@@ -50,7 +50,7 @@ class Record(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fiel
     pass
 
 
-class Signed(Record, tag="signed", frozen=True):
+class Signed(Record, tag="signed", frozen=True, omit_defaults=True):
     """A member's statement. The signature also covers the run's id."""
 
     signer: Annotated[PeerId, Meta(ge=0)]
@@ -58,10 +58,13 @@ class Signed(Record, tag="signed", frozen=True):
     """Drawn at start-up. A peer restored from an old disk may contradict itself, but under another nonce."""
     body: bytes
     signature: Signature
+    parent: Digest | None = None
+    """The block that the statement builds on, if its signer had yet to see that block committed."""
 
     @property
     def digest(self) -> bytes:
-        return digest(b"statement" + self.signer.to_bytes(8) + self.nonce + self.body)
+        kind = b"tentative" + self.parent if self.parent else b"statement"
+        return digest(kind + self.signer.to_bytes(8) + self.nonce + self.body)
 
 
 class Phase(IntEnum):

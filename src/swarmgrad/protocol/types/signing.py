@@ -46,9 +46,17 @@ class Domain:
     def grant(self, invitation_key: bytes, issued: int = 0) -> bytes:
         return derive("invitation", self.run_id, invitation_key, issued)
 
-    def sign(self, identity: Identity, signer: PeerId, nonce: bytes, statement: Statement) -> Signed:
+    def sign(
+        self,
+        identity: Identity,
+        signer: PeerId,
+        nonce: bytes,
+        statement: Statement,
+        parent: bytes | None = None,
+    ) -> Signed:
         body = encode(statement)
-        return Signed(signer, nonce, body, identity.sign(self.statement(Signed(signer, nonce, body, b""))))
+        signature = identity.sign(self.statement(Signed(signer, nonce, body, b"", parent)))
+        return Signed(signer, nonce, body, signature, parent)
 
     def apply(
         self, identity: Identity, address: str, invitation: tuple[Identity, bytes] | None, issued: int = 0
