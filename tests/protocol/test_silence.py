@@ -1,7 +1,6 @@
 """What a swarm does not wait for. All times are simulated."""
 
 from collections import Counter
-from statistics import median
 
 import pytest
 
@@ -9,32 +8,23 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.effects import Note, Received, Tick
+from swarmgrad.protocol.effects import Received, Tick
 from swarmgrad.protocol.types.messages import Give, Lack
 from swarmgrad.protocol.types.statements import Attestation
 
 
-def test_a_resting_leader_is_passed_over_before_the_tiles_are_in():
+def test_a_resting_owner_does_not_lead():
     swarm = WatchedSwarm(20, hostile=[17, 18, 19], attack="lurk", delay=0.03)
-    skipped, passed_at = set(), {}
-
-    def observe(host, effect):
-        view, resting = host.peer.ctx.view, host.peer.ctx.view.state.resting
-        if view.leader(0) in resting and view.leader(1) not in {*resting, 17, 18, 19}:
-            skipped.add(view.height)
-        if host.number == 0 and isinstance(effect, Note) and effect.event == "round":
-            passed_at.setdefault(view.height, host.peer._height.stage.elapsed)
-
-    swarm.observers.append(observe)
+    views = {}
+    swarm.observers.append(lambda *_: views.setdefault(swarm.checker.view.height, swarm.checker.view))
     swarm.advance(60)
-    assert swarm.run_until(lambda: len(skipped) >= 3, 120)
-    swarm.advance(1, swarm.hosts[:1])
-    blocks = [block for block in swarm.noted("committed", swarm.hosts[0]) if block["height"] in skipped]
-    assert len(blocks) >= 3
-    for block in blocks:
-        assert block["round"] == 1
-        assert passed_at[block["height"]] < block["marks"]["tiles"]
-    assert median(block["marks"]["plan"] - block["marks"]["tiles"] for block in blocks) < 0.125
+    rested = [
+        (view, view.state.resting.keys() & views[height - 1].state.resting.keys())
+        for height, view in views.items()
+        if height > 1
+    ]
+    assert sum(len(resting) for _, resting in rested) >= 60
+    assert not any(view.leader(0) in resting for view, resting in rested)
 
 
 def test_nobody_waits_for_the_tiles_of_a_dead_row():
@@ -112,13 +102,4 @@ def test_no_round_is_given_up_while_tiles_are_on_their_way(seed):
     uplinks = [mbit * 1e6 / 8 for mbit in (5, 5, 5, 10, 50, 100, 100)]
     machines = [Profile(0.2, delay_seconds=0.03, upload_bytes_per_second=rate) for rate in uplinks]
     skirmish = Skirmish(None, 7, 12, seed, task_options={"floats": 100_000}, machines=machines, scale=10)
-    resting = set()
-
-    def observe(host, _):
-        view = host.peer.ctx.view
-        if view.leader(0) in view.state.resting | view.state.lapsed():
-            resting.add(view.height)
-
-    skirmish.simulation.observers.append(observe)
-    training = skirmish.run().checker.blocks[: skirmish.steps]
-    assert all(block.round <= (block.height in resting) for block in training)
+    assert not any(block.round for block in skirmish.run().checker.blocks[: skirmish.steps])

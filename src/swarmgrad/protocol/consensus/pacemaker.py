@@ -117,12 +117,12 @@ class Pacemaker:
         return self._bounces[peer].issuperset(stage.router.relays(peer))
 
     def _leaderless(self) -> bool:
-        """The leader is lost or resting, or it let a round time out and has given no sign of life since."""
+        """The leader is lost, or it let a round time out and has given no sign of life since."""
         stage, ctx, leader = self._stage, self._stage.ctx, self._stage.leader
         failed = ctx.failed_leaders.get(leader, 0)
         unseen = failed > 0 and stage.view.state.seen[leader] <= failed < stage.height
         silent = unseen and leader != ctx.me and not ctx.is_lively(leader)
-        return self._lost(leader) or (stage.round == 0 and (silent or stage.skips_leader))
+        return self._lost(leader) or (stage.round == 0 and silent)
 
     def check_round(self, sitting_out: set[PeerId], *, forfeit: bool) -> None:
         """A round that cannot succeed gets no timeout: its leader, a column or a quorum is missing."""

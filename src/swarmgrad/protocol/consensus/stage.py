@@ -57,10 +57,6 @@ class Stage:
         few = len(self.grid.voters) < view.voters_to_begin or self._has_yet_to_declare_invitations()
         finished = view.state.step >= ctx.options.stop_at
         self.training = not (few or view.handing_over or view.state.halted_at or finished)
-        resting = view.state.resting.keys() | view.state.lapsed()
-        rests = [view.leader(round) in resting for round in range(2)]
-        self.skips_leader = self.training and rests[0] and not rests[1]
-        """The first leader has been failing with its tiles, so we skip its round as gradients are made."""
         alone = few and len(self.grid.voters) == 1 and not (view.state.roster or view.state.next_layout)
         self.settled = (finished or alone) and view.settled
         """Only an entry calls for a block: the run is over, or its founder may wait days for the invited."""
@@ -86,8 +82,8 @@ class Stage:
 
     @property
     def setbacks(self) -> int:
-        """The rounds that have failed, apart from one that was skipped."""
-        return max(0, self.round - self.skips_leader)
+        """The rounds that have failed."""
+        return self.round
 
     @property
     def elapsed(self) -> float:

@@ -252,7 +252,10 @@ class View:
         oldest = max(0, state.height - LIVELY_BLOCKS)
         # A leader knows its beacon first, and could give up each turn whose beacon it dislikes.
         failing = forfeits.excess(state.lost_turns, voters)
-        alive = (peer for peer in able if state.seen[peer] > oldest and failing.get(peer, 0) <= SPARE_TURNS)
+        unreliable = {peer for peer, turns in failing.items() if turns > SPARE_TURNS}
+        # A rest counts from its second block, since the last leader may have chosen to cause it.
+        unreliable.update(state.resting.keys() - state.missed.keys(), state.lapsed())
+        alive = (peer for peer in able if state.seen[peer] > oldest and peer not in unreliable)
         return list(islice(alive, FAVOURED_ROUNDS)) or able[:FAVOURED_ROUNDS], able
 
     def leader(self, round: int) -> PeerId:
