@@ -159,7 +159,7 @@ class Checker:
         peer.ctx.sign = checked  # type: ignore[method-assign]
 
     def _on_statement(self, host: Host, signed: Signed, statement: Statement, parent: bytes) -> None:
-        """Votes must agree across restarts and lost disks. Other work need only within a life and a parent."""
+        """Votes must agree across restarts and lost disks. The rest, only within a life and a parent."""
         lasting = isinstance(statement, Vote) and host.number not in self.rolled_back
         key = host.number, None if lasting else (signed.nonce, parent), type(statement), statement.slot
         first = self._signed[statement.height].setdefault(key, statement)

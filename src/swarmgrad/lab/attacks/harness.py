@@ -14,6 +14,7 @@ from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
+from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.peer import Memory, Peer
 from swarmgrad.protocol.rules import cases
 from swarmgrad.protocol.rules.claims import Claim
@@ -60,6 +61,12 @@ class HostilePeer(Peer):
     def _sign_instead(self, statement: Statement) -> Signed:
         return self._sign(attack.statement(statement) if (attack := self.attack) else statement)
 
+    def _new_height(self, model: jobs.ModelState) -> Height:
+        height = super()._new_height(model)
+        if attack := self.attack_after(height.stage.view):
+            _hook_planner(height._leader.planner, attack)
+        return height
+
     def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
         self.ctx.now, attack = now, self.attack
         if attack and isinstance(event, fx.Received):
@@ -70,7 +77,6 @@ class HostilePeer(Peer):
             return effects
         if self._height and self._hooked_height != self.ctx.view.height:
             self._hooked_height = self.ctx.view.height
-            _hook_planner(self._height._leader.planner, attack)
             if attack.covers and (checker := self._height._cell.checker):
                 checker._duties = sorted((rank * (p not in self._allies), p) for rank, p in checker._duties)
             attack.on_height()
