@@ -71,7 +71,7 @@ class Codec:
             "input": precision.input_bits,
             "tile": precision.tile_bits,
             "slice": precision.slice_bits,
-            "carry": max(precision.input_bits, min(2 * columns - 2, 8)),
+            "carry": max(precision.input_bits, min(2 * columns - 2, 8) if columns > 3 else 0),
             "remainder": 8,
         }
         self._sizes: dict[Stage, int] = {}
