@@ -127,7 +127,7 @@ def test_a_member_without_a_seat_links_to_the_relays_through_which_voters_poll_i
     swarm.wait(0.05)
     grid = ctx.view.grid
     assert not ctx.seated
-    routes = routes_of(ctx.view, grid)
+    routes = routes_of(ctx.view)
     assert all(ctx.links.issuperset(routes.relays(voter, ctx.me, lambda _: True)) for voter in grid.voters)
 
 

@@ -30,7 +30,6 @@ def test_any_two_members_have_a_link_or_relays_that_are_linked_to_both(peers, di
         assert linked or found.relays(one, other, running)
         for relay in found.relays(one, other, running):
             assert {one, other} - {relay} <= found.links(relay)
-    assert all(grid.neighbours(peer) <= found.links(peer) for peer in grid.place)
 
 
 @pytest.mark.parametrize("peers, dialable, mesh_peers", SHAPES)

@@ -11,7 +11,7 @@ from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.rules.fitness import cause_of_halt
-from swarmgrad.protocol.rules.grid import Grid, quorum
+from swarmgrad.protocol.rules.grid import Grid, Layout, quorum
 from swarmgrad.protocol.types.run import PeerId, name_peers
 
 GUEST_LINKS = 12
@@ -45,25 +45,28 @@ class Neighbourhood:
     def paused(self) -> bool:
         return bool(self._paused)
 
-    def _neighbours(self, grid: Grid) -> set[PeerId]:
-        ctx = self._ctx
-        return set(routes_of(ctx.view, grid).links(ctx.me) if ctx.me in grid.place else ())
+    def _neighbours(self, layout: Layout, grid: Grid) -> tuple[set[PeerId], set[PeerId]]:
+        """Those that one of us can dial, and those to which I try to punch a link."""
+        me, view = self._ctx.me, self._ctx.view
+        if me not in grid.place:
+            return set(), set()
+        routes = routes_of(view, layout)
+        hidden = frozenset() if me in view.dialable else grid.neighbours(me) - view.dialable
+        return {*routes.links(me), *grid.neighbours(me) - hidden}, routes.partners(me) | hidden
 
     def update(self) -> None:
         ctx, view = self._ctx, self._ctx.view
-        self.seated = self._neighbours(view.grid)
+        self.seated, partners = self._neighbours(view.state.layout, view.grid)
         wanted = self.seated | self._court.exhibits.links() | self._loader.links()
         if not view.meshed:
             wanted |= view.dues.partners(ctx.me) | view.later_dues.partners(ctx.me)
-        partners = routes_of(view, view.grid).partners(ctx.me)
-        if view.state.next_layout:
-            coming = view.grid_for(view.state.next_layout)
-            wanted |= self._neighbours(coming)
-            partners |= routes_of(view, coming).partners(ctx.me)
+        if coming := view.state.next_layout:
+            dialled, punched = self._neighbours(coming, view.grid_for(coming))
+            wanted, partners = wanted | dialled, partners | punched
         self.puncher.want(partners - view.state.away)
         wanted |= partners
         if view.awaits_seat(ctx.me):
-            wanted |= routes_of(view, view.grid).links(ctx.me)
+            wanted |= routes_of(view).links(ctx.me)
         if not self._in_place():
             # My ledger may be old, so its neighbours may be gone. A few random members make up for that.
             self._hosts -= ctx.down

@@ -52,7 +52,7 @@ class Exhibits:
     def _sharers(self, case: Case) -> list[PeerId]:
         """Jurors that can pass on what a holder behind NAT has given them. One is likely to be honest."""
         view = self._ctx.view
-        return self._dialable(case)[: max(SHARING_JURORS, 2 * routes_of(view, view.grid).width)]
+        return self._dialable(case)[: max(SHARING_JURORS, 2 * routes_of(view).width)]
 
     def _carry(self) -> None:
         """Where few take calls, no honest one may be on a jury. So all pass on a hung case's exhibits."""
@@ -62,7 +62,7 @@ class Exhibits:
         for key, case in view.state.cases.items():
             stuck = juries.is_hung(view.state, case) and _parties(case)[0] not in view.dialable
             if stuck and key not in self._carried and ctx.me in view.dialable:
-                routes, self._carried[key] = routes_of(view, view.grid), ctx.forever.child()
+                routes, self._carried[key] = routes_of(view), ctx.forever.child()
                 if routes.star and routes.width > MIN_RELAYS:
                     self.collect(case, self._carried[key], lambda _: None)
 

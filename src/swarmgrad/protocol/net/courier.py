@@ -13,6 +13,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Send, Urgency, expiry
 from swarmgrad.protocol.net.routing import QUOTA_BYTES, Router
+from swarmgrad.protocol.net.sources import LOYALTY, Sources
 from swarmgrad.protocol.types.blocks import encode, require
 from swarmgrad.protocol.types.messages import (
     Letter,
@@ -44,6 +45,7 @@ class _Delivery:
     then: Callable[[float], None] | None
     sent_at: dict[PeerId, float] = field(default_factory=dict)
     """By relay, in the order tried."""
+    returned: set[PeerId] = field(default_factory=set)
 
     @property
     def kind(self) -> str:
@@ -58,6 +60,7 @@ class Courier:
         self._open: dict[bytes, _Delivery] = {}
         self._usual: dict[PeerId, PeerId] = {}
         """For each receiver, the relay that last delivered in good time."""
+        self._speeds = Sources(ctx)
         self._proven: set[PeerId] = set()
         self._failures: Counter[PeerId] = Counter()
         """How often each relay has failed with a letter that another then delivered, less its successes."""
@@ -78,18 +81,21 @@ class Courier:
 
     def _choose(self, delivery: _Delivery) -> PeerId | None:
         """Small letters cost little to lose, so they try out the relays that blobs will take."""
-        ctx, peer = self._ctx, delivery.parcel.to
-        relays = [relay for relay in self._router.all_relays(peer) if relay not in delivery.sent_at]
-        bulky = delivery.send.blob is not None
-        if bulky and self._usual.get(peer) in relays:
-            return self._usual[peer]
-        cautious = bulky or bool(delivery.sent_at)
-        ctx.random.shuffle(relays)
+        peer, tried, bulky = delivery.parcel.to, delivery.sent_at, delivery.send.blob is not None
+        if (usual := self._usual.get(peer)) in self._ctx.links and not tried:
+            return usual
+        # The dialable are few, and must serve all who cannot punch. They have every link, though.
+        punched = self._router.punched_relays(peer) if bulky and len(tried) < MAX_COPIES // 2 else []
 
-        def doubts(relay: PeerId) -> tuple[int, bool]:
-            return self._failures[relay], cautious and relay not in self._proven
+        def doubts(relay: PeerId) -> tuple[int, bool, bool]:
+            return (
+                self._failures[relay],
+                relay not in punched,
+                (bulky or bool(tried)) and relay not in self._proven,
+            )
 
-        return min(relays, key=doubts, default=None)
+        relays = {*punched, *self._router.all_relays(peer)}.difference(tried)
+        return min(self._speeds.sample(relays, len(relays)), key=doubts, default=None)
 
     def _try(self, delivery: _Delivery) -> None:
         ctx, send, name = self._ctx, delivery.send, delivery.parcel.signed.digest
@@ -103,12 +109,15 @@ class Courier:
 
     def _give_up_on(self, relay: PeerId, name: bytes) -> None:
         if (delivery := self._open.get(name)) and relay == next(reversed(delivery.sent_at), None):
-            if delivery.send.blob and self._usual.get(delivery.parcel.to) == relay:
+            if self._usual.get(delivery.parcel.to) == relay:
                 del self._usual[delivery.parcel.to]
             self._try(delivery)
 
     def on_returned(self, relay: PeerId, returned: Returned) -> None:
-        self._give_up_on(relay, returned.letter)
+        """That is no failure, since a punched link may be missing. A liar gains only a turn."""
+        if (delivery := self._open.get(returned.letter)) and relay in delivery.sent_at:
+            delivery.returned.add(relay)
+            self._give_up_on(relay, returned.letter)
 
     def on_parcel(self, relay: PeerId, parcel: Parcel, blob: Blob | None) -> Message | None:
         """Returns the message inside, if it is for me and new."""
@@ -145,11 +154,15 @@ class Courier:
         ctx.pace.record(delivery.kind, seconds)
         # Only now do I know that the receiver was not to blame.
         earlier = [other for other, at in delivery.sent_at.items() if at < delivery.sent_at[relay]]
-        self._failures.update(earlier)
+        self._failures.update(other for other in earlier if other not in delivery.returned)
         self._failures -= Counter([relay])
         self._proven = self._proven.difference(earlier) | {relay}
         if delivery.send.blob:
+            slowness = (JITTER_SECONDS + seconds) / (JITTER_SECONDS + ctx.pace.typical("parcel", 0))
+            self._speeds.record(relay, slowness)
             self._usual[peer] = relay
+            if slowness > LOYALTY:
+                del self._usual[peer]
         if delivery.then:
             delivery.then(seconds)
 

@@ -12,7 +12,7 @@ from math import comb
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.protocol.rules.grid import Grid
+from swarmgrad.protocol.rules.grid import Grid, Layout
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId
 
@@ -34,8 +34,8 @@ def relays_needed(hostile: int, dialable: int) -> int:
 class Routes:
     """In a *star*, every dialable member is linked to all. Otherwise links follow the rows and columns.
 
-    There a cell has *gateways*: dialable voters of its column, starting with its owner if that is one. They
-    are linked to the cell's row and column.
+    There a cell has *gateways*: dialable voters of its column, starting with the one that sits there. They
+    are linked to the cell's row and column. Only the seats count, so routes last as long as a layout.
     """
 
     def __init__(self, grid: Grid, dialable: frozenset[PeerId], hostile: int, mesh_peers: int) -> None:
@@ -62,11 +62,9 @@ class Routes:
         """Two cells lie between any two peers, so each has half of the relays."""
         grid, spares = self._grid, (self.width - 1) // 2
         ring = [peer for peer in grid.column_voters[column] if peer in self._dialable]
-        cells = []
-        for row in range(grid.rows):
-            owner, start = grid.owner(row, column), row % len(ring)
-            cells.append(set(sorted(ring[start:] + ring[:start], key=owner.__ne__)[: 1 + spares]))
-        return cells
+        seats = {grid.place[peer]: turn for turn, peer in reversed(list(enumerate(ring)))}
+        starts = (seats.get((row, column), row) for row in range(grid.rows))
+        return [{ring[(start + turn) % len(ring)] for turn in range(1 + spares)} for start in starts]
 
     def _place(self, peer: PeerId) -> tuple[int, int]:
         """A member without a seat is reached as if it sat at a place that follows from its number."""
@@ -87,7 +85,7 @@ class Routes:
             if self.star:
                 peers = set(grid.place)
             else:
-                peers = self._hubs(peer).union(grid.neighbours(peer) if peer in grid.place else ())
+                peers = self._hubs(peer)
                 for row in self._rows_served.get(peer, ()):
                     peers.update(grid.row_members[row], grid.column_members[self._place(peer)[1]])
             open_door = peer in self._dialable and peer in grid.place
@@ -95,12 +93,12 @@ class Routes:
         return self._links[peer]
 
     def partners(self, peer: PeerId) -> set[PeerId]:
-        """The members behind NAT with which another such member tries to punch links."""
+        """The members behind NAT with which another such member tries to punch links, whatever its duties."""
         if peer not in self._hidden:
             return set()
         ring, start = list(self._hidden), self._hidden[peer]
-        near = {ring[(start + offset) % len(ring)] for offset in range(-TRIAL_PARTNERS, TRIAL_PARTNERS + 1)}
-        return near.union(ring if self._meshed else self._grid.neighbours(peer) - self._dialable) - {peer}
+        near = (ring[(start + offset) % len(ring)] for offset in range(-TRIAL_PARTNERS, TRIAL_PARTNERS + 1))
+        return set(ring if self._meshed else near) - {peer}
 
     def _width(self, is_up: Callable[[PeerId], bool]) -> int:
         """The fewer relays are running, the larger the hostile share of them may be."""
@@ -148,8 +146,14 @@ class Routes:
         return peers
 
 
-_shared = lru_cache(maxsize=4)(Routes)
+@lru_cache(maxsize=4)
+def _routes(
+    layout: Layout, banned: frozenset[PeerId], dialable: frozenset[PeerId], mesh_peers: int
+) -> Routes:
+    return Routes(Grid(layout, banned, frozenset()), dialable, layout.hostile, mesh_peers)
 
 
-def routes_of(view: View, grid: Grid) -> Routes:
-    return _shared(grid, view.dialable, view.hostile, view.run.rules.mesh_peers)
+def routes_of(view: View, layout: Layout | None = None) -> Routes:
+    """By default, those of the current layout."""
+    state = view.state
+    return _routes(layout or state.layout, frozenset(state.banned), view.dialable, view.run.rules.mesh_peers)

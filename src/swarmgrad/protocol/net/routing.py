@@ -18,12 +18,12 @@ class Router:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._used: Counter[tuple[PeerId, bool, type | None]] = Counter()
-        self._known = ctx.view, routes_of(ctx.view, ctx.view.grid)
+        self._known = ctx.view, routes_of(ctx.view)
 
     @property
     def routes(self) -> Routes:
         if (view := self._ctx.view) is not self._known[0]:
-            self._known = view, routes_of(view, view.grid)
+            self._known = view, routes_of(view)
         return self._known[1]
 
     def relays(self, peer: PeerId) -> list[PeerId]:
@@ -34,9 +34,21 @@ class Router:
         """All my neighbours that should have a link to a peer."""
         return [relay for relay in self.routes.between(self._ctx.me, peer) if relay in self._ctx.links]
 
+    def punched_relays(self, peer: PeerId) -> list[PeerId]:
+        """My neighbours behind NAT that are likely to have punched a link to a peer as well."""
+        ctx, view = self._ctx, self._ctx.view
+        if peer not in view.state.offering or peer not in view.grid.place:
+            return []
+        return sorted(
+            view.state.offering & ctx.links & (ctx.links if view.meshed else view.grid.neighbours(peer))
+        )
+
     def is_dialled(self, peer: PeerId) -> bool:
         """Whether one of us keeps dialling the other."""
-        return peer in self.routes.links(self._ctx.me)
+        ctx, view = self._ctx, self._ctx.view
+        if view.dialable.isdisjoint((ctx.me, peer)):
+            return False
+        return peer in self.routes.links(ctx.me) or (ctx.seated and peer in view.grid.neighbours(ctx.me))
 
     def refill(self) -> None:
         self._used.clear()

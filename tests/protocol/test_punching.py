@@ -1,0 +1,115 @@
+"""Peers behind NAT that punch links own tiles, and those that cannot still get their work counted."""
+
+from dataclasses import replace
+from itertools import combinations
+
+import pytest
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.lab.attacks import Attack, parts_for
+from swarmgrad.lab.promises import Checker
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.types.messages import Parcel
+
+PEERS = 20
+OPEN, STRICT, ABLE, HOSTILE = range(2), range(2, 4), range(4, 17), range(17, 20)
+
+
+class DropsParcels(Attack):
+    punishable = False
+
+    def sends(self, send):
+        return [] if isinstance(send.message, Parcel) else [send]
+
+
+class DropsBlobs(DropsParcels):
+    """Earns trust with small letters."""
+
+    def sends(self, send):
+        return super().sends(send) if send.blob else [send]
+
+
+class AltersBlobs(DropsParcels):
+    def sends(self, send):
+        altered = isinstance(send.message, Parcel) and send.blob
+        return [replace(send, blob=Blob.of(bytes(send.blob.size))) if altered else send]
+
+
+class Replays(DropsParcels):
+    def sends(self, send):
+        return [send] * (3 if isinstance(send.message, Parcel) else 1)
+
+
+def swarm(attack=None, seed=0):
+    profiles = [
+        Profile(dialable=n in OPEN or n in HOSTILE, punch_odds=0.9 * (n in ABLE), delay_seconds=0.02)
+        for n in range(PEERS)
+    ]
+    for number in HOSTILE if attack else ():
+        name = f"{__name__}:{attack.__name__}"
+        profiles[number].parts = parts_for(name, first_step=1, settings={}, allies=HOSTILE)
+    simulation = Simulation(profiles, seed, steps=10_000)
+    return simulation, Checker(simulation, frozenset(HOSTILE))
+
+
+def advance(simulation, checker, steps):
+    """Returns the work of these steps."""
+    first, goal = len(checker.blocks), checker.view.state.step + steps
+    assert simulation.run_until(lambda: checker.view.state.step >= goal, 10 * steps)
+    return [block.work for block in checker.blocks[first:] if block.work]
+
+
+def owners(view):
+    return {
+        view.grid.owner(row, column) for row in range(view.grid.rows) for column in range(view.grid.columns)
+    }
+
+
+@pytest.mark.parametrize("attack", [None, DropsParcels, DropsBlobs, AltersBlobs, Replays])
+def test_every_gradient_counts_whoever_can_punch_and_whatever_most_relays_do(attack):
+    simulation, checker = swarm(attack)
+    advance(simulation, checker, 20)
+    works = advance(simulation, checker, 30)
+    view, hosts = checker.view, simulation.hosts
+    assert view.state.offering == set(ABLE)
+    assert len(owners(view) & set(ABLE)) > len(owners(view)) / 2 and owners(view).isdisjoint(STRICT)
+    linked = [b in hosts[a].links for a, b in combinations(ABLE, 2)]
+    assert 0.6 < sum(linked) / len(linked) < 1
+    for peer in (*STRICT, *ABLE):
+        assert sum(work.share_of(peer) for work in works) > 0.6 * len(works), peer
+    assert not [note for _, _, note in simulation.notes if note.event in ("accused", "suspended", "banned")]
+
+
+def test_a_peer_whose_router_stops_letting_punches_through_withdraws_its_offer():
+    simulation, checker = swarm()
+    advance(simulation, checker, 10)
+    host = simulation.hosts[ABLE[0]]
+    assert host.number in checker.view.state.offering
+    simulation.crash(host)
+    host.profile.punch_odds = 0
+    simulation.start(host)
+    assert simulation.run_until(lambda: host.number not in checker.view.state.offering, 60)
+    works = advance(simulation, checker, 10)
+    assert host.number not in owners(checker.view)
+    assert sum(work.share_of(host.number) for work in works) > 5
+    assert not any(host.number in other.peer.ctx.down for other in simulation.hosts)
+
+
+def test_a_restarted_peer_has_its_punched_links_back_within_seconds():
+    simulation, checker = swarm()
+    advance(simulation, checker, 10)
+    host = simulation.hosts[ABLE[-1]]
+    before = set(host.links)
+    simulation.crash(host)
+    simulation.run_until(lambda: False, 20)
+    simulation.start(host)
+    assert simulation.run_until(lambda: set(host.links) == before, 8)
+
+
+def test_pairs_that_cannot_punch_try_ever_more_seldom():
+    simulation = Simulation([Profile(gradient_seconds=30, dialable=n == 0) for n in range(3)], steps=10_000)
+    punches = []
+    simulation.observers.append(lambda host, effect: isinstance(effect, fx.Punch) and punches.append(host))
+    simulation.run_until(lambda: False, 3600)
+    assert 5 <= punches.count(simulation.hosts[1]) <= 10
