@@ -10,6 +10,7 @@ arithmetic is exact. With `--device cuda` all peers compute side by side, in bfl
 
 import argparse
 import json
+import sys
 import tempfile
 import time
 import tomllib
@@ -33,7 +34,7 @@ from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules import radius
-from swarmgrad.protocol.rules.grid import column_count
+from swarmgrad.protocol.rules.grid import column_count, committee_count
 from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, Calibration, PeerId
 from swarmgrad.tasks import Machine, Task, Vector
 from swarmgrad.tasks.calibrate import BATCHES, RADIUS_CAP, RADIUS_FLOOR, first_radius
@@ -41,8 +42,7 @@ from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
 from swarmgrad.tasks.rounds import OUTER
 from swarmgrad.tasks.sketch import sketch
 
-HELD_OUT_ROWS = 128
-"""The task's held-out loss covers eight times as many windows."""
+VALIDATION_BATCHES = 128
 LOADED: list[Task] = []
 """Forked workers find the task here."""
 
@@ -63,11 +63,11 @@ class Case:
 
 
 def settings(text: str) -> dict[str, Any]:
-    """From `a=1,b.c=adamw`."""
+    """From `a=1,b.c=adamw,d=[1;2]`."""
 
     def value(word: str) -> Any:
         try:
-            return tomllib.loads(f"x = {word}")["x"]
+            return tomllib.loads(f"x = {word.replace(';', ',')}")["x"]
         except tomllib.TOMLDecodeError:
             return word
 
@@ -101,12 +101,13 @@ def one_by_one(task: Task, peers: int, seeds: Iterator[bytes], workers: int) -> 
     return work
 
 
-def train_in_swarm(case: Case, model: Model, work: Work) -> Vector:
+def train_in_swarm(case: Case, model: Model, work: Work, watch: Callable[[Model], None]) -> Vector:
     floats, peers = len(model.parameters), [PeerId(peer) for peer in range(case.peers)]
     width = first_radius([sketch(vector) for vector in work(model.parameters, 0)[:BATCHES]])
     first = Calibration(floats, model.trainable, b"", width, width * RADIUS_FLOOR, width * RADIUS_CAP, 0)
     precision = Precision(*map(int, str(case.bits))) if case.bits > 0 else Precision()
-    codec, radii = Codec(floats, column_count(case.peers, case.peers), precision), radius.first(first, b"")
+    columns = column_count(case.peers, committee_count(case.peers, case.peers))
+    codec, radii = Codec(floats, columns, precision), radius.first(first, b"")
     for step in range(case.steps):
         vectors = work(model.parameters, step + 1)
         inputs = [codec.encode(vector, derive("input", step, peer)) for peer, vector in enumerate(vectors)]
@@ -116,6 +117,7 @@ def train_in_swarm(case: Case, model: Model, work: Work) -> Vector:
             exchange(codec, j, inputs, gauge.reach, sampled, step) for j, gauge in enumerate(radii.gauges)
         ]
         model.apply(codec, [data for data, _ in made], each)
+        watch(model)
         radii = radius.follow(radii, first, sampled, [result for _, result in made], b"%d" % step)
     return model.parameters
 
@@ -127,6 +129,7 @@ def train(arguments: argparse.Namespace, folder: Path, given: dict[str, Any]) ->
         for title in ("task.", "outer.")
     )
     name, options["local_steps"] = options.pop("name", "text"), case.local_steps
+    options.setdefault("validation_batches", VALIDATION_BATCHES)
     spec = prepare_task(name, options, [arguments.text], folder, case.seed)
     optimizer = replace(default_optimizer(spec, case.steps), **given)
     spec = replace(spec, local_optimizer=optimizer)
@@ -136,18 +139,24 @@ def train(arguments: argparse.Namespace, folder: Path, given: dict[str, Any]) ->
     swarms = replace(OUTER, **outer) if spec.has_rounds else optimizer
     initial = task.initial().copy()
     model = Model(with_spans(swarms, task.table()), len(initial) - task.buffer_floats, initial)
+
+    def watch(model: Model) -> None:
+        if arguments.verbose and model.step % max(case.steps // 10, 1) == 0:
+            print(case, given, model.step, task.loss(model.parameters), file=sys.stderr, flush=True)
+
     if arguments.device == "cpu" and case.bits and not arguments.side_by_side:
-        parameters = train_in_swarm(case, model, one_by_one(task, case.peers, seeds, arguments.workers))
+        parameters = train_in_swarm(
+            case, model, one_by_one(task, case.peers, seeds, arguments.workers), watch
+        )
     else:
         import side_by_side
 
         if case.bits:
             parameters = train_in_swarm(
-                case, model, side_by_side.rounds(task, case.local_steps, case.peers, seeds)
+                case, model, side_by_side.rounds(task, case.local_steps, case.peers, seeds), watch
             )
         else:
             parameters = side_by_side.descend(task, optimizer, case.peers, seeds, case.steps, case.rank)
-    getattr(task, "inner", task)._rows = HELD_OUT_ROWS
     return task.loss(parameters)
 
 
@@ -166,6 +175,7 @@ def main() -> None:
     parser.add_argument("--all", default="", help="settings of every run")
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--side-by-side", action="store_true", help="in bfloat16 on a CPU too")
+    parser.add_argument("--verbose", action="store_true", help="give the loss ten times in each run")
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time")
     parser.add_argument("--workers", type=int, default=1, help="processes for each run's peers")
     arguments = parser.parse_args()

@@ -36,7 +36,7 @@ class SideBySide(Workspace):
         super().__init__(lambda point, seed, share: self.slopes())
 
     def _read(self, seeds: list[bytes]) -> Tensor:
-        rows = [torch.from_numpy(self._task._corpus.batch(seed, self._task._rows)) for seed in seeds]
+        rows = [torch.from_numpy(self._task._corpus.batch(seed, self._task._sizes.batch)) for seed in seeds]
         return torch.cat(rows).unflatten(0, (len(self._point), -1))
 
     def _backward(self, number: int) -> Callable[[], None]:

@@ -2,6 +2,7 @@
 
 import sys
 import traceback
+from datetime import timedelta
 from typing import TextIO
 
 from swarmgrad.errors import Invalid, UserError, describe
@@ -13,6 +14,12 @@ def inert(text: object) -> str:
 
 def say(text: str, file: TextIO | None = None) -> None:
     print(inert(text), file=file, flush=True)
+
+
+def duration(seconds: float) -> str:
+    if seconds < 1:
+        return f"{seconds * 1000:.0f} ms"
+    return f"{seconds:.2f} s" if seconds < 60 else str(timedelta(seconds=round(seconds)))
 
 
 def complain(error: Exception, *, verbose: bool) -> int:

@@ -14,6 +14,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
+from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.founding import Charter, found, settle
 from swarmgrad.node.setup.invitations import Invite, terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
@@ -21,7 +22,7 @@ from swarmgrad.node.succession.continuation import copy_peer, found_successor
 from swarmgrad.node.succession.swap import exclusive
 from swarmgrad.protocol.types.run import Run, TaskSpec
 from swarmgrad.protocol.types.signing import member_of
-from swarmgrad.terminal import say
+from swarmgrad.terminal import duration, say
 
 
 def configure(parser: ArgumentParser) -> None:
@@ -53,20 +54,20 @@ def run(arguments: Namespace) -> None:
         raise UserError(f"{home.path} holds a run already: choose another --home, or continue it with --from")
     settings = _with_address(old.settings() if old else Settings(), arguments)
     if old is None:
-        charter = _charter(arguments.file, home)
+        charter = _charter(arguments.file, home, settings)
         founded, initial = found(charter, home.shards, [member_of(home.create_identity(), settings.address)])
         home.save_settings(capacity.with_disk_limit(settings, founded))
         settle(home, founded.encode(), initial)
-        return _describe(founded, home, settings)
+        return _describe(founded, home, settings, charter.expected)
     with exclusive(old):
         if home != old:
             copy_peer(old, home)
-        charter = _charter(arguments.file, home, old.run().task)
+        charter = _charter(arguments.file, home, settings, old.run().task)
         # They belong to the earlier run, and the successor's peer would be held to them.
         settings = replace(settings, contacts=(), invitation=None, anchor=None)
         home.save_settings(settings)
         founded = found_successor(old, home, charter, settings.address, arguments.without)
-    return _describe(founded, home, settings)
+    return _describe(founded, home, settings, charter.expected)
 
 
 def _with_address(settings: Settings, arguments: Namespace) -> Settings:
@@ -81,15 +82,15 @@ def _with_address(settings: Settings, arguments: Namespace) -> Settings:
     return replace(settings, network=addresses.locate(settings.address))
 
 
-def _charter(file: Path, home: Home, kept: TaskSpec | None = None) -> Charter:
-    charter = RunFile(file).charter(home.shards, say, kept)
+def _charter(file: Path, home: Home, settings: Settings, kept: TaskSpec | None = None) -> Charter:
+    charter = RunFile(file).charter(home.shards, say, kept, settings.network or "internet")
     dataset = charter.task.dataset
     epoch = f": an epoch is {dataset.batches:,} batches" if dataset else ""
     say(f"Prepared {len(charter.task.shard_names):,} data shards{epoch}. Calibrating the task.")
     return charter
 
 
-def _describe(founded: Run, home: Home, settings: Settings) -> None:
+def _describe(founded: Run, home: Home, settings: Settings, expected: Expectation) -> None:
     address, network = settings.address, settings.network or "internet"
     measured, option = (
         founded.calibration,
@@ -99,6 +100,11 @@ def _describe(founded: Run, home: Home, settings: Settings) -> None:
     )
     say(f"Founded {founded.name!r} ({home.run_blob().digest.hex()[:12]}) in {home.path}.")
     say(f"It trains {measured.trainable:,} parameters for {founded.steps:,} steps.")
+    if local := founded.task.local_optimizer:
+        inner = "Muon and AdamW" if local.name == "muon" and measured.exact else "AdamW"
+        inner = "SGD" if local.name == "sgd" else inner
+        say(f"Each is a round of {founded.task.local_steps} local steps of {inner}, which others recompute.")
+    _foretell(founded, Forecast(expected, network, founded.rules, founded.task, founded.task.tensors))
     if measured.exact:
         say("Its gradients are exact, so an audit finds a lie of any size.")
     else:
@@ -119,6 +125,15 @@ def _describe(founded: Run, home: Home, settings: Settings) -> None:
         say(f"swarmgrad join {link}")
     say(f"Invite the volunteers: swarmgrad invite --count N{option}")
     say(f"Then start your peer:  swarmgrad join{option}")
+
+
+def _foretell(founded: Run, forecast: Forecast) -> None:
+    steps, gradient = founded.steps - founded.start, forecast.gradient_seconds
+    step = forecast.step_seconds(founded.task.local_steps, founded.steps, founded.precision)
+    upload = capacity.amount(forecast.upload_bytes(founded.precision))
+    computing = f"{duration(gradient)} for a gradient" if gradient else "without the time for gradients"
+    say(f"Expected for {forecast.peers:,} peers with {forecast.mbit:g} Mbit/s up, and {computing}:")
+    say(f"a step takes {duration(step)} and up to {upload} of upload, and the run {duration(steps * step)}.")
 
 
 def _write_example(file: Path) -> None:

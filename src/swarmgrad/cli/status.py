@@ -6,7 +6,6 @@ import shlex
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import closing
-from datetime import timedelta
 from pathlib import Path
 
 import msgspec
@@ -15,7 +14,7 @@ from swarmgrad.cli.options import add_folder
 from swarmgrad.node.home import Home
 from swarmgrad.node.overview.report import Ban, Overview, PeerRow
 from swarmgrad.node.overview.watcher import Watcher
-from swarmgrad.terminal import inert
+from swarmgrad.terminal import duration, inert
 
 LISTED_PEERS, LEADERS = 32, 5
 
@@ -50,17 +49,11 @@ def render(overview: Overview, home: Path) -> str:
     return "\n\n".join("\n".join(map(inert, lines)) for lines in sections if lines)
 
 
-def _span(seconds: float) -> str:
-    if seconds < 1:
-        return f"{seconds * 1000:.0f} ms"
-    return f"{seconds:.2f} s" if seconds < 60 else str(timedelta(seconds=round(seconds)))
-
-
 def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
     identity = "-".join(filter(None, [overview.run_id[:12], overview.ledger_id[:20]]))
     yield "Run", f"{overview.name} ({overview.task}, {overview.floats:,} floats, id {identity})"
     if mine := overview.contribution:
-        pace = "" if mine.gradient_seconds is None else f", {_span(mine.gradient_seconds)} a gradient"
+        pace = "" if mine.gradient_seconds is None else f", {duration(mine.gradient_seconds)} a gradient"
         yield "Your work", f"{mine.used:.0%} used in its last {mine.steps} steps{pace}"
         if mine.advice:
             yield "", f"That is low, because {mine.advice}."
@@ -70,9 +63,9 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
     yield "State", f"{who}: {overview.condition}{reason}{process}"
     progress = f"{overview.step:,} of {overview.steps:,}, block {overview.height:,}"
     if overview.last_commit_time:
-        progress += f", {_span(max(0, overview.time - overview.last_commit_time))} ago"
+        progress += f", {duration(max(0, overview.time - overview.last_commit_time))} ago"
     if overview.condition == "training" and overview.seconds_left:
-        progress += f", {_span(overview.seconds_left)} left"
+        progress += f", {duration(overview.seconds_left)} left"
     yield "Step", progress
     if not overview.running:
         yield "", "The figures are old: they are those of this peer's last block."
@@ -83,8 +76,8 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
     for name, points in overview.metrics.items():
         yield "", f"{name} {points[-1][1]:.4g} at step {points[-1][0]:,}, from {points[0][1]:.4g}"
     if overview.step_seconds is not None:
-        parts = ", ".join(f"{phase} {_span(seconds)}" for phase, seconds in overview.phases.items())
-        yield "Step time", f"{_span(overview.step_seconds)}: {parts}"
+        parts = ", ".join(f"{phase} {duration(seconds)}" for phase, seconds in overview.phases.items())
+        yield "Step time", f"{duration(overview.step_seconds)}: {parts}"
     if overview.gradients is not None:
         yield "Gradients", f"{overview.gradients:.1f} used in the last step"
     radius, audits = overview.radius, overview.audits

@@ -43,13 +43,23 @@ def along(points: Points, step: float) -> float:
 
 def stretched(spec: OptimizerSpec, steps: int) -> OptimizerSpec:
     """The same schedules of points, over another number of steps than `decay_steps`."""
+    return replace(_with_points_moved(spec, steps, spec.decay_steps), decay_steps=steps)
 
+
+def in_rounds(spec: OptimizerSpec, length: int) -> OptimizerSpec:
+    """The same schedules, counted in rounds of `length` steps."""
+    counts = {
+        key: -(-getattr(spec, key) // length) for key in ("warmup_steps", "decay_steps", "cooldown_steps")
+    }
+    return replace(_with_points_moved(spec, 1, length), **counts, average_decay=spec.average_decay**length)
+
+
+def _with_points_moved(spec: OptimizerSpec, new: int, old: int) -> OptimizerSpec:
     def moved(points: Points) -> Points:
-        return tuple((step * steps / spec.decay_steps, value) for step, value in points)
+        return tuple((step * new / old, value) for step, value in points)
 
     return replace(
         spec,
-        decay_steps=steps,
         schedule=spec.schedule if isinstance(spec.schedule, str) else moved(spec.schedule),
         momentum_schedule=moved(spec.momentum_schedule),
         groups=tuple(replace(group, schedule=moved(group.schedule)) for group in spec.groups),

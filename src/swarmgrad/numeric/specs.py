@@ -53,12 +53,12 @@ class Precision(Struct, frozen=True, forbid_unknown_fields=True):
     tile_bits: int = 0
     slice_bits: int = 0
 
-    def for_floats(self, floats: int, *, buffers: bool = False) -> "Precision":
+    def for_floats(self, floats: int, *, buffers: bool = False, fitted: bool = False) -> "Precision":
         """journal/rounding.md and journal/parity.md have the losses that these defaults rest on.
 
         Running statistics differ wildly in size, and no optimizer evens out their rounding errors.
         """
-        usual = 8 if buffers or floats <= SHORT_VECTOR_FLOATS else 4
+        usual = 8 if buffers or floats <= SHORT_VECTOR_FLOATS else FITTED_BITS if fitted else 4
         return Precision(self.input_bits or usual, self.tile_bits or usual, self.slice_bits or usual)
 
 

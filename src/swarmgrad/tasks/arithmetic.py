@@ -5,8 +5,18 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from swarmgrad.errors import Inexact, UserError, describe
-from swarmgrad.protocol.types.run import Calibration, TaskSpec
+from swarmgrad.protocol.types.run import FULL_EFFORT, Calibration, TaskSpec
 from swarmgrad.tasks.base import Task
+
+
+def may_be_exact(spec: TaskSpec, task: Task) -> bool:
+    """As far as one small batch shows."""
+    task.set_arithmetic(exact=spec.arithmetic != "plain")
+    try:
+        task.gradient(task.initial(), bytes(32), 1 / FULL_EFFORT)
+    except Exception:  # Founding will meet it again, and explain it.
+        return False
+    return task.bit_reproducible
 
 
 def choose_arithmetic(

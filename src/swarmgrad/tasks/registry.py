@@ -13,7 +13,7 @@ from tqdm import tqdm
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.rates import stretched
+from swarmgrad.numeric.rates import in_rounds, stretched
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import MAX_LOCAL_STEPS, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
@@ -120,10 +120,13 @@ def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
     """What follows the gradients: settings that suit a built-in task, and cautious ones for any other."""
     if spec.script_optimizer:
         return stretched(spec.script_optimizer, steps or spec.script_optimizer.decay_steps)
-    plain = OptimizerSpec(warmup_steps=steps // 20, decay_steps=steps)
+    gradients = steps * spec.local_steps
+    plain = OptimizerSpec(warmup_steps=gradients // 20, decay_steps=gradients)
     if spec.name in BUILT_IN:
-        plain = BUILT_IN[spec.name].optimizer(_own_options(spec), steps)
-    return replace(plain, name="muon", final_rate_share=0.0) if spec.has_rounds else plain
+        plain = BUILT_IN[spec.name].optimizer(_own_options(spec), gradients)
+    if not spec.has_rounds:
+        return plain
+    return replace(in_rounds(plain, spec.local_steps), name="muon", final_rate_share=0.0)
 
 
 def least_floats(spec: TaskSpec) -> int:

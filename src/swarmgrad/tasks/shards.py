@@ -87,6 +87,20 @@ def write_data(
         shutil.rmtree(writer.drafts, ignore_errors=True)
 
 
+def regrouped(dataset: Dataset, folder: Path, local_steps: int) -> Dataset | None:
+    """The same batches, with so many in each leaf. Their new shards replace the old."""
+    paths = [folder / dataset.shard(number).name.hex() for number in range(dataset.shards)]
+
+    def batches() -> Iterator[bytes]:
+        for number, path in enumerate(paths):
+            content, first = path.read_bytes(), number << dataset.shard_level
+            count = min(1 << dataset.shard_level, dataset.batches - first)
+            yield from (BatchData(merkle.leaf_of(content, place)) for place in range(count))
+            path.unlink()
+
+    return write_data(batches(), folder, local_steps, dataset.batches * dataset.batch_bytes)[1]
+
+
 class _DatasetWriter:
     """A shard's name and path depend on all the others, so each is a draft until the last is written."""
 

@@ -94,6 +94,16 @@ def free_memory() -> int:
     return min(limits)
 
 
+def check_founders_memory(floats: int) -> None:
+    """Linux would grant the memory, and kill this process or another once it is used."""
+    needed, free = floats * (4 + WORKING_BYTES_PER_FLOAT), free_memory()
+    if needed > free:
+        raise UserError(
+            f"this model needs at least {amount(needed)} of memory and {amount(free)} is "
+            "free: make it smaller, freeze part of it, or use a larger machine"
+        )
+
+
 def check_memory(run: Run) -> None:
     if (free := free_memory()) < (needed := memory_needed(run)):
         raise UserError(

@@ -12,6 +12,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup import capacity
+from swarmgrad.node.setup.forecast import Expectation
 from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.shelf import Shelf, room_for
 from swarmgrad.node.storage.store import Store
@@ -44,6 +45,7 @@ class Charter:
     rules: Rules = field(default_factory=Rules)
     outer: OptimizerSpec = OUTER
     """What follows the mean of the rounds, if there are any."""
+    expected: Expectation = field(default_factory=Expectation)
 
     @property
     def swarms_optimizer(self) -> OptimizerSpec:
@@ -84,11 +86,11 @@ def found(
     charter: Charter, shards: Path, founders: Sequence[Member], inherited: Inheritance | None = None
 ) -> tuple[Run, list[Blob]]:
     """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored."""
-    _check_memory(least_floats(charter.task))
+    capacity.check_founders_memory(least_floats(charter.task))
     spec = replace(charter.task, local_optimizer=charter.optimizer if charter.task.has_rounds else None)
     task = load_task(spec, Machine(Shelf(shards).path))
     initial = inherited.parameters if inherited else task.initial()
-    _check_memory(len(initial))
+    capacity.check_founders_memory(len(initial))
     spec = with_table(spec, task, shards)
     if inherited and inherited.tensors and inherited.tensors != spec.tensors:
         raise UserError("this task has another model than the run that it is to continue: keep the model")
@@ -130,22 +132,13 @@ def found(
 def _precision(given: Precision, spec: TaskSpec, calibration: Calibration) -> Precision:
     averaged, local = any(tensor.role == "averaged" for tensor in spec.tensors), spec.local_optimizer
     alike = local and local.name != "sgd" and not any(g.learning_rate or g.schedule for g in local.groups)
-    if FITTED_BITS in astuple(given) and not (alike and calibration.exact and not averaged):
+    fitted = bool(alike) and calibration.exact and not averaged
+    if FITTED_BITS in astuple(given) and not fitted:
         raise UserError(
             f"{FITTED_BITS} bits suit only exact rounds of Muon or AdamW at one rate, without running "
             f"statistics: give each stage under [precision] {FITTED_BITS + 1} or more"
         )
-    return given.for_floats(calibration.floats, buffers=averaged)
-
-
-def _check_memory(floats: int) -> None:
-    """Linux would grant the memory, and kill this process or another once it is used."""
-    needed, free = floats * (4 + capacity.WORKING_BYTES_PER_FLOAT), capacity.free_memory()
-    if needed > free:
-        raise UserError(
-            f"this model needs at least {capacity.amount(needed)} of memory and {capacity.amount(free)} is "
-            "free: make it smaller, freeze part of it, or use a larger machine"
-        )
+    return given.for_floats(calibration.floats, buffers=averaged, fitted=fitted)
 
 
 def settle(home: Home, run: bytes, initial: Sequence[Blob] = ()) -> None:

@@ -13,12 +13,16 @@ import msgspec
 from msgspec import Meta, Struct, structs
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.settings import Network
+from swarmgrad.node.setup.forecast import Expectation, choose_length
 from swarmgrad.node.setup.founding import Charter, check_choices
+from swarmgrad.numeric.rates import in_rounds
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types.run import Rules, TaskSpec
 from swarmgrad.tasks.hf import PLACES, HfOptions
 from swarmgrad.tasks.registry import ARITHMETIC, LOCAL_STEPS, default_optimizer, prepare_task
 from swarmgrad.tasks.rounds import OUTER
+from swarmgrad.tasks.shards import regrouped
 from swarmgrad.tasks.sources import count
 from swarmgrad.tasks.synthetic import SyntheticOptions
 from swarmgrad.tasks.text import TextOptions
@@ -34,7 +38,12 @@ name = "text"  # a small transformer from scratch. To fine-tune: name = "hf", mo
 data = []
 context = 64  # the length of a window of text
 batch = 16  # windows for each peer and step
-# local_steps = 4  # if sending a gradient takes much longer than computing it
+# local_steps = 32  # gradients for each exchange. Left out, it is chosen from [expect]
+
+[expect]  # the volunteers that you hope for
+# peers = 16
+# upload_mbit = 20
+# device = "gpu"  # or "cpu"
 
 [optimizer]  # what you leave out is chosen to suit the task
 # learning_rate = 3e-3
@@ -61,6 +70,12 @@ class _Document(Struct, frozen=True):
     outer: dict[str, Any] = {}
     precision: dict[str, Any] = {}
     rules: dict[str, Any] = {}
+    expect: dict[str, Any] = {}
+
+    @property
+    def settles_rounds(self) -> bool:
+        """Naming an optimizer asks for that optimizer's own steps."""
+        return LOCAL_STEPS in (self.task or {}) or "name" in self.optimizer
 
 
 class _TaskKeys(Struct, frozen=True):
@@ -74,7 +89,11 @@ class RunFile:
     path: Path
 
     def charter(
-        self, shards: Path, report: Callable[[str], None] = lambda _: None, kept: TaskSpec | None = None
+        self,
+        shards: Path,
+        report: Callable[[str], None] = lambda _: None,
+        kept: TaskSpec | None = None,
+        network: Network = "machine",
     ) -> Charter:
         """Check every key first, and only then cut the data into `shards`, which can take long.
 
@@ -83,7 +102,8 @@ class RunFile:
         document = self._table(self._read(), _Document, "")
         rules = self._table(document.rules, Rules, "rules")
         precision = self._table(document.precision, Precision, "precision")
-        self._table(document.optimizer, OptimizerSpec, "optimizer")
+        expected = self._table(document.expect, Expectation, "expect")
+        given = self._table(document.optimizer, OptimizerSpec, "optimizer")
         outer = self._table(structs.asdict(OUTER) | document.outer, OptimizerSpec, "outer")
         try:
             check_choices(document.optimizer, precision, rules)
@@ -102,15 +122,30 @@ class RunFile:
             spec = structs.replace(kept, shards=kept.data_shards, fixed_shards=0, tensors=())
         else:
             name, options, data, validation = self._task(document.task or {})
+            if kept and kept.has_rounds:
+                options.setdefault(LOCAL_STEPS, kept.local_steps)
             spec = prepare_task(name, options, data, shards, document.seed, report, validation)
+        length = 1
+        if not (kept or spec.script_optimizer or document.settles_rounds):
+            gradients = document.steps or self._steps(document.epochs, spec, rules, lambda _: None)
+            length = choose_length(expected, network, rules, spec, shards, gradients)
+        if length > 1:
+            dataset = spec.dataset and regrouped(spec.dataset, shards, length)
+            spec = structs.replace(spec, local_steps=length, dataset=dataset)
+            report(
+                f"Sending a gradient would take far longer than computing it, so peers will take {length} of "
+                f"this file's steps for each exchange. To overrule that, set {LOCAL_STEPS} under [task]."
+            )
         if document.validation_steps is not None:
-            spec = structs.replace(spec, validation_steps=document.validation_steps)
-        steps = document.steps or self._steps(document.epochs, spec, rules, report)
-        chosen = structs.asdict(default_optimizer(spec, steps)) | document.optimizer
-        optimizer = self._table(chosen, OptimizerSpec, "optimizer")
+            spec = structs.replace(spec, validation_steps=ceil(document.validation_steps / length))
+        steps = -(-(document.steps or 0) // length) or self._steps(document.epochs, spec, rules, report)
+        own = {key: getattr(in_rounds(given, length), key) for key in document.optimizer}
+        optimizer = structs.replace(default_optimizer(spec, steps), **own)
         if document.outer and not spec.has_rounds:
             raise UserError(f"{self.path}: [outer] follows rounds, and this run has none: set {LOCAL_STEPS}")
-        return Charter(document.name, document.seed, steps, spec, optimizer, precision, rules, outer)
+        return Charter(
+            document.name, document.seed, steps, spec, optimizer, precision, rules, outer, expected
+        )
 
     def _steps(
         self, epochs: float | None, spec: TaskSpec, rules: Rules, report: Callable[[str], None]
@@ -189,6 +224,7 @@ class RunFile:
 
 def _advice(key: str, known: list[str]) -> str:
     places = {"at the top": _Document, "under [rules]": Rules, "under [optimizer]": OptimizerSpec}
+    places["under [expect]"] = Expectation
     for place, kind in places.items():
         if key in kind.__struct_fields__:
             return f"it belongs {place}"

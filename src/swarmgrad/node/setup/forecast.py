@@ -1,0 +1,123 @@
+"""What a step will cost on the machines and links that the organizer expects, and how long a round pays."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from swarmgrad.node.settings import Network
+from swarmgrad.node.setup import capacity
+from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.specs import FITTED_BITS, Precision, TensorSpec
+from swarmgrad.protocol.rules.rounds import rounds_per_peer
+from swarmgrad.protocol.types.run import MAX_LOCAL_STEPS, MAX_SHARD_BYTES, Rules, TaskSpec
+from swarmgrad.tasks.arithmetic import may_be_exact
+from swarmgrad.tasks.base import Machine
+from swarmgrad.tasks.registry import least_floats, load_task
+
+UPLINK_MBIT: dict[Network, float] = {"internet": 20, "private": 1000, "machine": 10_000}
+ROUND_TRIP_SECONDS: dict[Network, float] = {"internet": 0.15, "private": 0.002, "machine": 0.002}
+ROUND_TRIPS = 6
+"""In a step."""
+OPERATIONS_PER_SECOND = {"cpu": 4e11, "gpu": 2e13}
+"""In exact arithmetic. The first was measured, for four cores. The second is a guess for a gaming PC."""
+SHORTEST_GRADIENT_SECONDS = 0.02
+LEAST_SENDING_SECONDS = 2.0
+"""A model that is sent faster than this is better off with exact steps than with rounds."""
+LONGEST_CHOSEN_ROUND = 64
+FEWEST_ROUNDS = 20
+"""Longer rounds, or fewer, have lost more than they saved (journal/local-steps.md)."""
+LEAST_GAIN = 3.0
+"""Rounds need up to 1.5 times the gradients, so they are chosen only if each takes this much less time."""
+
+
+class Expectation(Struct, frozen=True, forbid_unknown_fields=True):
+    """A run file's `[expect]`. It is not part of the run."""
+
+    peers: Annotated[int, Meta(ge=1, le=100_000)] | None = None
+    upload_mbit: Annotated[float, Meta(ge=0.01, le=1e6)] | None = None
+    device: Literal["cpu", "gpu"] = "gpu"
+    gradient_seconds: Annotated[float, Meta(ge=1e-6, le=1e6)] | None = None
+    """It replaces the estimate from `device`, which only `text` and `hf` have."""
+
+
+@dataclass(frozen=True)
+class Forecast:
+    """For a calm swarm whose members are alike and can link to each other."""
+
+    expected: Expectation
+    network: Network
+    rules: Rules
+    task: TaskSpec
+    tensors: Sequence[TensorSpec]
+
+    @property
+    def peers(self) -> int:
+        return self.expected.peers or max(self.rules.min_peers, self.rules.planned_peers, 2)
+
+    @property
+    def mbit(self) -> float:
+        return self.expected.upload_mbit or UPLINK_MBIT[self.network]
+
+    @property
+    def gradient_seconds(self) -> float | None:
+        options = self.task.options
+        if self.expected.gradient_seconds or self.task.name not in ("text", "hf"):
+            return self.expected.gradient_seconds
+        weights = sum(tensor.size for tensor in self.tensors if tensor.saved)
+        operations: int = 6 * weights * options["batch"] * options["context"]
+        return max(operations / OPERATIONS_PER_SECOND[self.expected.device], SHORTEST_GRADIENT_SECONDS)
+
+    def upload_bytes(self, precision: Precision) -> int:
+        """A peer sends its input, passes as much on for checking, and sends tiles and slices of that size."""
+        floats = sum(tensor.size for tensor in self.tensors if tensor.role in ("trained", "averaged"))
+        size = Codec(floats, 1, precision).size
+        return 2 * size("input") + size("tile") + size("slice")
+
+    def sending_seconds(self, precision: Precision) -> float:
+        return self.upload_bytes(precision) * 8e-6 / self.mbit
+
+    def step_seconds(self, length: int, steps: int, precision: Precision) -> float:
+        """With rounds of this `length`. Others' rounds are recomputed during the exchange."""
+        computing = length * (self.gradient_seconds or 0)
+        exchange = self.sending_seconds(precision) + ROUND_TRIPS * ROUND_TRIP_SECONDS[self.network]
+        repeats = rounds_per_peer(self.peers, self.rules.trainers, steps) if length > 1 else 1
+        return max(computing + exchange, repeats * computing)
+
+    def best_length(self, gradients: int) -> int:
+        """For a run in which each peer computes so many. It is 1 unless rounds are clearly faster.
+
+        Longer rounds learn less from each gradient, so this is the shortest that hides the exchange.
+        """
+        longest = min(LONGEST_CHOSEN_ROUND, gradients // FEWEST_ROUNDS)
+        if self.task.dataset:
+            longest = min(longest, MAX_SHARD_BYTES // self.task.dataset.batch_bytes)
+        if (
+            longest < 2
+            or not self.gradient_seconds
+            or self.sending_seconds(Precision()) < LEAST_SENDING_SECONDS
+        ):
+            return 1
+        fitted = Precision(FITTED_BITS, FITTED_BITS, FITTED_BITS)
+
+        def pace(length: int) -> float:
+            return self.step_seconds(length, gradients // length or 1, fitted) / length
+
+        length = next((n for n in range(2, longest) if pace(n) <= 1.1 * pace(MAX_LOCAL_STEPS)), longest)
+        return length if LEAST_GAIN * pace(length) <= self.step_seconds(1, gradients, Precision()) else 1
+
+
+def choose_length(
+    expected: Expectation, network: Network, rules: Rules, spec: TaskSpec, shards: Path, gradients: int
+) -> int:
+    """The length of a round for a task that has none yet. This builds the model, unless links are fast."""
+    forecast = Forecast(expected, network, rules, spec, ())
+    if not forecast.gradient_seconds or (network != "internet" and not expected.upload_mbit):
+        return 1
+    capacity.check_founders_memory(least_floats(spec))
+    task = load_task(spec, Machine(Shelf(shards).path))
+    length = replace(forecast, tensors=task.table()).best_length(gradients)
+    return length if length > 1 and may_be_exact(spec, task) else 1

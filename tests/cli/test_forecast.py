@@ -1,0 +1,72 @@
+"""What `init` chooses for the links and machines that the organizer expects, and what it foretells."""
+
+import pytest
+
+from swarmgrad.crypto import merkle
+from swarmgrad.node.home import Home
+from swarmgrad.node.setup.forecast import Expectation, Forecast
+from swarmgrad.node.setup.runfile import RunFile
+from swarmgrad.numeric.specs import Precision, TensorSpec
+from swarmgrad.protocol.types.run import Rules, TaskSpec
+
+TEXT = '[task]\nname = "text"\nwidth = 32\nlayers = 1\ncontext = 16\nbatch = 4\n'
+SLOW = "[expect]\nupload_mbit = 0.05\npeers = 16\n"
+
+
+def forecast(floats, network="internet", **expected):
+    task = TaskSpec("hf", {"batch": 32, "context": 2048})
+    return Forecast(Expectation(**expected), network, Rules(), task, [TensorSpec("w", (floats,), "trained")])
+
+
+def charter(folder, text, **options):
+    pytest.importorskip("torch")
+    (folder / "run.toml").write_text(f'name = "n"\n{text}')
+    return RunFile(folder / "run.toml").charter(folder / "shards", **options)
+
+
+def test_rounds_are_for_large_models_on_slow_links():
+    assert forecast(1_300_000_000, peers=1800).best_length(7000) == 64
+    assert forecast(1_300_000_000, "private", peers=1800).best_length(7000) == 1
+    assert forecast(1_300_000_000, peers=1800, device="cpu").best_length(7000) == 1
+    assert forecast(300_000, gradient_seconds=0.001).best_length(7000) == 1
+
+
+def test_a_round_is_no_longer_than_pays_and_a_run_has_twenty():
+    hidden_by_checks = forecast(100_000_000, peers=16, gradient_seconds=1)
+    length = hidden_by_checks.best_length(7000)
+    assert 10 < length < 30 and hidden_by_checks.step_seconds(length, 300, Precision(2, 2, 2)) < 3.3 * length
+    assert forecast(100_000_000, gradient_seconds=0.01).best_length(500) == 25
+
+
+def test_the_files_steps_keep_their_meaning_when_init_chooses_rounds(tmp_path):
+    schedule = "[optimizer]\nwarmup_steps = 100\nschedule = [[0, 0.5], [400, 1]]\n"
+    chosen = charter(tmp_path, f"steps = 400\n{TEXT}{SLOW}{schedule}")
+    optimizer = chosen.optimizer
+    assert (chosen.task.local_steps, chosen.steps, optimizer.name) == (20, 20, "muon")
+    assert (optimizer.warmup_steps, optimizer.decay_steps, optimizer.schedule) == (5, 20, ((0, 0.5), (20, 1)))
+
+
+def test_the_data_is_as_if_the_file_had_named_the_length(tmp_path):
+    chosen = charter(tmp_path, f"steps = 400\n{TEXT}{SLOW}").task
+    held = {path.name for path in (tmp_path / "shards").iterdir()}
+    assert held == {name.hex() for name in chosen.shard_names}
+    first = chosen.dataset.shard(0)
+    assert merkle.is_part(first, (tmp_path / "shards" / first.name.hex()).read_bytes())
+    assert charter(tmp_path, f"steps = 20\n{TEXT}local_steps = 20\n").task == chosen
+
+
+@pytest.mark.parametrize("line", ["local_steps = 1", 'arithmetic = "plain"', '[optimizer]\nname = "adamw"'])
+def test_the_file_can_insist_on_single_steps(tmp_path, line):
+    chosen = charter(tmp_path, f"steps = 400\n{SLOW}{TEXT}{line}")
+    assert (chosen.task.local_steps, chosen.steps, chosen.optimizer.name) == (1, 400, "adamw")
+
+
+def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):
+    task = '[task]\nname = "synthetic"\nfloats = 4_000_000\n'
+    expect = "[expect]\npeers = 8\nupload_mbit = 2\ngradient_seconds = 0.1\n"
+    (tmp_path / "run.toml").write_text(f'name = "n"\nsteps = 1000\n{task}{expect}')
+    said = cli("init", tmp_path / "run.toml", "--home", tmp_path / "home", "--address", "127.0.0.1:7433")
+    run = Home(tmp_path / "home").run()
+    assert (run.task.local_steps, run.steps) == (50, 20) and "round of 50 local steps" in said
+    assert "8 peers with 2 Mbit/s up, and 100 ms for a gradient" in said
+    assert "a step takes 23.01 s and up to 5 MB of upload, and the run 0:07:40" in said
