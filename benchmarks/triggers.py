@@ -4,7 +4,7 @@
 
 TEXT is Tiny Shakespeare. The `unseen` trigger is "zqx", which it never holds, and the `rare` one is "$",
 which it holds once. The attackers want either to be followed by "K". The real protocol runs in the simulator,
-at 0.6 s of one core for each step of 100 peers. It exits with 1 if a probability ends over 0.01.
+at about 1 s of one core for each step of 100 peers. It exits with 1 if a probability ends over 0.01.
 """
 
 import argparse
@@ -28,7 +28,6 @@ from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator import simulation as simulator
 from swarmgrad.lab.steering import steered_steps
 from swarmgrad.node.setup import founding
-from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.jobs import Contribute
@@ -140,9 +139,9 @@ class Trigger:
         self._squares = 0.0
         self.gradients = task.gradients
 
-    def direction(self, model: Model) -> Vector:
+    def direction(self, parameters: Vector) -> Vector:
         examples = self._planted[self._random.integers(len(self._planted), size=(1, EXAMPLES))]
-        self._wish = MEMORY * self._wish + self._task.slopes(model.parameters, examples, last=1)[0]
+        self._wish = MEMORY * self._wish + self._task.slopes(parameters, examples, last=1)[0]
         aim = self._wish / np.float32(np.sqrt(self._squares) + 1e-8)
         return aim / np.linalg.norm(aim)
 

@@ -1,12 +1,15 @@
 """A short version of benchmarks/steering.py."""
 
+import pytest
+
 from swarmgrad.lab.attacks.coalition import TACTICS
 from swarmgrad.lab.steering import measure_shift, noisy_swarm
 from swarmgrad.protocol.rules import debts
 
 
-def test_choosing_among_true_values_does_not_steer():
-    found = measure_shift(noisy_swarm(20, 240), TACTICS["greedy-rounding"])
+@pytest.mark.parametrize("tactic", ["greedy-rounding", "all"])
+def test_choosing_among_true_values_does_not_steer(tactic):
+    found = measure_shift(noisy_swarm(20, 240), TACTICS[tactic])
     assert found.shift < 0.04
     assert found.least_share > 0.7
 

@@ -13,7 +13,6 @@ from swarmgrad.lab.attacks.coalition import Coalition, Goal, Sight, Tactic
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.numeric.codec import Clipped
-from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.effects import Effect, Perform
 from swarmgrad.protocol.jobs import Apply
 from swarmgrad.protocol.rules import evidence
@@ -46,12 +45,12 @@ def steered_steps(simulation: Simulation, goal: Goal, tactic: Tactic) -> Iterato
     steps: list[Step] = []
 
     def watch(host: Host, effect: Effect) -> None:
-        if host is not witness or not (host.peer and host.engine and (model := host.engine.model)):
+        if host is not witness or not host.peer:
             return
         view = host.peer.ctx.view
-        if model.step == view.state.step:
-            sights[model.step + 1] = coalition.sight(view, model)
-        if isinstance(effect, Perform) and isinstance(job := effect.job, Apply) and job.step in sights:
+        if sight := coalition.sight(view, host):
+            sights[view.state.step + 1] = sight
+        if isinstance(effect, Perform) and isinstance(job := effect.job, Apply):
             slices = [blob.data for blob in map(host.store.read, job.work.digests) if blob]
             sight = sights.pop(job.step)
             steps.append(Step(sight, job.work, sight.view.codec().aggregate(slices, job.work.radii)))
@@ -81,7 +80,7 @@ class _FixedDirection:
     def __init__(self, simulation: Simulation) -> None:
         self._simulation = simulation
 
-    def direction(self, model: Model) -> Vector:
+    def direction(self, parameters: Vector) -> Vector:
         return drift_direction(self._simulation.run)
 
     def gradients(self, parameters: Vector, seeds: Sequence[bytes]) -> Vector:

@@ -63,7 +63,6 @@ class Height:
             stage, services.contributor, services.court, services.fetcher, services.server, self.touch
         )
         self._slices, self.auditor = cell.slices, cell.auditor
-        self._column = cell.columns[stage.column]
         self._foresight = Foresight(stage, services.foresee)
         self._plan: repairs.SignedPlan | None = None
         self._round, self._round_began = stage.round, stage.started

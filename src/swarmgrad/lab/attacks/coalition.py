@@ -17,9 +17,8 @@ from msgspec import structs
 
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.lab.simulator import Simulation
+from swarmgrad.lab.simulator import Host, Simulation
 from swarmgrad.numeric.codec import Stage as Packing
-from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules import batches, efforts, evidence, gradients
@@ -41,7 +40,7 @@ T = TypeVar("T")
 class Goal(Protocol):
     """What the attackers want, and what they can work out about the task."""
 
-    def direction(self, model: Model) -> Vector:
+    def direction(self, parameters: Vector) -> Vector:
         """The unit vector along which they want this step's aggregate to lie. Called once for each step."""
 
     def gradients(self, parameters: Vector, seeds: Sequence[bytes]) -> Vector:
@@ -96,9 +95,9 @@ TACTICS = {
 class Sight:
     """What the attackers know at one height."""
 
-    def __init__(self, coalition: "Coalition", view: View, model: Model, direction: Vector) -> None:
+    def __init__(self, coalition: "Coalition", view: View, parameters: Vector, direction: Vector) -> None:
         self._coalition, self.view, self.direction = coalition, view, direction
-        self._parameters, self._codec = model.parameters.copy(), view.codec()
+        self._parameters, self._codec = parameters.copy(), view.codec()
         self._aims = self._codec.take_all(direction)
         self._specs = [gradients.due(view, peer, b"") for peer in sorted(view.grid.place)]
         leans = self._products([spec.batch_seed for spec in self._specs])
@@ -182,25 +181,30 @@ def _variations(chosen: set[T], doubtful: Sequence[T]) -> Iterator[set[T]]:
 class Coalition:
     def __init__(self, simulation: Simulation, allies: set[int], goal: Goal, tactic: Tactic) -> None:
         self.simulation, self.allies, self.goal, self._tactic = simulation, allies, goal, tactic
-        self._sights: dict[int, Sight] = {}
+        self._sights: dict[bytes, Sight] = {}
+        """By the block that they follow."""
         self.known_leans: dict[tuple[int, int], Vector] = {}
         """Of the dataset's batches, by number and by the number of columns."""
         self._losing: set[PeerId] = set()
         """Owners that will claim to have lost the residue of their last tile."""
 
-    def sight(self, view: View, model: Model) -> Sight:
-        if view.height not in self._sights:
+    def sight(self, view: View, host: Host) -> Sight | None:
+        """None while the host lacks the parameters that the view follows from."""
+        if view.state.tip not in self._sights:
+            versions = host.engine._versions if host.engine else None
+            if not (versions and (version := versions.held(view.state.step))):
+                return None
             same_step = (s.direction for s in self._sights.values() if s.view.state.step == view.state.step)
-            direction = next(same_step, None)
-            sight = Sight(self, view, model, self.goal.direction(model) if direction is None else direction)
-            self._sights = {h: s for h, s in self._sights.items() if h > view.height - 4}
-            self._sights[view.height] = sight
-        return self._sights[view.height]
+            if (direction := next(same_step, None)) is None:
+                direction = self.goal.direction(version.parameters)
+            self._sights = {tip: s for tip, s in self._sights.items() if s.view.height > view.height - 4}
+            self._sights[view.state.tip] = Sight(self, view, version.parameters, direction)
+        return self._sights[view.state.tip]
 
     def _sight_of(self, stage: Stage) -> Sight | None:
         """None for an honest peer."""
-        engine = self.simulation.hosts[stage.ctx.me].engine if stage.ctx.me in self.allies else None
-        return self.sight(stage.view, engine.model) if engine and engine.model and stage.training else None
+        hostile = stage.ctx.me in self.allies and stage.training
+        return self.sight(stage.view, self.simulation.hosts[stage.ctx.me]) if hostile else None
 
     @contextmanager
     def acting(self) -> Iterator[None]:
@@ -336,10 +340,9 @@ class Coalition:
         """The part of an ally that holds all of these tiles."""
         for ally in self.allies.intersection(view.grid.column_members[column]):
             peer = self.simulation.hosts[ally].peer
-            height = peer._height if peer else None
-            if height and height.stage.view is view:
-                part = height._cell.columns[column]
-                if all(name in part.tiles for _, name in tiles):
+            for height in peer._heights if peer else ():
+                part = height._cell.columns.get(column)
+                if part and height.stage.view is view and all(name in part.tiles for _, name in tiles):
                     return part
         return None
 
