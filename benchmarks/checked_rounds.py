@@ -152,7 +152,10 @@ def train(text: Path, given: str) -> dict[str, object]:
         PLOTS[:] = [plot := Plot(swarm, TextOptions(**sizes), text, hostile)]
         ledger = Checker(swarm, frozenset(hostile))
         swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) == case.steps and ledger.view.settled, 1e5)
-    parameters, works = swarm.hosts[0].engine.model.parameters, {b.step: b.work for b in ledger.blocks if b.work}
+    parameters, works = (
+        swarm.hosts[0].engine.model.parameters,
+        {b.step: b.work for b in ledger.blocks if b.work},
+    )
     return {
         "run": given,
         "loss": round(swarm.task.loss(parameters), 4),

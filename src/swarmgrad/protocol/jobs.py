@@ -44,13 +44,22 @@ class Contribution:
 
 
 @dataclass(frozen=True)
-class Contribute(Job[Contribution | Failure | None]):
+class Unfinished:
+    """A round was abandoned between two local steps, since it was no longer `wanted`."""
+
+    share: float
+    """How much of it was done."""
+
+
+@dataclass(frozen=True)
+class Contribute(Job[Contribution | Unfinished | Failure | None]):
     """Compute my gradient and cut it into inputs. None if the model has moved on."""
 
     queue = Queue.MODEL
     view: View
     peer: PeerId
     effort: int
+    wanted: Callable[[], bool] = lambda: True
 
 
 @dataclass(frozen=True)
@@ -68,11 +77,8 @@ class Recompute(Job[dict[int, Expected] | None]):
 
 
 @dataclass(frozen=True)
-class Repeat(Job[tuple[bytes, float] | None]):
-    """Compute another peer's round, for its `Digests` and the seconds that it took. None as for `Recompute`.
-
-    It is abandoned between two local steps once it is no longer `wanted`.
-    """
+class Repeat(Job[bytes | Unfinished | None]):
+    """Compute another peer's round, for its `Digests`. None as for `Recompute`."""
 
     queue = Queue.MODEL
     deferrable = True

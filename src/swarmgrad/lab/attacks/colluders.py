@@ -62,8 +62,8 @@ class Frame(Attack):
     """All allies sign the same false result for each honest trainer's round."""
 
     def result(self, job: Job[Any], result: Any) -> Any:
-        if isinstance(job, Repeat) and result and job.spec.peer not in self.allies:
-            return derive("framed", result[0]) * job.columns, result[1]
+        if isinstance(job, Repeat) and isinstance(result, bytes) and job.spec.peer not in self.allies:
+            return derive("framed", result) * job.columns
         return result
 
 

@@ -158,13 +158,13 @@ class HostileEngine(Engine):
             attack.lied = True
         return reported
 
-    def _vouch(self, attack: Attack, job: jobs.Repeat, parameters: Vector) -> tuple[bytes, float]:
+    def _vouch(self, attack: Attack, job: jobs.Repeat, parameters: Vector) -> bytes:
         """The round that an ally with my attack sends."""
         view, true = self.peer.ctx.view, np.array(self.gradient(parameters, job.spec))
         sent = attack.gradient(true.copy(), Scene(view, self, parameters, job.spec, attack.allies))
         attack.lied |= not np.array_equal(sent, true)
         inputs = view.codec(job.columns).encode(np.asarray(sent, np.float32), job.spec.rounding_key)
-        return b"".join(map(digest, inputs)), 0.0
+        return b"".join(map(digest, inputs))
 
 
 def _partisan_finding(claim: Claim, attack: Attack) -> Finding | None:

@@ -8,7 +8,6 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Received
 from swarmgrad.protocol.jobs import Contribute, Contribution, Job, ModelState, SaveBlobs
 from swarmgrad.protocol.rules import gradients
-from swarmgrad.protocol.rules.claims import Failure
 from swarmgrad.protocol.rules.juries import is_hung
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT
@@ -72,7 +71,7 @@ class Turnstile(Drift):
     def on_height(self) -> None:
         ctx, view = self.ctx, self.ctx.view
 
-        def computed(result: Contribution | Failure | None) -> None:
+        def computed(result: object) -> None:
             if isinstance(result, Contribution) and self._state_hash:
                 blob = result.inputs[0]
                 given = result.spec.statement(view.height, 0, view.grid.columns, blob.digest)

@@ -261,13 +261,19 @@ class Simulation:
         if isinstance(job, jobs.Contribute | jobs.Recompute | jobs.Confirm | jobs.Repeat) and not cached:
             effort = job.effort if isinstance(job, jobs.Contribute) else job.spec.effort
             seconds = host.profile.gradient_seconds * effort / FULL_EFFORT
-        parts = min(self.run.task.local_steps, ROUND_PARTS) if isinstance(job, jobs.Repeat) else 1
-        seconds *= self.random.uniform(0.9, 1.2) / parts
-        self._clock.later(host, seconds, self._go_on, host, request, seconds, parts - 1)
+        seconds *= self.random.uniform(0.9, 1.2)
+        if isinstance(job, jobs.Contribute | jobs.Repeat) and self.run.task.has_rounds and not cached:
+            self._go_on(host, request, job.wanted, seconds / ROUND_PARTS, 0)
+        else:
+            self._clock.later(host, seconds, self._finish, host, request)
 
-    def _go_on(self, host: Host, request: fx.Perform, seconds: float, parts: int) -> None:
-        if parts and request.wanted():
-            self._clock.later(host, seconds, self._go_on, host, request, seconds, parts - 1)
+    def _go_on(
+        self, host: Host, request: fx.Perform, wanted: Callable[[], bool], seconds: float, done: int
+    ) -> None:
+        if done and not wanted():
+            self._report(host, request, jobs.Unfinished(done / ROUND_PARTS))
+        elif done < ROUND_PARTS:
+            self._clock.later(host, seconds, self._go_on, host, request, wanted, seconds, done + 1)
         else:
             self._finish(host, request)
 
@@ -277,7 +283,10 @@ class Simulation:
             result = worker.perform(request.job) if worker else None
         except OSError:
             self._clock.later(host, RETRY_SECONDS, self._finish, host, request)
-            return
+        else:
+            self._report(host, request, result)
+
+    def _report(self, host: Host, request: fx.Perform, result: object) -> None:
         del host.working[request.job.queue]
         self.feed(host, fx.Done(request, result))
         self._work(host, request.job.queue)

@@ -4,8 +4,8 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
-from functools import cached_property, singledispatchmethod
-from itertools import islice
+from functools import cached_property, partial, singledispatchmethod
+from itertools import count, islice
 from typing import Any, TypeVar
 
 import numpy as np
@@ -26,7 +26,7 @@ from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Finding, Work, encode
 from swarmgrad.protocol.types.messages import MAX_COMMITS
-from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.run import FULL_EFFORT, Run
 from swarmgrad.protocol.types.statements import Charge
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.calibrate import self_test
@@ -115,16 +115,21 @@ class Engine:
         return last if same and last and len(last.inputs) == job.view.grid.columns else None
 
     @perform.register
-    def _contribute(self, job: jobs.Contribute) -> jobs.Contribution | claims.Failure | None:
+    def _contribute(
+        self, job: jobs.Contribute
+    ) -> jobs.Contribution | jobs.Unfinished | claims.Failure | None:
         if (version := self._origin(job)) is None:
             return None
         if ready := self.prepared(job):
             return replace(ready, seconds=0)
         spec, start = _spec_of(job, version), time.monotonic()
         try:
-            gradient = self.own_gradient(job.view, spec, version.parameters)
+            compute = partial(self.own_gradient, job.view, spec, version.parameters)
+            gradient = self._while_wanted(job.wanted, spec, compute)
         except NoGradient as error:
             return error.failure
+        if isinstance(gradient, jobs.Unfinished):
+            return gradient
         seconds = time.monotonic() - start
         inputs = job.view.codec().encode(gradient, spec.rounding_key)
         self._last = jobs.Contribution(spec, [Blob.of(data) for data in inputs], seconds)
@@ -144,22 +149,30 @@ class Engine:
         return self._at_origin(job.spec, lambda at: expect(at, job.spec, job.columns, job.wanted))
 
     @perform.register
-    def _repeat(self, job: jobs.Repeat) -> tuple[bytes, float] | None:
-        def go_on() -> None:
-            if not job.wanted():
-                raise Abandoned
+    def _repeat(self, job: jobs.Repeat) -> bytes | jobs.Unfinished | None:
+        digests = partial(self._calculator.digests, spec=job.spec, columns=job.columns)
+        return self._while_wanted(job.wanted, job.spec, lambda: self._at_origin(job.spec, digests))
 
-        task, start = self.task, time.monotonic()
+    def _while_wanted(
+        self, wanted: Callable[[], bool], spec: GradientSpec, work: Callable[[], R]
+    ) -> R | jobs.Unfinished:
+        """Do some work that computes a round, unless that is no longer wanted before one of its steps."""
+        if not self.run.task.has_rounds:
+            return work()
+        task, steps = self.task, count()
+
+        def go_on() -> None:
+            done = next(steps)
+            if not wanted():
+                raise Abandoned(done)
+
         task.between_steps = go_on
         try:
-            digests = self._at_origin(
-                job.spec, lambda at: self._calculator.digests(at, job.spec, job.columns)
-            )
-        except Abandoned:
-            return None
+            return work()
+        except Abandoned as stop:
+            return jobs.Unfinished(stop.args[0] * FULL_EFFORT / (spec.effort * self.run.task.local_steps))
         finally:
             del task.between_steps
-        return None if digests is None else (digests, time.monotonic() - start)
 
     @perform.register
     def _check(self, job: jobs.Check) -> Finding | jobs.Unsteady:
@@ -285,9 +298,9 @@ class Engine:
 
     @perform.register
     def _find_bans(self, job: jobs.FindBans) -> tuple[View, list[Case]] | None:
-        view, count, lacking = job.view, job.last - job.view.state.height, []
+        view, blocks, lacking = job.view, job.last - job.view.state.height, []
         with suppress(Invalid):
-            for commit in islice(commits(self.store, view.height, count), count):
+            for commit in islice(commits(self.store, view.height, blocks), blocks):
                 view = ledger.extend(view, commit.block, vouched=True)
                 for case in cases.behind_bans(view.news):
                     wanted = evidence.exhibits(view, cases.accusation_of(case))

@@ -14,11 +14,11 @@ from swarmgrad.protocol.disputes.juror import Juror, recomputation
 from swarmgrad.protocol.disputes.weighing import weigh
 from swarmgrad.protocol.jobs import SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.rules import cases, evidence, ledger
+from swarmgrad.protocol.rules import cases, evidence, gradients, ledger
 from swarmgrad.protocol.rules.claims import Claim, Expected
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding, Signed
-from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Tile, read_as
+from swarmgrad.protocol.types.statements import Accusation, Charge, Tile, read_as
 
 MAX_PENDING = 8
 
@@ -68,7 +68,7 @@ class Court:
 
     def _is_void(self, accusation: Accusation) -> bool:
         gradient = accusation.charge is Charge.GRADIENT
-        return gradient and read_as(accusation.statement, Input).state_hash in self._void
+        return gradient and gradients.disputed(accusation)[0].state_hash in self._void
 
     def carry(self, signed: Signed) -> None:
         """Offer an accusation to every leader until one takes it."""

@@ -14,12 +14,12 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.context import Scope
 from swarmgrad.protocol.disputes.court import Court
-from swarmgrad.protocol.jobs import Contribution, Repeat
+from swarmgrad.protocol.jobs import Contribution, Repeat, Unfinished
 from swarmgrad.protocol.rules import confirmations, gradients
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.rounds import Lineup
 from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Confirmed, Signed, require
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, Confirmations, RoundResult
 
 SPARE_CHECKERS = 2
@@ -65,13 +65,15 @@ class Checker:
 
     def begin(self, own: Contribution | None, then: Callable[[], None]) -> None:
         """Call once my own round is sent, if I have one. `then` runs once a round's time has passed."""
-        me = self._stage.ctx.me
+        ctx, me = self._stage.ctx, self._stage.ctx.me
         if own and own.spec == self._spec(me) and len(own.inputs) == self._stage.grid.columns:
             self._report(me, b"".join(blob.digest for blob in own.inputs))
             then()
         else:
             self._after_a_round = then
-        self._widen()
+        # A machine that could not repeat a round within a usual step waits to see if this one takes longer.
+        slow = FULL_EFFORT * ctx.pace.typical("gradient", 0) > ctx.step_seconds
+        self._stage.scope.after(ctx.step_seconds, self._widen) if slow else self._widen()
 
     def _widen(self) -> None:
         self._horizon = 2 * (self._horizon or self._expected)
@@ -96,6 +98,8 @@ class Checker:
             then, self._after_a_round = self._after_a_round, None
             if then:
                 stage.mark("gradient")
+                if not (stage.ctx.pace.typical("gradient", 0) or self._in_ledger):
+                    stage.ctx.pace.record("gradient", stage.elapsed / FULL_EFFORT)
                 then()
         if self._job or not self._court.health.fit:
             return
@@ -106,21 +110,24 @@ class Checker:
 
     def _repeat(self, rank: int, trainer: PeerId) -> None:
         stage, spec, scope = self._stage, self._spec(trainer), self._stage.scope.child()
-        self._job = rank, trainer, scope
+        ctx, start, self._job = stage.ctx, stage.ctx.now, (rank, trainer, scope)
 
         def go_on() -> None:
             self._job = None
             self._on_change()
 
-        def repeated(result: tuple[bytes, float] | None) -> None:
-            if result is None:
-                return scope.after(stage.ctx.step_seconds / 4, go_on)
-            digests, seconds = result
-            stage.ctx.note("checked", step=stage.step, peer=trainer, seconds=seconds)
-            self._report(trainer, digests)
-            return go_on()
+        def repeated(result: bytes | Unfinished | None) -> None:
+            seconds, share = ctx.now - start, result.share if isinstance(result, Unfinished) else bool(result)
+            if share:
+                ctx.pace.record("gradient", seconds / share / spec.effort)
+            if not isinstance(result, bytes):
+                scope.after(ctx.step_seconds / 4, go_on)
+            elif scope.open:
+                ctx.note("checked", step=stage.step, peer=trainer, seconds=seconds)
+                self._report(trainer, result)
+                go_on()
 
-        scope.run(Repeat(spec, stage.grid.columns, lambda: scope.open), repeated)
+        scope.run(Repeat(spec, stage.grid.columns, lambda: scope.open), repeated, even_if_closed=True)
 
     def _report(self, trainer: PeerId, digests: bytes) -> None:
         stage, spec = self._stage, self._spec(trainer)

@@ -8,7 +8,7 @@ from math import inf
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.jobs import Contribute, Contribution
+from swarmgrad.protocol.jobs import Contribute, Contribution, Unfinished
 from swarmgrad.protocol.rules import efforts, gradients
 from swarmgrad.protocol.rules.claims import Failure
 from swarmgrad.protocol.rules.debts import is_overdue, unpaid
@@ -39,6 +39,8 @@ class Contributor:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._misses = 0
+        self._training = False
+        """I have begun a gradient since the last step."""
         self.auditing_at = 0
         """A height into which an audit from the one before will run."""
         self.last: Contribution | None = None
@@ -78,10 +80,11 @@ class Contributor:
                 sorted({self._owner(stage, column) for column in columns}), Abstain(stage.height), relay=True
             )
             self._send(stage, debts)
-            self._misses -= 1
+            self._misses -= not view.lineup
             if auditing and not benched:
                 ctx.note("abstained", step=stage.step)
             return then()
+        self._training = True
         barren = [self._owner(stage, column) for column in set(columns).difference(fresh, debts)]
         stage.post(barren, Abstain(stage.height), relay=True)
         # The others go with the gradient: a tile of early inputs would hurry its column.
@@ -99,9 +102,13 @@ class Contributor:
                 self._misses -= 1
                 then()
 
-        def computed(result: Contribution | Failure | None, *, tentative: bool) -> None:
+        def computed(result: Contribution | Unfinished | Failure | None, *, tentative: bool) -> None:
             if isinstance(result, Failure):
                 return skip(result)
+            if isinstance(result, Unfinished):
+                if result.share:
+                    ctx.pace.record("gradient", stage.elapsed / result.share / due.effort)
+                return self._fit_round()
             if result and result.seconds:
                 ctx.pace.record("gradient", stage.elapsed / result.spec.effort)
                 ctx.note("computed", step=stage.step, effort=result.spec.effort, seconds=result.seconds)
@@ -123,7 +130,7 @@ class Contributor:
             return computed(replace(self.last, seconds=0), tentative=False)
 
         def compute(*, tentative: bool) -> None:
-            job = Contribute(view, ctx.me, view.effort(ctx.me))
+            job = Contribute(view, ctx.me, due.effort, lambda: ctx.view.state.draw == view.state.draw)
             stage.scope.run(job, partial(computed, tentative=tentative), even_if_closed=True)
 
         return compute(tentative=stage.tentative)
@@ -157,13 +164,39 @@ class Contributor:
         """Shrink my batch while computing it is what makes me late, and grow it when there is room."""
         ctx = self._ctx
         used = work.share_of(ctx.me)
+        if ctx.view.lineup:
+            self._misses, self._training = 0 if used >= 0.5 else self._misses + self._training, False
+            return self._fit_round()
         self._misses = 0 if used >= 0.5 else self._misses + 1
         patience = 2 if self._seconds > ctx.step_seconds else MAX_MISSES
         late, effort = self._misses >= patience, ctx.view.effort(ctx.me)
         room = (TIMELY_SHARE if late else HOPEFUL_SHARE) * ctx.step_seconds
-        fitting = max((e for e in efforts.LEVELS if e * ctx.pace.typical("gradient", 0) <= room), default=1)
-        wanted = fitting < effort if late else fitting > effort and used and self._seconds
-        if wanted and ctx.seated and efforts.may_change(ctx.view.state, ctx.me, fitting):
+        fitting = self._fitting(room)
+        if fitting < effort if late else fitting > effort and used and self._seconds:
+            self._announce(fitting)
+        return None
+
+    def _fit_round(self) -> None:
+        """A round must be done before the tiles are, which is long before its checks and the step.
+
+        A run has few steps, so one miss is enough, and a far slower peer acts on the time of its checks.
+        """
+        ctx = self._ctx
+        tiles, effort = ctx.pace.typical("tiles", 0), ctx.view.effort(ctx.me)
+        if tiles and self._seconds:
+            late = self._misses > 0 or self._seconds > tiles / TIMELY_SHARE
+            share = TIMELY_SHARE if self._misses >= MAX_MISSES else 1 if late else HOPEFUL_SHARE
+            fitting = self._fitting(share * tiles)
+            if fitting < effort if late else fitting > effort:
+                self._announce(fitting)
+
+    def _fitting(self, seconds: float) -> int:
+        each = self._ctx.pace.typical("gradient", 0)
+        return max((effort for effort in efforts.LEVELS if effort * each <= seconds), default=1)
+
+    def _announce(self, fitting: int) -> None:
+        ctx = self._ctx
+        if ctx.seated and efforts.may_change(ctx.view.state, ctx.me, fitting):
             self._misses = 0
             # A slow peer is often still computing when the leader proposes, so others carry the entry too.
             ctx.send([ctx.me, *ctx.some_links(2)], Submit(ctx.sign(Effort(ctx.view.height, fitting))))

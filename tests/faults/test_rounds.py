@@ -1,0 +1,130 @@
+"""Runs of rounds under attack and under faults. The promise checker sees that no round goes unchecked."""
+
+from unittest.mock import patch
+
+import pytest
+
+from swarmgrad.lab.attacks import colluders, parts_for
+from swarmgrad.lab.promises import BrokenPromise, Checker
+from swarmgrad.lab.schedules import RoundsSchedule
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.protocol.rules.rounds import Standard
+from swarmgrad.protocol.step.tiles import TileOwner
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.tasks.synthetic import SyntheticTask
+
+ROUND_SECONDS = 1.0
+
+
+class Swarm(Simulation):
+    def __init__(self, peers, attack="", *, seconds=ROUND_SECONDS, slow=(), seed=0, **settings):
+        self.hostile = set(range(1, 1 + peers * 15 // 100) if attack else ())
+        profiles = [Profile(seconds * dict(slow).get(number, 1)) for number in range(peers)]
+        name = attack if attack.islower() else f"{colluders.__name__}:{attack}"
+        for number in self.hostile:
+            profiles[number].parts = parts_for(name, first_step=2, settings=settings, allies=[*self.hostile])
+        super().__init__(profiles, seed, steps=100, options={"floats": 64, "local_steps": 8})
+        self.checker, self._seconds = Checker(self, frozenset(self.hostile)), seconds
+
+    def reach(self, step):
+        """The rounds' worth of time that it takes."""
+        start = self.now
+        assert self.run_until(lambda: self.checker.view.state.step >= step, 30 * step * self._seconds)
+        return (self.now - start) / self._seconds
+
+    @property
+    def works(self):
+        return [block.work for block in self.checker.blocks if block.work]
+
+    @property
+    def liars(self):
+        return {number for _, number, note in self.notes if note.event == "lied"}
+
+
+@pytest.mark.parametrize("settings", [{"allies_first": 0}, {"allies_first": 1}])
+def test_a_lie_that_allies_confirm_never_counts_and_bans_the_liar(settings):
+    swarm = Swarm(14, "Bide", **settings)
+    swarm.run_until(lambda: swarm.liars, 400)
+    swarm.reach(swarm.checker.view.state.step + 6)
+    assert swarm.liars and swarm.checker.view.state.banned == swarm.liars
+
+
+def test_with_one_checker_such_a_lie_would_count():
+    with patch.object(Standard, "certain", 1), pytest.raises(BrokenPromise, match="an unchecked round"):
+        Swarm(14, "Bide", allies_first=0).reach(6)
+
+
+def test_a_large_swarm_keeps_out_lies_and_bans_the_liars():
+    swarm = Swarm(48, "sign-flip")
+    swarm.reach(4)
+    assert not swarm.checker.view.lineup.is_certain and swarm.checker.view.state.banned
+    assert not any(work.share_of(peer) for work in swarm.works[1:] for peer in swarm.hostile)
+
+
+def test_a_tile_that_an_ally_attests_never_counts():
+    swarm, forged, send = Swarm(20, "BideTile"), set(), TileOwner._send
+
+    def watched(owner, tile, result):
+        stage = owner._stage
+        covered = swarm.hostile.intersection(owner._attesters.line[:2])
+        if tile.signer in swarm.hostile and stage.step > 1 and covered:
+            forged.add((stage.height, owner._row, owner._column))
+        send(owner, tile, result)
+
+    with patch.object(TileOwner, "_send", watched):
+        swarm.run_until(lambda: len(forged) >= 2, 200)
+        swarm.reach(swarm.checker.view.state.step + 3)
+    assert forged
+    for height, row, column in forged:
+        work = swarm.checker.blocks[height - 1].work if height <= len(swarm.checker.blocks) else None
+        assert not (work and bitmap.contains(work.slices[column].rows, row))
+
+
+def test_checkers_who_frame_honest_trainers_are_banned_and_keep_none_out():
+    swarm = Swarm(14, "Frame")
+    swarm.reach(6)
+    assert swarm.checker.view.state.banned == swarm.hostile
+    assert all(work.share_of(peer) == 1 for work in swarm.works for peer in {*range(14)} - swarm.hostile)
+
+
+@pytest.mark.parametrize("attack", ["Favour", "Shirk"])
+def test_checkers_cannot_choose_whose_rounds_count_and_cost_little_time(attack):
+    swarm = Swarm(14, attack)
+    assert swarm.reach(6) < 6 * 5.5
+    assert all(work.share_of(peer) == 1 for work in swarm.works for peer in range(14))
+
+
+def test_where_machines_may_differ_a_wrong_round_benches_its_trainer_and_bans_nobody():
+    with patch.object(SyntheticTask, "bit_reproducible", False):
+        swarm = Swarm(8, "sign-flip")
+        swarm.reach(8)
+    state = swarm.checker.view.state
+    assert not swarm.run.calibration.exact and not state.banned and state.suspended("trainer") == {1}
+    assert not any(work.share_of(1) for work in swarm.works[1:])
+
+
+@pytest.mark.parametrize(("slowness", "effort"), [(3, 4), (8, 1)])
+def test_a_slow_machine_soon_contributes_a_shorter_round_that_counts_by_its_tokens(slowness, effort):
+    swarm = Swarm(8, slow={5: slowness})
+    swarm.reach(8)
+    view = swarm.checker.view
+    assert view.effort(5) <= effort and all(view.effort(peer) == 8 for peer in range(8) if peer != 5)
+    assert all(work.share_of(5) == 1 for work in swarm.works[4:])
+    assert view.divisor(8) == pytest.approx(view.usual_inputs(8) * (7 + view.effort(5) / 8) / 8)
+
+
+def test_rounds_of_twenty_minutes_lose_no_work_to_timeouts_and_survive_restarts():
+    with patch("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 20):
+        swarm = Swarm(8, seconds=1200)
+        assert swarm.reach(2) < 2 * 2.6 and not any(block.round for block in swarm.checker.blocks)
+        swarm.run_until(lambda: False, 1800)
+        swarm.crash(swarm.hosts[3])
+        swarm.start(swarm.hosts[3])
+        swarm.crash(swarm.hosts[4], power=True)
+        assert swarm.reach(5) < 3 * 4
+    assert all(block.work for block in swarm.checker.blocks) and swarm.works[-1].share_of(3) == 1
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_schedule_of_faults(seed):
+    RoundsSchedule(seed).run()
