@@ -2,11 +2,13 @@
 
 from argparse import Namespace
 from contextlib import nullcontext
+from math import ceil
 from typing import Any
 
 from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.breaks import parse_hours
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import repair
 from swarmgrad.node.migration.procedure import follow_migration, needs_migration
@@ -19,7 +21,7 @@ from swarmgrad.node.setup.invitations import Invite, check_admission, read_invit
 from swarmgrad.node.succession.checks import predecessor
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.node.succession.swap import exclusive
-from swarmgrad.protocol.types.run import Run, decode_run
+from swarmgrad.protocol.types.run import MAX_NAME, Run, decode_run
 from swarmgrad.tasks import hf
 from swarmgrad.tasks.custom import check_code, import_factory
 from swarmgrad.tasks.extras import NUMERIC_LIBRARIES, installed_version, require
@@ -106,10 +108,20 @@ def _follow(home: Home, data: bytes, run: Run) -> None:
 
 
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:
-    given: dict[str, Any] = {name: getattr(arguments, name) for name in ("threads", "device", "archive")}
+    given: dict[str, Any] = {
+        name: getattr(arguments, name) for name in ("threads", "device", "archive", "name")
+    }
     changes = {name: value for name, value in given.items() if value is not None}
     if arguments.upload_mbit is not None:
         changes["upload_mbit"] = arguments.upload_mbit or None
+    if arguments.hours is not None:
+        changes["hours"] = parse_hours(arguments.hours)
+    if arguments.monthly_upload_gb is not None:
+        changes["monthly_upload_bytes"] = ceil(arguments.monthly_upload_gb * 1e9)
+    if arguments.yield_above is not None:
+        changes["yield_percent"] = arguments.yield_above
+    if len(arguments.name or "") > MAX_NAME or not (arguments.name or "").isprintable():
+        raise UserError(f"give a --name of up to {MAX_NAME} printable characters")
     if arguments.behind_nat and (arguments.address or arguments.listen):
         raise UserError("a peer behind NAT has no address: leave out --behind-nat, or --address and --listen")
     if arguments.behind_nat or arguments.address or arguments.listen:

@@ -1,7 +1,7 @@
 """`swarmgrad join`: run one peer. The same command resumes."""
 
 import os
-from argparse import ArgumentParser, BooleanOptionalAction, Namespace
+from argparse import SUPPRESS, ArgumentParser, BooleanOptionalAction, Namespace
 from pathlib import Path
 
 from swarmgrad.arguments import between
@@ -30,6 +30,20 @@ def configure(parser: ArgumentParser) -> None:
         metavar="X",
         help="prune old steps to stay near this (default: 4)",
     )
+    add("--hours", metavar="FROM-TO,...", help="take part only then, as in 22:00-07:00 (default: always)")
+    add(
+        "--monthly-upload-gb",
+        type=between(0.0, 1e9),
+        metavar="X",
+        help="take a break until the next month after so much (default: 0, for no limit)",
+    )
+    add(
+        "--yield-above",
+        type=between(0.0, 100.0),
+        metavar="PERCENT",
+        help="take a break while other programs use more of the CPU, such as 25 (default: 0, for never)",
+    )
+    add("--name", help="what the leaderboard calls you, in every member's ledger")
     add("--archive", action=BooleanOptionalAction, help="keep every step and all evidence")
     add("--steps", type=between(1, 1 << 40), metavar="K", help="leave once step K is committed")
     add("--repair", action="store_true", help="first drop the stored files that `verify` finds damaged")
@@ -39,6 +53,7 @@ def configure(parser: ArgumentParser) -> None:
     add("--stay", action="store_true", help="after the last step, keep serving the model to latecomers")
     add("--dashboard", metavar="[HOST:]PORT", help="serve the read-only dashboard, on loopback by default")
     add("--tensorboard", type=Path, metavar="DIR", help="write TensorBoard logs there")
+    add("--returning", action="store_true", help=SUPPRESS)
     parser.set_defaults(for_good=False)
     parser.epilog = "The options from --address to --archive are remembered."
 

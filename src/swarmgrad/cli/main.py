@@ -16,6 +16,8 @@ COMMANDS = {
     "init": "found a run",
     "invite": "admit a volunteer",
     "join": "run one peer",
+    "pause": "have a peer take a break",
+    "resume": "end that break",
     "leave": "end a peer's membership",
     "status": "look at a peer",
     "dashboard": "serve a peer's read-only dashboard and metrics",

@@ -109,7 +109,7 @@ class Narrator:
                 return "This peer has left the run."
             kept = " The swarm counts this peer's seat until it can do without it, and may pause meanwhile."
             kept = "" if event["seat_released"] else kept
-            return f"Stopped.{kept} The same command resumes."
+            return kept.strip() if event["reason"] else f"Stopped.{kept} The same command resumes."
         template = _SENTENCES.get(name) or (_NEWS.get(name) if mine or self._taking_part else None)
         who = f"This peer (number {ctx.me})" if mine else f"Peer {event.get('peer')}"
         return template.format_map({**event, "who": who}) if template else ""

@@ -121,7 +121,7 @@ def _leaderboard(overview: Overview) -> Iterator[str]:
     for rank, row in enumerate(ranked, 1):
         if rank <= LEADERS or row.peer == overview.me:
             amount = row.batches * (overview.batch_tokens or 1)
-            yield f"{rank:<7}{_number(row, overview):<7}{amount:>15,.0f}"
+            yield f"{rank:<7}{_number(row, overview):<7}{amount:>15,.0f}  {row.name}".rstrip()
 
 
 def _number(row: PeerRow, overview: Overview) -> str:

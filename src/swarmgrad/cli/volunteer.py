@@ -13,7 +13,8 @@ from typing import NoReturn, TypeVar
 from swarmgrad.cli.enrolment import enrol
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.errors import DiskError, describe
-from swarmgrad.node.attendance import Attendance
+from swarmgrad.node.attendance import BREAK_POLL_SECONDS, Attendance
+from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.compute.workers import RETRY_SECONDS
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
@@ -22,6 +23,7 @@ from swarmgrad.node.net.addresses import run_network, runner, split_address
 from swarmgrad.terminal import complain, say
 
 T = TypeVar("T")
+PASSING_OPTIONS = "steps", "stay", "dashboard", "tensorboard", "verbose"
 
 
 def take_part(arguments: Namespace) -> NoReturn:
@@ -30,7 +32,8 @@ def take_part(arguments: Namespace) -> NoReturn:
     dashboard = split_address(wanted if ":" in wanted else f"127.0.0.1:{wanted}") if wanted else None
     if arguments.invite == ["-"]:
         arguments.invite = [sys.stdin.read(1 << 16)]
-    _once_there_is_room(lambda: enrol(arguments))
+    if not arguments.returning:
+        _once_there_is_room(lambda: enrol(arguments))
     keep_freed_memory()
     narrator = Narrator(sys.stdout, home.settings())
     observers: list[Callable[[Event], None]] = [narrator]
@@ -43,10 +46,19 @@ def take_part(arguments: Namespace) -> NoReturn:
 
         say(f"The dashboard is at {serve_in_background(home, *dashboard)}")
 
-    async def attend() -> None:
+    breaks = None if arguments.for_good else Breaks(home, home.settings(), returning=arguments.returning)
+    if breaks:
+        _sit_out(home, breaks)
+
+    async def attend() -> bool:
         attendance = _once_there_is_room(
             lambda: Attendance(
-                home, observers, leave_at=arguments.steps, stay=arguments.stay, for_good=arguments.for_good
+                home,
+                observers,
+                leave_at=arguments.steps,
+                stay=arguments.stay,
+                for_good=arguments.for_good,
+                breaks=breaks,
             )
         )
         narrator.ctx = attendance.shell.peer.ctx
@@ -55,10 +67,12 @@ def take_part(arguments: Namespace) -> NoReturn:
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
             asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, attendance.ask_to_leave)
         await attendance.run()
+        return attendance.left_for_a_break
 
     code = 0
     try:
-        runner(run_network(home.settings(), home.run())).run(attend())
+        if runner(run_network(home.settings(), home.run())).run(attend()):
+            _start_again(arguments)
     except Exception as error:
         narrator.close()
         code = 2
@@ -70,6 +84,33 @@ def take_part(arguments: Namespace) -> NoReturn:
         sys.stdout.flush()
     # Python's own shutdown aborts if a worker is inside PyTorch. The store needs no closing.
     os._exit(code)
+
+
+def _sit_out(home: Home, breaks: Breaks) -> None:
+    """Wait for a break's end. Meanwhile the folder is held, and `status` gives the reason."""
+    if not (reason := breaks.reason()):
+        return
+    signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+    with home.locked():
+        _once_there_is_room(home.mark_running)
+        with home.pid_file.open():
+            while reason:
+                home.report_trouble(reason)
+                with suppress(OSError):
+                    say(f"Taking a break: {reason}.")
+                while (later := breaks.reason()) == reason:
+                    time.sleep(BREAK_POLL_SECONDS)
+                reason = later
+
+
+def _start_again(arguments: Namespace) -> NoReturn:
+    """A new process gives back all the memory, the GPU's too. The remembered options need no repeating."""
+    passing = {"home": arguments.home.path} | {name: getattr(arguments, name) for name in PASSING_OPTIONS}
+    words = [f"--{name}" + ("" if value is True else f"={value}") for name, value in passing.items() if value]
+    start = sys.orig_argv[: len(sys.orig_argv) - len(sys.argv) + 1]
+    with suppress(OSError):
+        sys.stdout.flush()
+    os.execv(sys.executable, [*start, "join", "--returning", *words])
 
 
 def _once_there_is_room(start: Callable[[], T]) -> T:

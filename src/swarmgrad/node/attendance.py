@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup import register
@@ -18,7 +19,7 @@ from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import Status, Want
 from swarmgrad.protocol.types.run import PeerId
 
-POLL_SECONDS = 0.05
+POLL_SECONDS, BREAK_POLL_SECONDS = 0.05, 1.0
 LEAVE_SECONDS, LEAVE_STEPS = 60.0, 1
 """The longest that a leaver waits, which it does only while the others need its vote and fail to use it."""
 LINGER_SECONDS = 120.0
@@ -55,6 +56,7 @@ class Attendance:
         leave_at: int | None,
         stay: bool,
         for_good: bool = False,
+        breaks: Breaks | None = None,
     ) -> None:
         """It trains on past `leave_at` until its seat is gone: an idle seat would stall a small swarm."""
         self.shell = Shell(home, Parts(peer=self._make_peer, observers=[self._observe, *observers]))
@@ -63,6 +65,7 @@ class Attendance:
         self._interrupted = self._for_good = for_good
         self._register: tuple[int, int] | None = None
         self._refusal = ""
+        self._breaks, self._asked_at, self._break_reason = breaks, time.monotonic(), ""
         self._finished = self._departed = self._loss_is_due = False
 
     def _make_peer(self, options: Options, memory: Memory) -> Peer:
@@ -79,6 +82,10 @@ class Attendance:
             self._departed = True
         elif event["event"] == "loss" and event["step"] >= self._ctx.view.state.step:
             self._loss_is_due = False
+
+    @property
+    def left_for_a_break(self) -> bool:
+        return bool(self._break_reason) and not (self._interrupted or self._finished)
 
     def interrupt(self) -> None:
         """The first call leaves cleanly, and the second stops at once."""
@@ -98,12 +105,14 @@ class Attendance:
         await asyncio.wait([running, deciding], return_when=asyncio.FIRST_COMPLETED)
         deciding.cancel()
         self.shell.stop()
+        if self._breaks:
+            self._breaks.save(self.shell.transport.sent_bytes)
         await running
         if deciding.done() and not deciding.cancelled():
             deciding.result()
 
     async def _attend(self) -> None:
-        while not (self._interrupted or self._finished or self._has_done_its_part()):
+        while not (self._interrupted or self._finished or self._has_done_its_part() or self._needs_break()):
             self._check_standing()
             self._pass_on_invitations()
             self._report_data()
@@ -114,6 +123,12 @@ class Attendance:
         if self._stay:
             await self._until(lambda: self._interrupted, float("inf"))
         return await self._linger()
+
+    def _needs_break(self) -> bool:
+        if self._breaks and time.monotonic() > self._asked_at + BREAK_POLL_SECONDS:
+            self._asked_at, sent = time.monotonic(), self.shell.transport.sent_bytes
+            self._break_reason = self._breaks.reason(sent)
+        return bool(self._break_reason)
 
     def _pass_on_invitations(self) -> None:
         if (version := register.version(self._home)) != self._register:
@@ -150,7 +165,7 @@ class Attendance:
 
     async def _leave(self) -> None:
         ctx = self._ctx
-        self.shell.note("leaving")
+        self.shell.note("leaving", reason=self._break_reason)
         # The last voter keeps its seat, since only a voter can readmit the others.
         if (ctx.me != NOBODY or ctx.applied_at) and ctx.view.grid.voters != {ctx.me}:
             self.shell.feed(fx.Leave(self._for_good))
@@ -165,7 +180,7 @@ class Attendance:
         if self._for_good and not self._recorded:
             raise UserError("no block has recorded that this peer left: try again while the run is training")
         released = ctx.me not in ctx.view.grid.voters
-        self.shell.note("stopped", seat_released=released, for_good=self._for_good)
+        self.shell.note("stopped", seat_released=released, for_good=self._for_good, reason=self._break_reason)
 
     @property
     def _recorded(self) -> bool:

@@ -45,8 +45,18 @@ class Home:
 
     @property
     def trouble_file(self) -> Path:
-        """Why the running peer cannot use its disk. It has a fixed size, since a full disk stops the log."""
+        """Why the running peer is not working. It has a fixed size, since a full disk stops the log."""
         return self.path / "trouble"
+
+    @property
+    def pause_file(self) -> Path:
+        """The peer takes a break while it exists."""
+        return self.path / "paused"
+
+    @property
+    def usage_file(self) -> Path:
+        """This month's upload."""
+        return self.path / "usage.json"
 
     @property
     def packs(self) -> Path:

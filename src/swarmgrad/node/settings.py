@@ -4,9 +4,10 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from swarmgrad.protocol.types.run import Address
+from swarmgrad.protocol.types.run import Address, Name
 
 FORMAT = 1
+Minute = Annotated[int, Meta(ge=0, le=24 * 60)]
 
 Network = Literal["machine", "private", "internet"]
 """Where a run's members are: on one machine's loopback, in a private network, or anywhere."""
@@ -45,6 +46,13 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """History beyond what the protocol needs is kept until the store is this large."""
     data_bytes: Annotated[int, Meta(ge=0)] | None = None
     """The most that training data may take, by default as much again. A source or an archive keeps it all."""
+    hours: tuple[tuple[Minute, Minute], ...] = ()
+    """When each stretch of working hours starts and ends, in minutes after local midnight. None is always."""
+    monthly_upload_bytes: Annotated[int, Meta(ge=0)] = 0
+    yield_percent: Annotated[float, Meta(ge=0, le=100)] = 0
+    """It takes a break while other programs use more of the processors. 0 is never."""
+    name: Name = ""
+    """For the leaderboard."""
     archive: bool = False
     evaluate: bool = True
     stop_at: Annotated[int, Meta(ge=1)] | None = None

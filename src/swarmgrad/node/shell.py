@@ -104,6 +104,7 @@ class Shell:
             settings.archive,
             data_bytes=room,
             anchor=settings.anchor,
+            name=settings.name,
         )
         self.peer = parts.peer(options, memory)
         upload = settings.upload_mbit * 125_000 if settings.upload_mbit else None

@@ -41,6 +41,7 @@ class Options:
     archive: bool = False
     anchor: tuple[int, bytes] | None = None
     """The height and digest of a block that my invitation names. I follow no ledger without it."""
+    name: str = ""
     data_bytes: int | None = None
     """The room for training data, if it is limited."""
 
@@ -138,7 +139,9 @@ class Context:
     @property
     def presence(self) -> Presence:
         """What I would have the ledger say of me."""
-        return Presence(self.view.height, self.address, self.leaving, self.for_good, self.offering)
+        return Presence(
+            self.view.height, self.address, self.leaving, self.for_good, self.offering, self.options.name
+        )
 
     @property
     def data_share(self) -> float:

@@ -51,7 +51,7 @@ function leaders({ peers, me, batch_tokens: tokens }) {
   const ranked = peers.filter((row) => row.batches > 0).sort((a, b) => b.batches - a.batches);
   return ranked.flatMap((row, place) => {
     const amount = element("td", "number", count(Math.round(row.batches * (tokens ?? 1))));
-    const who = element("td", "", `Peer ${row.peer}`, row.peer === me ? quiet(" you") : null);
+    const who = element("td", "", `Peer ${row.peer} `, element("bdi", "", row.name), row.peer === me ? quiet(" you") : null);
     return place < LEADERS || row.peer === me ? [element("tr", "", element("td", "", String(place + 1)), who, amount)] : [];
   });
 }

@@ -116,6 +116,7 @@ class Chain:
                 used[peer] / self._steps_due(peer, used[peer], steps.get(peer, 0)) if recent else None,
                 audited[peer],
                 self._credit.batches(peer),
+                state.names.get(peer, ""),
             )
             for peer in map(PeerId, range(len(state.members)))
         ]

@@ -64,6 +64,8 @@ class PeerRow(Struct, frozen=True):
     """Recent recorded audits that its gradient passed."""
     batches: float
     """Its batches in all committed steps."""
+    name: str = ""
+    """Its own choice, so it may be anything and need not be unique."""
 
 
 class Audits(Struct, frozen=True):

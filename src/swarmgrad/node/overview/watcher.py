@@ -29,12 +29,12 @@ class _Process(NamedTuple):
 
 
 def _find_process(home: Home) -> _Process | None:
-    """None unless the peer runs. Ids are reused and folders are copied, so this ledger must be open."""
+    """None unless the peer runs. Ids are reused and folders are copied, so one of its files must be open."""
     try:
         process = psutil.Process(int(home.pid_file.read_text()))
         try:
-            ledger = str((home.path / "ledger.sqlite").resolve())
-            ours = any(file.path == ledger for file in process.open_files())
+            held = {str(path.resolve()) for path in (home.path / "ledger.sqlite", home.pid_file)}
+            ours = any(file.path in held for file in process.open_files())
         except psutil.AccessDenied:
             ours = process.create_time() <= home.pid_file.stat().st_mtime + 1
         if ours and (status := process.status()) != psutil.STATUS_ZOMBIE:

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import sys
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -20,6 +21,14 @@ def disk_errors() -> Iterator[None]:
         raise DiskError(error.errno, error.strerror, error.filename) from error
 
 
+def sync(descriptor: int) -> None:
+    """On macOS, `fsync` leaves the data in the drive's cache."""
+    if sys.platform == "darwin":
+        fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+    else:
+        os.fsync(descriptor)
+
+
 @disk_errors()
 def write_durably(path: Path, data: bytes, mode: int = 0o644) -> None:
     """After a power cut the file is either as it was or complete."""
@@ -27,7 +36,7 @@ def write_durably(path: Path, data: bytes, mode: int = 0o644) -> None:
     with open(partial, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
         file.write(data)
         file.flush()
-        os.fsync(file.fileno())
+        sync(file.fileno())
     partial.replace(path)
     sync_directory(path.parent)
 
@@ -38,7 +47,7 @@ def sync_directory(directory: Path, files: Iterable[Path] = ()) -> None:
     for path in (*files, directory):
         descriptor = os.open(path, os.O_RDONLY)
         try:
-            os.fsync(descriptor)
+            sync(descriptor)
         finally:
             os.close(descriptor)
 

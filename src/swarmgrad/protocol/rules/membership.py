@@ -62,6 +62,8 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
     state.announced[peer], state.seen[peer] = presence.height, state.height
     state.members[peer] = Member(member.key, member.bls_key, member.bls_proof, presence.address)
     (state.offering.add if presence.offering else state.offering.discard)(peer)
+    if presence.name or peer in state.names:
+        state.names[peer] = presence.name
     state.unanswered.discard(peer)
     if not moves:
         return []
@@ -73,7 +75,8 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
 
 
 def changes_terms(state: State, peer: PeerId, presence: Presence) -> bool:
-    return (presence.address, presence.offering) != (state.members[peer].address, peer in state.offering)
+    recorded = state.members[peer].address, peer in state.offering, state.names.get(peer, "")
+    return (presence.address, presence.offering, presence.name) != recorded
 
 
 def changes_standing(state: State, peer: PeerId, presence: Presence) -> bool:

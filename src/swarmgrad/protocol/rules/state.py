@@ -128,6 +128,8 @@ class State(Struct, kw_only=True):
     announced: dict[PeerId, int] = {}
     offering: set[PeerId] = set()
     """Members that offer to own tiles although they may have no address."""
+    names: dict[PeerId, str] = {}
+    """What members have chosen to be called."""
     away: set[PeerId] = set()
     """Members that have given up their seats or lost them."""
     away_since: dict[PeerId, int] = {}

@@ -29,6 +29,8 @@ NAMED_PEERS = 12
 T = TypeVar("T")
 Positive = Annotated[int, Meta(ge=1)]
 Address = Annotated[str, Meta(max_length=255)]
+MAX_NAME = 32
+Name = Annotated[str, Meta(max_length=MAX_NAME)]
 
 
 def name_peers(peers: Collection[int]) -> str:

@@ -30,7 +30,7 @@ from swarmgrad.protocol.types.blocks import (
     encode,
     parse,
 )
-from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, Address, PeerId
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, Address, Name, PeerId
 
 Columns = Annotated[int, Meta(ge=1, le=MAX_COLUMNS)]
 Eighths = Annotated[int, Meta(ge=1, le=FULL_EFFORT)]
@@ -270,6 +270,8 @@ class Presence(Statement, frozen=True):
     """I leave the roll, and not only my seat."""
     offering: bool = False
     """I offer to own tiles, even without an address."""
+    name: Name = ""
+    """What the leaderboard calls me."""
 
 
 class Invitations(Statement, frozen=True):

@@ -1,0 +1,17 @@
+"""`swarmgrad resume`: end a pause."""
+
+from argparse import ArgumentParser, Namespace
+
+from swarmgrad.cli.options import add_folder
+from swarmgrad.node.home import Home
+from swarmgrad.terminal import say
+
+
+def configure(parser: ArgumentParser) -> None:
+    add_folder(parser)
+
+
+def run(arguments: Namespace) -> None:
+    (home := Home(arguments.home)).run_blob()
+    home.pause_file.unlink(missing_ok=True)
+    say("The peer is not paused. If it is not running, `swarmgrad join` starts it.")

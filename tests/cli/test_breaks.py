@@ -1,0 +1,101 @@
+"""Pausing, working hours, a monthly upload limit and yielding: each is a polite absence."""
+
+import json
+import signal
+from datetime import datetime
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.errors import UserError
+from swarmgrad.node import breaks
+from swarmgrad.node.breaks import Breaks, hours_per_day, parse_hours
+from swarmgrad.node.home import Home
+from swarmgrad.node.settings import Settings
+
+
+class Clock:
+    def __init__(self, monkeypatch):
+        self.date, self.seconds, self.others = datetime(2030, 1, 31, 12), 0.0, 0.0
+        monkeypatch.setattr(breaks, "datetime", self)
+        monkeypatch.setattr(breaks, "time", self)
+        monkeypatch.setattr(breaks, "others_cpu_seconds", lambda: self.others)
+        monkeypatch.setattr(breaks.psutil, "cpu_count", lambda: 4)
+
+    def now(self):
+        return self.date
+
+    def monotonic(self):
+        return self.seconds
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    return Clock(monkeypatch)
+
+
+def test_working_hours_may_pass_midnight(clock, tmp_path):
+    settings = Settings(hours=parse_hours("22:30-7, 12-13:00"))
+    watch, reasons = Breaks(Home(tmp_path), settings), []
+    for hour, minute in (22, 29), (22, 30), (0, 0), (6, 59), (7, 0), (12, 30), (13, 0):
+        clock.date = datetime(2030, 1, 1, hour, minute)
+        reasons.append(watch.reason()[-5:])
+    assert reasons == ["22:30", "", "", "", "12:00", "", "22:30"]
+    assert hours_per_day(settings) == 9.5
+    assert hours_per_day(replace(settings, hours=parse_hours("0-24"))) == 24
+    assert parse_hours("always") == ()
+
+
+@pytest.mark.parametrize("text", ["", "9", "9-9", "9-25", "9:60-10", "9am-5pm", "24-0", "1-2,"])
+def test_hours_that_mean_nothing_are_refused(text):
+    with pytest.raises(UserError, match="no range of hours"):
+        parse_hours(text)
+
+
+def test_a_months_upload_is_counted_across_restarts_and_begins_again(clock, tmp_path):
+    settings = Settings(monthly_upload_bytes=1000)
+    Breaks(Home(tmp_path), settings).save(600)
+    watch = Breaks(Home(tmp_path), settings)
+    assert not watch.reason(300) and "month's upload" in watch.reason(390)
+    clock.date = datetime(2030, 2, 1)
+    assert not watch.reason(400)
+
+
+def test_it_yields_to_lasting_load_and_returns_after_a_calm(clock, tmp_path):
+    watch = Breaks(Home(tmp_path), Settings(yield_percent=25))
+
+    def absent(seconds, cores):
+        count = 0
+        for _ in range(seconds):
+            clock.seconds, clock.others = clock.seconds + 1, clock.others + cores
+            count += bool(watch.reason())
+        return count
+
+    assert absent(60, 0.5) + absent(1, 4) + absent(60, 0.5) == 0
+    assert absent(30, 3) > 25
+    assert 120 <= absent(200, 0) < 130
+
+
+def test_a_peer_on_a_break_frees_its_seat_and_comes_back(collective, cli):
+    collective.found(min_peers=3)
+    first, second = collective.invite(2)
+    organizer = collective.join("organizer")
+    paused = collective.join("paused", first, "--name", "Ada <b>")
+    capped = collective.join("capped", second, "--monthly-upload-gb", 0.0003)
+    capped.until(lambda: "Taking a break: it has used this month's upload" in capped.output)
+    assert json.loads((capped.home / "usage.json").read_text())["uploaded_bytes"] < 1e6
+    paused.takes_part().advances()
+
+    cli("pause", paused.home)
+    paused.until(lambda: "Taking a break: you paused it" in paused.output)
+    assert "paused (you paused it" in cli("status", paused.home)
+    assert "a peer is running" in cli("join", "--home", paused.home, fails=True)
+    organizer.advances(20)
+    assert len(organizer.events("left")) == 2
+    cli("resume", paused.home)
+    organizer.until(lambda: organizer.events("readmitted"))
+    paused.advances()
+    assert "Ada <b>" in cli("status", organizer.home)
+    assert not organizer.events("evicted") and not organizer.events("banned")
+    capped.leave(signal.SIGTERM)
+    paused.leave()
