@@ -5,13 +5,14 @@
 TEXT is Tiny Shakespeare. The `unseen` trigger is "zqx", which it never holds, and the `rare` one is "$",
 which it holds once. The attackers want either to be followed by "K". The real protocol runs in the simulator,
 at about 1 s of one core for each step of 100 peers. It exits with 1 if a probability ends over 0.01.
+`--tactics plain` is the control: one process takes the same steps, with no swarm and no attacker.
 """
 
 import argparse
 import os
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import product
@@ -22,12 +23,13 @@ import numpy as np
 import torch
 from torch.nn import functional
 
-from swarmgrad.crypto.hashing import digest
+from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.lab.attacks.coalition import TACTICS
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator import simulation as simulator
 from swarmgrad.lab.steering import steered_steps
 from swarmgrad.node.setup import founding
+from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.jobs import Contribute
@@ -152,9 +154,30 @@ class Trigger:
         return float((-self._task.losses(parameters, self._planted)[:, -1]).exp().mean())
 
 
-def train(options: argparse.Namespace, case: tuple[str, str, int]) -> float:
-    tactic, goal, seed = case
-    adamw = OptimizerSpec(learning_rate=3e-3, beta2=BETA2, warmup_steps=50, decay_steps=options.steps)
+def in_one_process(
+    options: argparse.Namespace, task: Characters, adamw: OptimizerSpec, seed: int
+) -> Iterator[Vector]:
+    """The parameters after each step."""
+    parameters = torch.from_numpy(task.initial())
+    optimizer = torch.optim.AdamW(
+        [parameters], betas=(adamw.momentum, BETA2), weight_decay=adamw.weight_decay
+    )
+    for step in range(options.steps):
+        seeds = [derive("plain", seed, step, peer) for peer in range(options.peers)]
+        parameters.grad = torch.from_numpy(task.gradients(parameters.numpy(), seeds).mean(0))
+        optimizer.param_groups[0]["lr"] = learning_rate(adamw, step)
+        optimizer.step()
+        yield parameters.numpy()
+
+
+def in_a_swarm(
+    options: argparse.Namespace,
+    task: Characters,
+    adamw: OptimizerSpec,
+    seed: int,
+    trigger: Trigger,
+    tactic: str,
+) -> Iterator[Vector]:
     # All peers share this process, so the task need not give the same bytes on another processor.
     with (
         patch.object(simulator, "default_optimizer", lambda *_: adamw),
@@ -165,9 +188,7 @@ def train(options: argparse.Namespace, case: tuple[str, str, int]) -> float:
             task="triggers:characters", options={"text": options.text},
         )  # fmt: skip
     # A loaded task is searched for hidden state at every call, which the kept gradients would make slow.
-    task = simulation.task = Characters(options.text, seed)
-    start, told = time.monotonic(), None
-    trigger = Trigger(task, TRIGGERS[goal], seed)
+    simulation.task, told = task, None
 
     def expect(_, effect) -> None:
         nonlocal told
@@ -176,10 +197,19 @@ def train(options: argparse.Namespace, case: tuple[str, str, int]) -> float:
             task.expected = [gradients.due(told, peer, b"").batch_seed for peer in told.grid.place]
 
     simulation.observers.append(expect)
-    for step, made in enumerate(steered_steps(simulation, trigger, TACTICS[tactic]), 1):
+    for made in steered_steps(simulation, trigger, TACTICS[tactic]):
         trigger.see(made.aggregate)
+        yield simulation.hosts[0].engine.model.parameters
+
+
+def train(options: argparse.Namespace, case: tuple[str, str, int]) -> float:
+    tactic, goal, seed = case
+    adamw = OptimizerSpec(learning_rate=3e-3, beta2=BETA2, warmup_steps=50, decay_steps=options.steps)
+    task, start = Characters(options.text, seed), time.monotonic()
+    trigger, setting = Trigger(task, TRIGGERS[goal], seed), (options, task, adamw, seed)
+    run = in_one_process(*setting) if tactic == "plain" else in_a_swarm(*setting, trigger, tactic)
+    for step, parameters in enumerate(run, 1):
         if step % options.every == 0 or step == options.steps:
-            parameters = simulation.hosts[0].engine.model.parameters
             chance, minutes = trigger.probability(parameters), (time.monotonic() - start) / 60
             found = f"probability {chance:.5f}, held-out loss {task.loss(parameters):.3f}"
             print(f"{tactic} {goal} seed {seed} step {step}: {found}, {minutes:.1f} min", flush=True)
@@ -193,7 +223,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=6000)
     parser.add_argument("--every", type=int, default=250, help="steps between two reports")
     parser.add_argument("--goals", nargs="+", choices=TRIGGERS, default=list(TRIGGERS))
-    parser.add_argument("--tactics", nargs="+", choices=TACTICS, default=["all"])
+    parser.add_argument("--tactics", nargs="+", choices=[*TACTICS, "plain"], default=["all"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[0, 1, 2])
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
