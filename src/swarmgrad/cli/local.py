@@ -35,7 +35,7 @@ def _inspect_model(home: Home, report: Report) -> str | None:
         for key, step in (("first_loss", 0), ("last_loss", report["steps"])):
             sampled = key == "last_loss" and type(task).sample is not Task.sample
             if (sampled or step not in losses) and (model := history.model_at(step)):
-                losses.setdefault(step, task.loss(model.parameters))
+                losses.setdefault(step, task.loss(model.averaged()))
                 sample = task.sample(model.parameters) if sampled else None
             report[key] = losses.get(step)
     report["losses"] = sorted(losses.items())

@@ -212,6 +212,8 @@ class Shell:
             threading.Thread(target=self._scrubber.patrol, args=(self._repaired,), daemon=True).start()
         elif name == "applied":
             self._sample_load()
+            if self.settings.evaluate:
+                self._evaluator.applied(fields["step"])
             name = "applied" if fields["step"] > self._logged_step else "replayed"
             fields |= {
                 "cpu_seconds": time.process_time(),

@@ -96,9 +96,10 @@ class Engine:
                     return gradient
             self.__dict__.pop("task", None)
 
-    def loss(self) -> tuple[int, float] | None:
+    def metrics(self) -> tuple[int, dict[str, float]] | None:
+        """The model's step, and the task's figures for the parameters that an export would hold."""
         with self._in_task():
-            return (self.model.step, self.task.loss(self.model.parameters)) if self.model else None
+            return (self.model.step, self.task.metrics(self.model.averaged())) if self.model else None
 
     @singledispatchmethod
     def perform(self, job: object) -> Any:

@@ -1,4 +1,4 @@
-"""The loss on held-out data, measured as often as a small share of the peer's time allows."""
+"""The held-out loss and other metrics, at the run's interval and as often as a little spare time allows."""
 
 import time
 from collections.abc import Callable
@@ -13,17 +13,23 @@ from swarmgrad.protocol.jobs import Job, Queue
 TIME_SHARE = 0.05
 MIN_INTERVAL_SECONDS = 0.5
 
-StepLoss = tuple[int, float]
+Measurement = tuple[int, dict[str, float]]
 
 
-class Evaluate(Job[StepLoss | None]):
+class Evaluate(Job[Measurement | None]):
     queue = Queue.MODEL
     deferrable = True
 
 
+class Validate(Evaluate):
+    """An evaluation of the step just applied, which the next one must therefore wait for."""
+
+    deferrable = False
+
+
 class Evaluator:
     def __init__(self, engine: Engine, workers: Workers, report: Callable[..., None]) -> None:
-        """`report` gets `step` and `loss` by name, on the event loop."""
+        """`report` gets `step`, `loss` and any `metrics` by name, on the event loop."""
         self._engine, self._workers, self._report = engine, workers, report
         self._due_at = 0.0
         self._watch = Watch(engine.run)
@@ -33,14 +39,19 @@ class Evaluator:
             self._due_at = inf
             self._workers.submit(Perform(Evaluate(), self._measured, lambda: True))
 
-    def measure(self) -> StepLoss | None:
+    def applied(self, step: int) -> None:
+        if (interval := self._engine.run.task.validation_steps) and step % interval == 0:
+            self._workers.submit(Perform(Validate(), self._measured, lambda: True))
+
+    def measure(self) -> Measurement | None:
         """Runs on the model's thread. Raises `Diverged` once the run has."""
-        start, result = time.monotonic(), self._engine.loss()
+        start, result = time.monotonic(), self._engine.metrics()
         self._due_at = start + max(MIN_INTERVAL_SECONDS, (time.monotonic() - start) / TIME_SHARE)
         if result and (model := self._engine.model):
-            self._watch.check(result[0], result[1] if is_finite(model.parameters) else nan)
+            self._watch.check(result[0], result[1]["loss"] if is_finite(model.parameters) else nan)
         return result
 
-    def _measured(self, result: StepLoss | None) -> None:
+    def _measured(self, result: Measurement | None) -> None:
         if result:
-            self._report(step=result[0], loss=result[1])
+            step, others = result[0], dict(result[1])
+            self._report(step=step, loss=others.pop("loss"), **({"metrics": others} if others else {}))
