@@ -35,9 +35,11 @@ def exports(swarm: Swarm, history: History) -> list[Verdict]:
             continue
         with safe_open(files[peer], "np") as tensors:
             step = int(tensors.metadata()["step"])
-            digest = blake3(tensors.get_tensor("parameters").tobytes()).hexdigest()
+            # A model's tensors are not in the order of its vector, so only a bare vector can be hashed.
+            bare = tensors.keys() == ["parameters"]
+            digest = bare and blake3(tensors.get_tensor("parameters").tobytes()).hexdigest()
         on_disk.expect(step >= applied, f"peer {peer} applied step {applied}, but its disk holds step {step}")
-        if step in hashes:
+        if digest and step in hashes:
             hashed.expect(digest == hashes[step], f"peer {peer}'s export of step {step} hashes to {digest}")
     return [on_disk, hashed]
 
