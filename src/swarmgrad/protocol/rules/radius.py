@@ -7,10 +7,13 @@ its slice's radius, but can widen it only as far as other columns, or those of a
 """
 
 from collections.abc import Iterable, Mapping, Sequence
+from functools import lru_cache
 from math import frexp, fsum, inf, ldexp, sqrt
 from statistics import median_low
 from struct import iter_unpack
 from typing import NamedTuple
+
+from msgspec import Struct
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.types import bitmap
@@ -34,7 +37,7 @@ SAMPLE = 48
 LENGTH_BYTES = 2
 
 
-class Tally(NamedTuple):
+class Tally(Struct, frozen=True, array_like=True, gc=False):
     """Of the squared distances of some inputs from their steps' means."""
 
     steps: int = 0
@@ -43,6 +46,9 @@ class Tally(NamedTuple):
 
     def join(self, other: "Tally") -> "Tally":
         return Tally(self.steps + other.steps, self.total + other.total, max(self.peak, other.peak))
+
+
+NOTHING = Tally()
 
 
 class Gauge(NamedTuple):
@@ -57,7 +63,7 @@ class Gauge(NamedTuple):
     """The distance of the farthest recent input that counts."""
     latest: float = inf
     """What the last step alone called for. Among few peers that is often chance, so it takes two steps."""
-    earlier: Tally = Tally()
+    earlier: Tally = NOTHING
     """A typical member's last period."""
     members: Mapping[PeerId, Tally] = {}
 
@@ -104,18 +110,25 @@ def for_layout(radii: Radii, columns: int, dealt: int) -> Radii:
 
 def sample(radii: Radii, members: Iterable[PeerId]) -> list[PeerId]:
     """Whose inputs are measured. Others coming or going hardly changes that."""
+    return _sample(radii.draw, tuple(members))
+
+
+@lru_cache(maxsize=2)
+def _sample(draw: bytes, members: tuple[PeerId, ...]) -> list[PeerId]:
     drawn = list(members)
     if len(drawn) > SAMPLE:
-        drawn.sort(key=lambda peer: derive("radius sample", radii.draw, peer))
+        drawn.sort(key=lambda peer: derive("radius sample", draw, peer))
     return sorted(drawn[:SAMPLE])
 
 
 def report(sampled: Sequence[PeerId], tiles: Iterable[tuple[Sequence[PeerId], bytes]]) -> bytes:
     """A `SliceResult.lengths`, from each tile's senders and its `Outcome.lengths`."""
+    wanted = set(sampled)
     lengths = {
         peer: packed[place * LENGTH_BYTES :][:LENGTH_BYTES].ljust(LENGTH_BYTES, b"\0")
         for senders, packed in tiles
         for place, peer in enumerate(senders)
+        if peer in wanted
     }
     return b"".join(lengths.get(peer, b"") for peer in sampled)
 
@@ -149,7 +162,8 @@ def _measure(
     """The gauge with this step's inputs, and the radius that it asks for."""
     (signal, squares), members = _signal_and_noise(sampled, result, gauge.reach), dict(gauge.members)
     for peer, square in squares.items():
-        members[peer] = members.get(peer, Tally()).join(Tally(1, square, square))
+        old = members.get(peer, NOTHING)
+        members[peer] = Tally(old.steps + 1, old.total + square, square if square > old.peak else old.peak)
     typical = _typical_member(list(members.values()), len(sampled))
     window = gauge.earlier.join(typical)
     spread = sqrt(max(window.total, 0) / max(window.steps, 1))
@@ -166,14 +180,15 @@ def _signal_and_noise(
     sampled: Sequence[PeerId], result: SliceResult, reach: float
 ) -> tuple[float, dict[PeerId, float]]:
     """Estimates of the true gradient's square, and of each sampled input's squared distance from it."""
-    senders = [peer for peer in sampled if bitmap.contains(result.contributors, peer)]
+    senders = bitmap.among(result.contributors, sampled)
     require(len(result.lengths) == LENGTH_BYTES * len(senders), "lengths of other inputs than the sample's")
     count, norm = bitmap.count(result.contributors), min(result.outcome.norm, 1e100)
     squares = [length * length for length in unpack_lengths(result.lengths)]
     if count == 1:  # A lone input has no spread, but must fit within half the radius.
         return 0.0, {peer: 4 * square for peer, square in zip(senders, squares, strict=True)}
     # The mean of a few inputs is longer than the true gradient, by its share of their noise as clipped.
-    usual = fsum(min(square, reach * reach) for square in squares) / max(len(squares), 1)
+    most = reach * reach
+    usual = fsum([square if square < most else most for square in squares]) / max(len(squares), 1)
     signal = max(count * norm * norm - usual, 0) / (count - 1)
     return signal, {peer: square - signal for peer, square in zip(senders, squares, strict=True)}
 
@@ -181,12 +196,12 @@ def _signal_and_noise(
 def _typical_member(tallies: Sequence[Tally], sampled: int) -> Tally:
     """The members' mean, once the loudest have been brought down to the next one."""
     if not tallies:
-        return Tally()
+        return NOTHING
     doubted = min(sampled // 3, len(tallies) // 2)
-    loudest = sorted(tally.total / tally.steps for tally in tallies)[-1 - doubted]
-    peak = sorted(tally.peak for tally in tallies)[-1 - doubted]
+    loudest = sorted([tally.total / tally.steps for tally in tallies])[-1 - doubted]
+    peak = sorted([tally.peak for tally in tallies])[-1 - doubted]
     counts = [tally.steps for tally in tallies]
-    mean = fsum(min(tally.total, loudest * tally.steps) for tally in tallies) / sum(counts)
+    mean = fsum(map(min, [tally.total for tally in tallies], [loudest * steps for steps in counts])) / sum(counts)
     return Tally(max(counts), mean * max(counts), peak)
 
 

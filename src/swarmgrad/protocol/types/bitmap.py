@@ -28,3 +28,9 @@ def count(bitmap: bytes) -> int:
 
 def contains(bitmap: bytes, number: int) -> bool:
     return number // 8 < len(bitmap) and bool(bitmap[number // 8] >> number % 8 & 1)
+
+
+def among(bitmap: bytes, numbers: Iterable[PeerId]) -> list[PeerId]:
+    """Those of `numbers` that the bitmap contains."""
+    bits = int.from_bytes(bitmap, "little")
+    return [number for number in numbers if bits >> number & 1]
