@@ -110,6 +110,9 @@ class Packs:
                 file.write(index + _TRAILER.pack(len(sizes), checksum))
                 size = file.truncate()
                 os.fsync(descriptor)
+                # A pack is seldom read, and the next one can then reuse these pages of the kernel's cache.
+                if hasattr(os, "posix_fadvise"):
+                    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
             path = self._directory / f"{kind}.{number}.{checksum[:12].hex()}{_FINISHED}"
             with self._naming:
                 os.replace(unfinished, path)
