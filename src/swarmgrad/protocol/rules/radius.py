@@ -201,7 +201,9 @@ def _typical_member(tallies: Sequence[Tally], sampled: int) -> Tally:
     loudest = sorted([tally.total / tally.steps for tally in tallies])[-1 - doubted]
     peak = sorted([tally.peak for tally in tallies])[-1 - doubted]
     counts = [tally.steps for tally in tallies]
-    mean = fsum(map(min, [tally.total for tally in tallies], [loudest * steps for steps in counts])) / sum(counts)
+    mean = fsum(map(min, [tally.total for tally in tallies], [loudest * steps for steps in counts])) / sum(
+        counts
+    )
     return Tally(max(counts), mean * max(counts), peak)
 
 
