@@ -190,9 +190,9 @@ class Shell:
                 self.transport.want(wanted, searching=effect.searching)
             case fx.Probe() if effect.peer in self._keys:
                 self.transport.call_back(self._keys[effect.peer], effect.address)
-            case fx.OpenPort(peer):
+            case fx.OpenPort(peer) if peer in self._keys:
                 self.transport.open_port(self._keys[peer], lambda found: self.feed(fx.PortOpen(peer, found)))
-            case fx.Punch() if self._parts.punches(self._keys[effect.peer]):
+            case fx.Punch() if effect.peer in self._keys and self._parts.punches(self._keys[effect.peer]):
                 self.transport.punch(self._keys[effect.peer], effect.endpoints)
             case fx.Disconnect() if effect.peer in self._keys:
                 self._complain(
