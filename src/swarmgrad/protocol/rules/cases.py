@@ -28,6 +28,8 @@ WARY_BLOCKS = 64
 WATCH_BLOCKS = 8192
 """A cheat rarely comes alone, so peers audit more for this long after one is found."""
 MAX_VETOES = 6
+VOTERS_PER_VETOING_CASE = 100
+"""A veto costs a whole exchange, so it must keep out at least one in so many of the step's inputs."""
 BANNING_OFFENCE = 3
 """An offence that an honest machine could commit costs a suspension, until it is the peer's third.
 
@@ -132,8 +134,9 @@ def justifies_veto(view: View, news: Sequence[News], *, refutations: bool = True
     opened = [item.case for item in news if item.event == "accused" and item.case]
     # An audit often ends just after its step, and a steady liar is then in the step at hand as well.
     oldest = {Charge.GRADIENT: view.state.step, Charge.TILE: view.state.step + 1}
-    fresh = any(case.heeded and _step_used(view, case) >= oldest[case.charge] for case in opened)
-    return fresh and view.state.vetoes < MAX_VETOES
+    fresh = {case.accused[0] for case in opened if case.heeded and _step_used(view, case) >= oldest[case.charge]}
+    enough = max(1, len(view.grid.voters) // VOTERS_PER_VETOING_CASE)
+    return len(fresh) >= enough and view.state.vetoes < MAX_VETOES
 
 
 def _step_used(view: View, case: Case) -> int:
