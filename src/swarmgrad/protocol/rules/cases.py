@@ -134,7 +134,9 @@ def justifies_veto(view: View, news: Sequence[News], *, refutations: bool = True
     opened = [item.case for item in news if item.event == "accused" and item.case]
     # An audit often ends just after its step, and a steady liar is then in the step at hand as well.
     oldest = {Charge.GRADIENT: view.state.step, Charge.TILE: view.state.step + 1}
-    fresh = {case.accused[0] for case in opened if case.heeded and _step_used(view, case) >= oldest[case.charge]}
+    fresh = {
+        case.accused[0] for case in opened if case.heeded and _step_used(view, case) >= oldest[case.charge]
+    }
     enough = max(1, len(view.grid.voters) // VOTERS_PER_VETOING_CASE)
     return len(fresh) >= enough and view.state.vetoes < MAX_VETOES
 

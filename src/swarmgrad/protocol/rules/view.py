@@ -300,9 +300,11 @@ class View:
             return frozenset()
         voters, seed = self.grid.voters, derive("duty", self.state.beacon)
 
-        def rank(peer: PeerId) -> tuple[bool, bytes]:
+        def rank(peer: PeerId) -> tuple[bool, int, bytes]:
             unable = peer in self.quiet or peer in self.state.unfit or self.effort(peer) < FULL_EFFORT
-            return unable, digest(seed + peer.to_bytes(8))
+            # A lone auditor has no substitute. Leaders choose who is seen, but here none can be hostile.
+            unseen = 0 if self.hostile else self.state.height - self.state.seen[peer]
+            return unable, unseen, digest(seed + peer.to_bytes(8))
 
         enough = min(self.hostile + 1, SAFE_DUTY)
         wanted = round((self._audit_rate - COVERT_SHARE) * len(voters))
