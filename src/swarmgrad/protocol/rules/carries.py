@@ -5,13 +5,13 @@ could pick an error that leans its way. So the ledger names each error, the *res
 slice adds it back.
 """
 
-import struct
+from collections.abc import Sequence
 
 from msgspec import Struct
 
 from swarmgrad.protocol.rules.grid import Grid
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Work
+from swarmgrad.protocol.types.blocks import SliceResult, Work
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES
 
@@ -33,9 +33,32 @@ class Loss(Struct, frozen=True):
     step: int
 
 
+class Residues(Struct, frozen=True, array_like=True):
+    """Of one column's tiles: for each row, that of its present owner's last tile that a step used."""
+
+    owners: tuple[PeerId | None, ...] = ()
+    """None for a row without a residue."""
+    fingerprints: bytes = b""
+
+    def of(self, owner: PeerId, row: int) -> bytes | None:
+        found = row < len(self.owners) and self.owners[row] == owner
+        return self.fingerprints[row * FINGERPRINT_BYTES : (row + 1) * FINGERPRINT_BYTES] if found else None
+
+    def after(self, owners: Sequence[PeerId], result: SliceResult) -> "Residues":
+        if bitmap.count(result.rows) == len(owners) == len(result.residues) / FINGERPRINT_BYTES:
+            return Residues(tuple(owners), result.residues)
+        ends = range(FINGERPRINT_BYTES, len(result.residues) + 1, FINGERPRINT_BYTES)
+        used = zip(bitmap.unpack(result.rows), ends, strict=False)
+        made = {int(row): result.residues[end - FINGERPRINT_BYTES : end] for row, end in used}
+        found = [made.get(row) or self.of(owner, row) for row, owner in enumerate(owners)]
+        return Residues(
+            tuple(owner if residue else None for owner, residue in zip(owners, found, strict=True)),
+            b"".join(residue or bytes(FINGERPRINT_BYTES) for residue in found),
+        )
+
+
 class Carries(Struct, frozen=True):
-    tiles: tuple[dict[tuple[int, PeerId], bytes], ...] = ()
-    """For each column, row and owner, the fingerprint of the residue of its last tile that a step used."""
+    tiles: tuple[Residues, ...] = ()
     slices: tuple[bytes, ...] = ()
     """For each column, the digest of the last slice's residue."""
     losses: dict[PeerId, Loss] = {}
@@ -43,7 +66,7 @@ class Carries(Struct, frozen=True):
     step: int = 0
 
     def of_tile(self, owner: PeerId, row: int, column: int) -> bytes | None:
-        return self.tiles[column].get((row, owner)) if self.tiles else None
+        return self.tiles[column].of(owner, row) if self.tiles else None
 
     def of_slice(self, column: int) -> bytes | None:
         return self.slices[column] if self.slices else None
@@ -64,14 +87,10 @@ class Carries(Struct, frozen=True):
         losers = {COLUMNS} if self.slices and not all(result.carried for result in work.slices) else set()
         tiles = []
         for column, result in enumerate(work.slices):
-            last, places = self.tiles[column] if self.tiles else {}, list(enumerate(grid.owners(column)))
-            afresh = (places[row] for row in bitmap.unpack(result.afresh) if row < len(places))
-            losers.update(owner for row, owner in afresh if (row, owner) in last)
-            residues = struct.unpack_from(
-                f"{FINGERPRINT_BYTES}s" * (len(result.residues) // FINGERPRINT_BYTES), result.residues
-            )
-            made = dict(zip(map(places.__getitem__, bitmap.unpack(result.rows)), residues, strict=False))
-            tiles.append({place: last[place] for place in last.keys() - made.keys() & set(places)} | made)
+            last, owners = self.tiles[column] if self.tiles else Residues(), grid.owners(column)
+            afresh = (row for row in bitmap.unpack(result.afresh) if row < len(owners))
+            losers.update(owners[row] for row in afresh if last.of(owners[row], row))
+            tiles.append(last.after(owners, result))
         lost = {peer: Loss(self.losses.get(peer, Loss(0, 0)).count + 1, step) for peer in sorted(losers)}
         slices = tuple(result.outcome.residue or bytes(32) for result in work.slices)
         return Carries(tuple(tiles), slices, self.losses | lost, step)
