@@ -12,7 +12,7 @@ from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Commit, Finding, Outcome, Record, Signed, Work
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Certified, Recipe
+from swarmgrad.protocol.types.statements import Certified, Recipe, Tile
 
 R = TypeVar("R")
 CHUNK_BYTES = 4 << 20
@@ -137,6 +137,16 @@ class ClipTile(Job[Clipping]):
     column: int
     inputs: list[Blob]
     carry: Buffer | None = None
+
+
+@dataclass(frozen=True)
+class RemakeTile(Job[Blob | None]):
+    """An attester's own copy of a tile, or None if that is not what the tile's bundle gives."""
+
+    queue = Queue.MATH
+    view: View
+    tile: Tile
+    bundle: Blob
 
 
 @dataclass(frozen=True)

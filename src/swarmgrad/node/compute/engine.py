@@ -207,6 +207,10 @@ class Engine:
         return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [bundle, *inputs], clipped.residue)
 
     @perform.register
+    def _remake_tile(self, job: jobs.RemakeTile) -> Blob | None:
+        return evidence.remake(job.view, job.tile, job.bundle)
+
+    @perform.register
     def _clip_slice(self, job: jobs.ClipSlice) -> jobs.Clipping:
         clipped = evidence.cook(job.view, job.recipe, job.tiles)
         outcome = evidence.outcome_of(clipped)

@@ -139,18 +139,23 @@ def clip(
     return codec.tile(place[2], inputs, radius, tile_seed(*place), carry, keep=keep)
 
 
-def _tile_is_right(view: View, tile: Tile, bundle: Blob) -> bool:
+def remake(view: View, tile: Tile, bundle: Blob) -> Blob | None:
+    """A tile's bytes, if all that its owner has signed follows from the bundle."""
     parts, carry = split(view.codec(tile.columns), bundle.data, len(tile.inputs))
     if (digest(carry)[:FINGERPRINT_BYTES] if carry else None) != tile.carry:
-        return False
+        return None
     try:
         inputs = [check_input(view, signed, tile) for signed in tile.inputs]
     except Invalid:
-        return False
+        return None
     if any(given.digest != digest(part) for given, part in zip(inputs, parts, strict=True)):
-        return False
-    place = tile.height, tile.row, tile.column
-    return outcome_of(clip(view.codec(tile.columns), place, parts, tile.radius, carry)) == tile.outcome
+        return None
+    clipped = clip(view.codec(tile.columns), (tile.height, tile.row, tile.column), parts, tile.radius, carry)
+    return Blob(tile.outcome.digest, clipped.data) if outcome_of(clipped) == tile.outcome else None
+
+
+def _tile_is_right(view: View, tile: Tile, bundle: Blob) -> bool:
+    return remake(view, tile, bundle) is not None
 
 
 def recipe_for(view: View, tiles: Sequence[Tile], *, afresh: bool) -> Recipe:

@@ -9,7 +9,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Urgency
-from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, SaveBlobs
+from swarmgrad.protocol.jobs import Clipping, ClipSlice, RemakeTile, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import carries, confirmations, radius
 from swarmgrad.protocol.rules.attesters import Attesters
@@ -145,15 +145,17 @@ class Column:
                 ctx.sign(Attestation(stage.height, tile.row, tile.column, signed.digest)),
                 relay=True,
             )
-            if (
-                stage.codec.size("tile") > SMALL_TILE_BYTES
-                and signed.digest[:FINGERPRINT_BYTES] not in self.tiles
-            ):
-                job = ClipTile(stage.view, tile.row, tile.column, inputs, carry)
-                stage.scope.run(job, lambda made: ctx.send([ctx.me], signed, made.blob))
+
+        def remade(blob: Blob | None) -> None:
+            if blob is None:
+                return self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)
+            if blob.size > SMALL_TILE_BYTES and stage.scope.open:
+                ctx.send([ctx.me], signed, blob)
+            return attest()
 
         if self._has_room("inspect", tile.row, b""):
-            self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)
+            # A lie is worth finding even once the height is over.
+            ctx.forever.run(RemakeTile(stage.view, tile, bundle), remade)
 
     def _auditors(self, row: int) -> list[PeerId]:
         return self._attesters(row).line
