@@ -5,7 +5,6 @@ import pytest
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.messages import Bounce
 
 
 def test_peers_started_in_two_groups_form_one():
@@ -67,16 +66,6 @@ def test_all_members_can_leave():
     for host in swarm.hosts:
         swarm.feed(host, fx.Leave())
     assert swarm.run_until(lambda: len(swarm.noted("departed")) == 6, 60)
-
-
-def test_one_neighbour_cannot_depose_a_leader():
-    swarm = WatchedSwarm(8)
-    swarm.advance(2, swarm.hosts)
-    leader = swarm.checker.view.leader(0)
-    for host in swarm.hosts:
-        swarm.feed(host, fx.Received((leader + 1) % 8, Bounce(leader)))
-    swarm.advance(1, swarm.hosts)
-    assert not swarm.noted("round")
 
 
 def test_a_column_that_claims_its_slice_and_does_not_vote_is_redrawn():

@@ -131,11 +131,6 @@ def test_an_attestation_for_another_row_does_not_displace_the_true_one():
     assert attacked.goodput > 0.9 * calm.goodput
 
 
-def test_false_bounces_depose_no_leader():
-    skirmish = Skirmish("bounce", PEERS, steps=6).run()
-    assert not [note for _, _, note in skirmish.simulation.notes if note.event == "round"]
-
-
 def test_crying_wolf_costs_under_a_tenth_of_goodput():
     calm, storm = (Skirmish(attack, 27, steps=30).run() for attack in (None, "cry-wolf"))
     assert storm.banned.keys() == storm.attackers

@@ -5,6 +5,7 @@ import pytest
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import Schedule
 from swarmgrad.protocol.consensus import agreement
+from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.rules import cases, view
 from swarmgrad.protocol.rules.grid import majority
 from swarmgrad.protocol.sync import recovery
@@ -37,12 +38,7 @@ def vote_before_promise(patch):
 
 
 def vote_before_aggregate(patch):
-    acceptable = agreement.Agreement.__init__
-
-    def init(self, stage, promises, doubt, _, *rest):
-        acceptable(self, stage, promises, doubt, lambda candidate: True, *rest)
-
-    patch.setattr(agreement.Agreement, "__init__", init)
+    patch.setattr(Height, "_acceptable", lambda self, candidate: True)
     patch.setattr(Vault, "secure", lambda *_: None)
 
 
@@ -51,7 +47,7 @@ def no_locks(patch):
 
     def forgetful(self, certified):
         on_certified(self, certified)
-        if self.lock and self.lock.round < self._stage.round:
+        if self.lock and self.lock.round < self.round:
             self.lock = None
 
     patch.setattr(agreement.Agreement, "on_certified", forgetful)

@@ -28,7 +28,7 @@ class Mutant(NamedTuple):
 FAILING_PROPOSALS = Edit(
     "protocol/consensus/agreement.py",
     "if candidate and free and",
-    "if candidate and not (candidate.block.work and stage.height % 8 == 0) and free and",
+    "if candidate and not (candidate.block.work and self._view.height % 8 == 0) and free and",
 )
 """Every eighth step fails after the peers have looked ahead. That costs time, and breaks no promise."""
 LENIENT_AUDITS = Edit("protocol/rules/claims.py", "INNOCENT if right else", "INNOCENT if True else")

@@ -51,13 +51,14 @@ def test_a_slow_gradient_does_not_hold_up_the_commit():
 
 def fail_first_rounds(monkeypatch, *, every):
     """Nobody prevotes in the first round of some heights, after all have run ahead on its proposal."""
-    review = Agreement.review
+    vote = Agreement.vote
 
-    def picky(agreement, *, may_vote):
+    def picky(agreement):
         block = agreement.candidate and agreement.candidate.block
-        review(agreement, may_vote=may_vote and not (block and block.height % every == block.round == 0))
+        if not (block and block.height % every == block.round == 0):
+            vote(agreement)
 
-    monkeypatch.setattr(Agreement, "review", picky)
+    monkeypatch.setattr(Agreement, "vote", picky)
 
 
 def test_work_on_top_of_rival_blocks_is_no_equivocation(monkeypatch):

@@ -55,6 +55,9 @@ class Pace:
     def record(self, name: str, seconds: float) -> None:
         self._samples.setdefault(name, deque(maxlen=9)).append(seconds)
 
+    def last(self, name: str) -> float:
+        return self._samples.get(name, (0.0,))[-1]
+
     def typical(self, name: str, default: float, fewest_samples: int = 1) -> float:
         samples = self._samples.get(name, ())
         return median(samples) if len(samples) >= fewest_samples else default
@@ -97,8 +100,6 @@ class Context:
         """The height at which each peer last sent me anything."""
         self.strikes: Counter[tuple[str, PeerId]] = Counter()
         """Points against a peer for being late with a duty."""
-        self.failed_leaders: dict[PeerId, int] = {}
-        """The last height at which each peer let a round of its own time out."""
         self.forgers: set[PeerId] = set()
         self.nonce = derive("nonce", options.secret)[:8]
         self.timers: list[tuple[float, int, Scope, Callable[[], None]]] = []
@@ -159,6 +160,11 @@ class Context:
         """A typical step, or before the first one my gradient and a guess for a slow home link."""
         computing = FULL_EFFORT * self.pace.typical("gradient", 0)
         return self.pace.typical("step", 3 + self.view.run.calibration.floats / 1e6 + computing)
+
+    @property
+    def gradient_seconds(self) -> float:
+        """A whole gradient's usual time here, or the last one's if that was longer."""
+        return FULL_EFFORT * max(self.pace.typical("gradient", 0), self.pace.last("gradient"))
 
     def sign(self, statement: Statement) -> Signed:
         parent = self.ahead.state.tip if self.ahead and statement.height == self.ahead.height else None

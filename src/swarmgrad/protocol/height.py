@@ -4,10 +4,17 @@ from contextlib import suppress
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol import repairs
-from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
-from swarmgrad.protocol.consensus.pacemaker import AUDITS, EMPTY_PREPARE, SLICES, Pacemaker
+from swarmgrad.protocol.consensus.agreement import Candidate
+from swarmgrad.protocol.consensus.pacemaker import (
+    ANNOUNCEMENT,
+    AUDITS,
+    COMMIT,
+    EMPTY_PREPARE,
+    SLICES,
+    Pacemaker,
+)
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.consensus.voter import Voter
 from swarmgrad.protocol.jobs import ModelState, Promises
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules import cases, ledger
@@ -39,6 +46,7 @@ from swarmgrad.protocol.types.statements import (
     Docket,
     Holdings,
     Input,
+    NewRound,
     Plan,
     Proposal,
     Tile,
@@ -54,21 +62,20 @@ ROUNDS_AHEAD = 2
 class Height:
     def __init__(self, stage: Stage, services: Services, promises: Promises | None) -> None:
         self.stage, self._services = stage, services
-        self.agreement = Agreement(
-            stage, promises, services.recovery.doubt, self._acceptable, self.touch, services.commit
-        )
+        self._voter = Voter(stage, promises, services.recovery.doubt, self._acceptable, self.touch)
+        self.agreement = self._voter.agreement
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
-        self._leader = Leader(stage, self.agreement, self._flowing_plan, services.court.carry)
+        self._leader = Leader(stage, self._voter, self._flowing_plan, services.court.carry)
         self._cell = cell = Cell(
             stage, services.contributor, services.court, services.fetcher, services.server, self.touch
         )
         self._slices, self.auditor = cell.slices, cell.auditor
         self._foresight = Foresight(stage, services.foresee)
-        self._plan: repairs.SignedPlan | None = None
+        self._plan: tuple[Signed, Plan] | None = None
         self._round, self._round_began = stage.round, stage.started
         self._asked: set[str] = set()
         self._ahead: dict[tuple[PeerId, type], tuple[PeerId, Signed, Plan | Proposal | Vote]] = {}
-        self._resigned_round = -1
+        self._resigned_round = self._announced_round = -1
         self._proposed_in: set[int] = set()
         self._seconded = False
         """Another peer has proposed a block with my state hash."""
@@ -77,6 +84,8 @@ class Height:
 
     def close(self, block: Block | None = None) -> None:
         """`block` is the one that was committed."""
+        if block and self._pacemaker.waiting == COMMIT:
+            self._pacemaker.expect(None, 0)
         if block and block.work:
             self._slices.rate_sources(block.work.digests)
         self.stage.close()
@@ -107,6 +116,9 @@ class Height:
                 self._on_plan(signed, statement)
             case Proposal():
                 self.agreement.on_proposal(signed, statement)
+                self.dirty = True
+            case NewRound():
+                self._on_announcement(signed, statement)
             case Docket():
                 self._leader.on_docket(signed, statement)
                 self.dirty = True
@@ -133,14 +145,17 @@ class Height:
                     stage.leader,
                 ):
                     self._on_resignation(signed)
-                self._leader.on_vote(signed, statement)
+                self._voter.on_vote(signed, statement)
 
-    def on_successor(self, block: Block) -> None:
-        """A proposal for the next height holds the certificate that commits this one."""
-        stage, certificate = self.stage, block.parent_certificate
-        if certificate:
-            commit = Certified(stage.height, Phase.COMMIT, block.parent, certificate, None, stage.leader)
-            self.agreement.on_certified(commit)
+    def _on_announcement(self, signed: Signed, announcement: NewRound) -> None:
+        stage, round, opening = self.stage, announcement.round, announcement.opening
+        if round > self._announced_round and signed.signer == stage.view.leader(round):
+            stage.view.check_signed(signed)
+            if round > stage.round and opening and not stage.tentative:
+                self.agreement.on_certified(opening)
+            if round == stage.round:
+                self._announced_round, self.dirty = round, True
+                stage.router.spread(signed.signer, signed)
 
     def _on_resignation(self, signed: Signed) -> None:
         """A leader may end its own round, which spares everybody the rest of the timeout."""
@@ -171,6 +186,7 @@ class Height:
                     self._ask_once(f"block {message.phase}", sender)
             case Locked():
                 self.agreement.on_block(message.block)
+                self.dirty = True
             case Ask() if sender in stage.grid.place:
                 stage.sharing.on_ask(sender, message)
             case Offer():
@@ -195,10 +211,6 @@ class Height:
 
     def on_link_down(self, peer: PeerId) -> None:
         self._cell.on_link_down(peer)
-        self.dirty = True
-
-    def on_bounce(self, relay: PeerId, peer: PeerId) -> None:
-        self._pacemaker.on_bounce(relay, peer)
         self.dirty = True
 
     def _on_plan(self, signed: Signed, plan: Plan) -> None:
@@ -248,7 +260,7 @@ class Height:
     def _awaited(self) -> str | None:
         stage, agreement = self.stage, self.agreement
         if agreement.lock and agreement.lock.round == stage.round:
-            return "commit"
+            return COMMIT
         if agreement.candidate and agreement.candidate.block.work:
             return "prepare" if agreement.prevoted else SLICES
         if agreement.candidate:
@@ -257,9 +269,28 @@ class Height:
             if checker := self._cell.checker:
                 return None if checker.awaited else AUDITS
             return AUDITS if self.auditor.may_overrun else "proposal"
+        # Until I have timed a commit, I may have started after the leader had spoken.
+        unheard = self._announced_round < stage.round and stage.leader != stage.ctx.me
+        if unheard and stage.ctx.pace.typical(COMMIT, 0) and not stage.settled:
+            return ANNOUNCEMENT
         if not stage.training:
             return None if stage.settled and not stage.round else "idle proposal"
         return "plan" if self._cell.reported else None
+
+    def _round_is_hopeless(self, *, may_vote: bool) -> bool:
+        """Only a certain failure counts, since liars may be most of my links."""
+        stage, ctx, services = self.stage, self.stage.ctx, self._services
+        if stage.leader in ctx.down or stage.round in (self._resigned_round, self.agreement.divided_round):
+            return True
+        hurried = stage.training or stage.view.handing_over
+        if hurried and services.departures.outlasted(stage.round, self._round_began):
+            return True
+        sitting_out = services.census.sitting_out(stage.round) | (set() if may_vote else {ctx.me})
+        absent = ctx.down | sitting_out
+        if sitting_out and len(stage.grid.voters - absent) < stage.view.quorum:
+            return True
+        # A redraw needs no column.
+        return bool(absent) and stage.round < ledger.REDRAW_ROUND and stage.lacks_a_column(absent)
 
     def _nudge(self) -> None:
         ctx = self.stage.ctx
@@ -270,7 +301,13 @@ class Height:
 
     def _enter_round(self) -> None:
         stage = self.stage
+        absent = self._pacemaker.waiting == ANNOUNCEMENT
+        stage.setbacks += stage.round - self._round - absent
         self._round, self._round_began = stage.round, stage.ctx.now
+        if stage.leader == stage.ctx.me:
+            stage.ctx.send(
+                [stage.ctx.me], stage.ctx.sign(NewRound(stage.height, stage.round, self.agreement.entry))
+            )
         self._asked.clear()
         stage.ctx.note("round", height=stage.height, round=stage.round)
         self._cell.enter_round()
@@ -307,26 +344,52 @@ class Height:
         # A column whose majority claims a slice and then withholds its votes defeats every leader alike.
         if stage.doomed or len(self._proposed_in - {stage.round}) >= ledger.REDRAW_ROUND:
             self._leader.give_up()
-        sitting_out = services.census.sitting_out(stage.round) | (set() if may_vote else {stage.ctx.me})
-        forfeit = stage.round in (self._resigned_round, self.agreement.divided_round)
-        hurried = stage.training or stage.view.handing_over
-        forfeit |= hurried and services.departures.outlasted(stage.round, self._round_began)
-        self._pacemaker.check_round(sitting_out, forfeit=forfeit)
         self._leader.offer(services.departures.notices)
         self._leader.offer(self._cell.checker.confirmed.values() if self._cell.checker else ())
         if stage.training and services.departures.calls_for_handover(stage.round):
             self._leader.hand_over()
         self._leader.review()
-        self.agreement.review(may_vote=may_vote)
-        if stage.scope.open:
-            # My prevote starts a new wait. Left untimed in calm steps, it would get a first guess's patience.
-            self._pacemaker.expect(self._awaited(), self._cell.worked)
-        if candidate and stage.scope.open and self._doubts_model(candidate):
+        if commit := self.agreement.commit:
+            return services.commit(commit)
+        if may_vote and stage.ctx.me in stage.grid.voters:
+            self.agreement.vote()
+        self._pacemaker.expect(self._awaited(), self._cell.worked)
+        if self._round_is_hopeless(may_vote=may_vote):
+            self._pacemaker.leave()
+        if candidate and self._doubts_model(candidate):
             services.distrust()
         return None
 
     def status(self) -> Status:
-        return repairs.status(self.stage, self.agreement, self._plan, self._services.recovery)
+        stage, agreement, recovery = self.stage, self.agreement, self._services.recovery
+        return Status(
+            "tell",
+            stage.height,
+            stage.round,
+            plan_round=self._plan[1].round if self._plan else -1,
+            has_proposal=agreement.candidate is not None,
+            proofs=agreement.proofs,
+            lacks_block=agreement.lacks_block,
+            saved_round=-1 if recovery.forgetful else agreement.saved_round,
+            muted_through=recovery.muted_through,
+            step_seconds=stage.ctx.step_seconds,
+        )
 
-    def repair(self, peer: PeerId, status: Status) -> None:
-        repairs.send_missing(self.stage, self.agreement, self._plan, self._services.server, peer, status)
+    def repair(self, peer: PeerId, theirs: Status) -> None:
+        """Send a peer at my height whatever I have and it lacks."""
+        stage, agreement, plan = self.stage, self.agreement, self._plan
+
+        def send(message: Signed | Locked, name: bytes) -> None:
+            """A stranger, or a peer that asks again and again, must not get ahead of the step."""
+            urgent = peer >= 0 and self._services.server.allow(peer, name)
+            stage.ctx.send([peer], message, urgency="control" if urgent else "background")
+
+        for proof in agreement.proofs:
+            if proof not in theirs.proofs:
+                stage.ctx.send([peer], proof)
+        if plan and plan[1].round > theirs.plan_round:
+            send(plan[0], plan[0].signature)
+        if agreement.candidate and (theirs.round < stage.round or not theirs.has_proposal):
+            send(agreement.candidate.signed, agreement.candidate.signed.signature)
+        if theirs.lacks_block and agreement.lock and (block := agreement.blocks.get(agreement.lock.subject)):
+            send(Locked(stage.height, block), agreement.lock.subject)

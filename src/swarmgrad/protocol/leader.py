@@ -1,16 +1,14 @@
-"""Leading a round: plan the step, propose a block, and turn votes into certificates."""
+"""Leading a round: plan the step, and propose a block."""
 
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from msgspec.structs import replace
-
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.consensus.agreement import Agreement, prevote_phase
 from swarmgrad.protocol.consensus.pacemaker import idle_seconds
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
+from swarmgrad.protocol.consensus.voter import Voter
 from swarmgrad.protocol.rules import cases, confirmations, evidence, juries, ledger
 from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.step.complaints import Complaints
@@ -22,7 +20,6 @@ from swarmgrad.protocol.types.blocks import (
     Entry,
     Finding,
     Lapse,
-    Phase,
     Signed,
     Verdict,
     Work,
@@ -30,7 +27,6 @@ from swarmgrad.protocol.types.blocks import (
     encode,
 )
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.statements import (
     AuditNote,
     Ballot,
@@ -40,7 +36,6 @@ from swarmgrad.protocol.types.statements import (
     Plan,
     Proposal,
     TileList,
-    Vote,
     plan_digest,
 )
 
@@ -62,7 +57,7 @@ class Leader:
     def __init__(
         self,
         stage: Stage,
-        agreement: Agreement,
+        voter: Voter,
         flowing: Callable[[], Plan | None],
         carry: Callable[[Signed], None],
     ) -> None:
@@ -70,7 +65,7 @@ class Leader:
 
         `carry` keeps offering an accusation to later leaders.
         """
-        self._stage, self._agreement, self._flowing = stage, agreement, flowing
+        self._stage, self._voter, self._agreement, self._flowing = stage, voter, voter.agreement, flowing
         self.parent: Certificate | None = None
         """The certificate that committed the last block."""
         self.planner = Planner(stage)
@@ -80,8 +75,7 @@ class Leader:
         self._dockets: dict[PeerId, dict[bytes, int]] = {}
         """The digest and size of each docket taken from a peer."""
         self._ballots: dict[tuple[bytes, Finding], Tally] = {}
-        self._tallies: dict[tuple[int, Phase], Tally] = {}
-        self._planned = self._proposed = self._resigned = self._withdrawn = self._doubted = -1
+        self._planned = self._proposed = self._resigned = self._doubted = -1
         self._keys: list[bytes] = []
         self._audits_due: float | None = None
         self._carry, self._considered = carry, 0
@@ -137,47 +131,6 @@ class Leader:
                 )
             if certificate := self._ballots[key].add(juror, ballot.signature):
                 self._entries[Verdict(*key, certificate, final=bool(case.panels))] = None
-
-    def on_vote(self, signed: Signed, vote: Vote) -> None:
-        stage, agreement = self._stage, self._agreement
-        if (
-            vote.lock
-            and vote.lock.phase < Phase.COMMIT
-            and vote.lock.round > (agreement.lock.round if agreement.lock else -1)
-        ):
-            stage.view.check_signed(signed)
-            agreement.on_certified(replace(vote.lock, origin=stage.ctx.me))
-        candidate = agreement.candidate
-        if vote.round != stage.round:
-            return
-        if vote.phase is Phase.WISH:
-            subject, audit = NO_SUBJECT, None
-        elif vote.round == self._withdrawn:
-            return
-        elif candidate and vote.phase in (Phase.COMMIT, prevote_phase(candidate)):
-            proof = agreement.lock if vote.phase is Phase.COMMIT else candidate.proposal.justification
-            subject, audit = candidate.subject, proof.proof_of_audit if proof else None
-            if vote.phase is Phase.COMMIT and not (proof and proof.subject == subject):
-                # A deputy may have missed the lock, and a commit is useless without its proof of audit.
-                return
-        else:
-            return
-        key = vote.round, vote.phase
-        if key not in self._tallies:
-            self._tallies = {old: tally for old, tally in self._tallies.items() if old[0] == stage.round}
-            message = stage.view.domain.vote(stage.height, *key, subject)
-            self._tallies[key] = Tally(
-                stage.ctx, message, vote.round, partial(stage.view.suffices, vote.phase)
-            )
-        tally = self._tallies[key]
-        if tally.certificate or (vote.subject == subject and signed.signer in tally.voters):
-            return
-        stage.verify(signed, vote)
-        if vote.subject == subject and (certificate := tally.add(signed.signer, vote.signature)):
-            # The next height's leader is only ahead of this one, whose broadcast it must not cross.
-            own = vote.phase is not Phase.COMMIT or stage.ctx.me == stage.deputy
-            origin = stage.ctx.me if own else stage.leader
-            agreement.on_certified(Certified(stage.height, vote.phase, subject, certificate, audit, origin))
 
     def review(self) -> None:
         stage, lock = self._stage, self._agreement.lock
@@ -235,7 +188,7 @@ class Leader:
         # It must outlast this height and reach a jury, or an accuser could end my round at no risk.
         if grounds := [case for case in vetoes if _dated(case) >= view.state.height]:
             self._carry(grounds[0].accusation)
-            self._withdrawn = self._stage.round
+            self._voter.withdrawn_round = self._stage.round
             self.resign()
 
     def _plan(self) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from swarmgrad.crypto.hashing import derive
+from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.agreement import Candidate
@@ -16,8 +16,7 @@ from swarmgrad.protocol.context import NOBODY, Context, Options
 from swarmgrad.protocol.disputes.arrears import Arrears
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.petitions import Petitions
-from swarmgrad.protocol.height import Height
-from swarmgrad.protocol.inbox import Inbox
+from swarmgrad.protocol.height import Height, StepMessage
 from swarmgrad.protocol.jobs import ModelState, Promises
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.net.courier import Courier
@@ -30,7 +29,7 @@ from swarmgrad.protocol.net.reachability import Reachability
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules.state import State
-from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.rules.view import Forged, View
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.step.auditor import Auditor
 from swarmgrad.protocol.step.contributor import Contributor
@@ -41,12 +40,15 @@ from swarmgrad.protocol.sync.replica import Replica
 from swarmgrad.protocol.sync.sync import Sync
 from swarmgrad.protocol.sync.vault import Vault
 from swarmgrad.protocol.types import messages as wire
-from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Block, Commit, decode_block
-from swarmgrad.protocol.types.statements import Docket
+from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Block, Commit, Phase, Signed, decode_block
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Certified, Docket, NewRound, Presence, Proposal, Vote
 
 HEARTBEAT_SECONDS = 0.5
 LAST_WORD_SECONDS = 3.0
 """How long proof of a lie delays my finish, since the last blocks' leaders may have kept it out."""
+AGREEING = Proposal, Vote, Certified, wire.Locked
+"""Messages that a tentative height does not take, since my disk holds promises for one height only."""
 
 
 @dataclass(frozen=True)
@@ -75,7 +77,11 @@ class Peer:
         """The last height that I have taken part in."""
         self._finished = False
         self._last_auditor: Auditor | None = None
+        self._announced = 0
+        """The last height whose first round I have announced as its leader."""
         self._early = Early()
+        self._spare_copies = Early()
+        """Of what a tentative height has been given, in case another takes its place."""
         self._docket_due = False
         self.fetcher, self._server, self._router = Fetcher(ctx), Server(ctx), Router(ctx)
         self._doorman, self._reachability = Doorman(ctx), Reachability(ctx, self._address_changed)
@@ -100,13 +106,7 @@ class Peer:
         self.replica = Replica(ctx, self.fetcher, self._vault, tail, self._begin)
         self._services = Services(
             self.fetcher, self._server, self._vault, self._court, self._contributor, self._census,
-            self._recovery, self._router, self._courier, self._sync, self._petitions, self._departures,
-            self._neighbourhood, self._doorman, self._decide, self._run_ahead, self._rebuild,
-        )  # fmt: skip
-        self._inbox = Inbox(
-            ctx, self._services, self._early,
-            height=lambda: self._height, ahead=lambda: self._ahead,
-            commit=self._commit, reconsider=self._reconsider,
+            self._recovery, self._sync, self._departures, self._decide, self._run_ahead, self._rebuild,
         )  # fmt: skip
         last = memory.tail[-1] if memory.tail else None
         self._chain = Chain(ctx, last, self._end_height, self._saved)
@@ -126,7 +126,7 @@ class Peer:
         self._guarded(self._dispatch, event)
         while True:
             if ctx.loopback:
-                self._inbox.receive(ctx.me, *ctx.loopback.popleft())
+                self._receive(ctx.me, *ctx.loopback.popleft())
             elif self._height and self._height.dirty:
                 self._guarded(self._height.review)
             elif self._ahead and self._ahead.dirty:
@@ -154,7 +154,7 @@ class Peer:
                     return
                 if blob:
                     self.fetcher.arrived(sender, blob)
-                self._inbox.receive(sender, message, blob)
+                self._receive(sender, message, blob)
             case fx.Done(request, result):
                 request.then(result)
             case fx.LinkUp(peer):
@@ -176,11 +176,11 @@ class Peer:
                 self._reachability.link_down(peer)
                 self._puncher.link_changed(peer)
                 self._early.forget(peer)
-                self._inbox.spare_copies.forget(peer)
+                self._spare_copies.forget(peer)
                 self._sync.forget(peer)
                 self.fetcher.refused(peer)
-                if self._height and peer in ctx.down:
-                    self._height.on_link_down(peer)
+                for height in self._heights if peer in ctx.down else ():
+                    height.on_link_down(peer)
             case fx.PortOpen():
                 self._puncher.on_port(event)
             case fx.Need(digest):
@@ -202,6 +202,141 @@ class Peer:
                 self.replica.advance()
                 self._arrears.search()
                 self._heartbeat()
+
+    def _receive(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
+        # A signed statement may only have been relayed. Its costly checks come after that of its signature.
+        signed = message.signed if isinstance(message, wire.Parcel) else message
+        author, neighbourhood = signed.signer if isinstance(signed, Signed) else sender, self._neighbourhood
+        if author in neighbourhood.ignored:
+            return
+        try:
+            self._route(sender, message, blob)
+        except Invalid as error:
+            if isinstance(error, Forged) and author not in (NOBODY, self.ctx.me):
+                neighbourhood.ignored.add(author)
+            if author == self.ctx.me == sender:
+                self.ctx.note("ignored", reason=str(error))
+            elif author == sender:
+                neighbourhood.rejected(sender, str(error))
+
+    def _route(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
+        ctx, height = self.ctx, self._height
+        ctx.heard[sender] = ctx.view.height
+        match message:
+            case Signed():
+                self._on_signed(sender, message, blob)
+            case _ if isinstance(message, StepMessage):
+                if taker := self._taker(sender, message.height, message, message, blob):
+                    taker.on_message(sender, message, blob)
+            case wire.Routed():
+                self._router.relay(sender, message)
+            case wire.Parcel():
+                self._on_parcel(sender, message, blob)
+            case wire.Returned():
+                self._courier.on_returned(sender, message)
+            case wire.Meet():
+                self._puncher.on_meet(sender, message)
+            case wire.Want() if not ctx.serves(sender) and message.digest != ctx.view.domain.run_id:
+                ctx.send([sender], wire.Lack(message.digest))
+            case wire.Want():
+                self._server.want(sender, message.digest)
+            case wire.Lack():
+                self.fetcher.refused(sender, message.digest)
+            case wire.Submit() if self._sync.may_reply(sender):
+                self._petitions.submit(message.entry)
+            case wire.Apply() if sender < 0 and self._sync.may_reply(sender):
+                if self._doorman.on_application(sender, message.application):
+                    self._neighbourhood.addresses.tell(sender)
+            case wire.Refusal():
+                self._doorman.on_refusal(sender, message)
+            case wire.CallBack() if ctx.serves(sender) and self._sync.may_reply(sender):
+                ctx.effects.append(fx.Probe(sender, message.address))
+            case wire.Status():
+                self._on_status(sender, message)
+            case wire.Commits() if message.start <= ctx.view.height:
+                taking_part = height is not None
+                if self._commit(message.commits[ctx.view.height - message.start :]):
+                    self._sync.answered(sender)
+                    self._doorman.on_welcome(sender)
+                    if not taking_part and not self._sync.is_ahead(sender):
+                        self._sync.say("follow", [sender])
+                elif message.start + len(message.commits) > ctx.view.height:
+                    self._neighbourhood.ignored.add(sender)
+
+    def _on_parcel(self, relay: PeerId, parcel: wire.Parcel, blob: Blob | None) -> None:
+        if message := self._courier.on_parcel(relay, parcel, blob):
+            if blob:
+                self.fetcher.arrived(parcel.signed.signer, blob)
+            self._receive(parcel.signed.signer, message, blob)
+
+    def _on_signed(self, sender: PeerId, signed: Signed, blob: Blob | None) -> None:
+        ctx, height, statement = self.ctx, self._height, wire.read_sent(signed)
+        if isinstance(statement, NewRound) and statement.opening and statement.height == ctx.view.height + 1:
+            self._receive(sender, statement.opening, None)
+        if isinstance(statement, wire.Poll):
+            ctx.view.check_signed(signed)
+            if ctx.me != NOBODY and self._sync.may_reply(sender, signed.signer):
+                self._census.answer(sender, signed)
+        elif isinstance(statement, wire.Standing):
+            if statement.asker == ctx.nonce:
+                ctx.view.check_signed(signed)
+                self._learn(signed.signer, statement.status)
+        elif isinstance(statement, Presence) and statement.leaving:
+            self._departures.hear(signed, statement)
+        elif isinstance(statement, Presence):
+            neighbourhood = self._neighbourhood
+            if neighbourhood.addresses.hear(
+                sender, signed, statement, stalled=height is None or neighbourhood.stalled
+            ):
+                neighbourhood.update()
+        elif taker := self._taker(sender, statement.height, signed, statement, blob):
+            taker.on_statement(sender, signed, statement, blob)
+
+    def _taker(
+        self, sender: PeerId, number: int, message: wire.Message, content: object, blob: Blob | None
+    ) -> Height | None:
+        """The height that takes a message now. Otherwise I keep it if I will soon need it."""
+        ctx, height, ahead = self.ctx, self._height, self._ahead
+        if height and number == height.stage.height:
+            return height
+        agreeing, near = isinstance(content, AGREEING), sender in self._neighbourhood.wanted
+        parent = message.parent if isinstance(message, Signed) else None
+        taken = ahead and number == ahead.stage.height and not agreeing
+        if taken and ahead and parent == ahead.stage.view.state.tip:
+            return ahead
+        if sender == ctx.me or number < ctx.view.height:
+            return ahead if taken else None
+        # A sender may be working ahead of its ledger, unless it votes or its signature says otherwise.
+        proven = agreeing or (isinstance(message, Signed) and not parent)
+        reached = number + (isinstance(content, Certified) and content.phase is Phase.COMMIT) - (not proven)
+        # The commit follows my precommit closely, and a peer that is one ahead has merely had it first.
+        if reached > ctx.view.height + (height is not None and height.agreement.precommitted):
+            self._sync.notice(sender, reached, chosen=near)
+        if number <= ctx.view.height + 1 and sender >= 0:
+            store = self._spare_copies if taken else self._early
+            store.keep(ctx.view, sender, number, message, blob, near=near)
+        return ahead if taken else None
+
+    def _on_status(self, sender: PeerId, status: wire.Status) -> None:
+        mine, served = self.ctx.view.height, self.ctx.serves(sender)
+        self._sync.hear(sender, status.height, chosen=sender in self._neighbourhood.wanted)
+        if status.mode != "tell" and self._sync.may_reply(sender):
+            if status.mode == "hello" or status.height > mine:
+                self._sync.say("tell", [sender])
+            if served and (status.mode == "follow" or (status.mode == "ask" and status.height < mine)):
+                if status.height + 1 >= mine or self._server.allow_page(sender, status.height):
+                    self._sync.send_commits(sender, status.height)
+            elif served and status.height == mine and (height := self._height):
+                height.repair(sender, status)
+        self._learn(sender, status)
+
+    def _learn(self, peer: PeerId, status: wire.Status) -> None:
+        """A status counts only after its locks, since a fence relies on my having adopted them."""
+        if (height := self._height) and status.height == self.ctx.view.height:
+            for proof in status.proofs:
+                height.agreement.on_certified(proof)
+        self._recovery.hear(peer, status)
+        self._reconsider()
 
     def _status(self) -> wire.Status:
         if self._height:
@@ -232,7 +367,7 @@ class Peer:
     def _run_ahead(self, candidate: Candidate, model: ModelState) -> None:
         """Begin the next height on a proposal. Its work counts only if that block commits."""
         ctx, view, state, work = self.ctx, candidate.after, candidate.after.state, candidate.block.work
-        steady = state.layout is ctx.view.state.layout and ctx.me in view.grid.place
+        steady = state.layout_since == ctx.view.state.layout_since and ctx.me in view.grid.place
         trains = state.step < ctx.options.stop_at and not (view.handing_over or state.halted_at)
         # Where a step has time for one gradient only, a juror or a checker must know its duty as it begins.
         free = not view.lineup and not (state.cases and self._contributor.compute_bound)
@@ -256,15 +391,18 @@ class Peer:
 
     def _replay(self, kept: Early) -> None:
         for sender, message, blob in kept.take():
-            self._inbox.receive(sender, message, blob)
+            self._receive(sender, message, blob)
 
     def _decide(self, commit: Commit) -> None:
         self._commit([commit])
 
     def _commit(self, commits: Sequence[Commit]) -> bool:
+        ended = self._height
         if not self._chain.extend(commits):
             return False
         ctx, view = self.ctx, self.ctx.view
+        if ended:
+            self._announce(ended.stage.leader)
         ctx.effects.append(fx.Expire(fx.expiry(view.height, planned=False)))
         ctx.sweep()
         self.fetcher.sweep()
@@ -275,9 +413,23 @@ class Peer:
         self._neighbourhood.update()
         self._doorman.on_commit()
         self._early.expire(view.height)
-        self._inbox.spare_copies.expire(view.height)
+        self._spare_copies.expire(view.height)
         self._review_departures()
         return True
+
+    def _announce(self, predecessor: PeerId = NOBODY) -> None:
+        """If I lead this height I say so at once, although I may have yet to get the last step's slices.
+
+        Whoever learns of the commit from me passes it on as if it had come from my `predecessor`.
+        """
+        ctx, view, state = self.ctx, self.ctx.view, self.ctx.view.state
+        if self._announced < view.height and view.leader(0) == ctx.me:
+            self._announced, opening = view.height, None
+            if last := self._chain.last:
+                opening = Certified(
+                    state.height, Phase.COMMIT, state.tip, last.certificate, last.audit, predecessor
+                )
+            self._router.spread(ctx.me, ctx.sign(NewRound(view.height, 0, opening)))
 
     def _review_departures(self) -> None:
         self._departures.review(paused=self._neighbourhood.paused)
@@ -343,20 +495,21 @@ class Peer:
             self._drop_ahead()
             self._renew_nonce()
         if self._ahead:
-            self._inbox.spare_copies = Early()
+            self._spare_copies = Early()
         else:
             ctx.height_began = ctx.committed_at
         self._height, self._ahead = self._ahead or self._new_height(model), None
         self._height.confirm(model, self._chain.last.certificate if self._chain.last else None)
         stage = self._height.stage
         for proof in recovery.proofs():
-            self._inbox.receive(NOBODY, proof, None)
+            self._receive(NOBODY, proof, None)
         recovery.begin(stage.round)
         if was_blank:
             # Not sooner: I am now a witness, and one without a lock tells others that no redraw has passed.
             self._sync.say("tell", sorted(ctx.links))
+        self._announce()
         self._send_docket()
-        self._replay(self._inbox.spare_copies)
+        self._replay(self._spare_copies)
         self._replay(self._early)
         return None
 

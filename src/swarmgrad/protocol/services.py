@@ -1,4 +1,4 @@
-"""The parts of a peer that outlast a height."""
+"""What a height needs of the parts of a peer that outlast it."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -6,13 +6,8 @@ from dataclasses import dataclass
 from swarmgrad.protocol.consensus.agreement import Candidate
 from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.disputes.court import Court
-from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.jobs import ModelState
-from swarmgrad.protocol.neighbourhood import Neighbourhood
-from swarmgrad.protocol.net.courier import Courier
-from swarmgrad.protocol.net.doorman import Doorman
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.sync.census import Census
@@ -31,13 +26,8 @@ class Services:
     contributor: Contributor
     census: Census
     recovery: Recovery
-    router: Router
-    courier: Courier
     sync: Sync
-    petitions: Petitions
     departures: Departures
-    neighbourhood: Neighbourhood
-    doorman: Doorman
     commit: Callable[[Commit], None]
     """My own agreement has ended."""
     foresee: Callable[[Candidate, ModelState], None]

@@ -49,7 +49,6 @@ SINGLE: dict[str, type[Attack]] = {
     "two-versions": network.TwoVersions,
     "selective": network.Selective,
     "last-moment": network.LastMoment,
-    "bounce": network.Bounce,
     "flood": network.Flood,
     "oversized": network.Oversized,
     "greedy": network.Greedy,

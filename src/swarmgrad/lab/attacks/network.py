@@ -102,14 +102,6 @@ class _Persistent(_Unprovable):
         raise NotImplementedError
 
 
-class Bounce(_Persistent):
-    """Tells everybody that each honest leader is unreachable."""
-
-    def burst(self) -> None:
-        for leader in {self.ctx.view.leader(round) for round in range(6)} - self.allies:
-            self.send(self.victims, wire.Bounce(leader))
-
-
 class Flood(_Persistent):
     """Sends what is dearest to refuse: certificates that fail only at the pairing, and forged entries."""
 

@@ -1,46 +1,69 @@
 """Two-phase agreement on one height's block: Tendermint's locking rules, with certificates for messages.
 
-A vote leaves only after the promise behind it is on disk.
+A vote leaves only after the record behind it is on disk. Nothing here knows of clocks, links or gradients.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Protocol
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.jobs import Promises, SavePromises
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.protocol.jobs import Promises
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Block, Commit, Phase, Signed, decode_block, require
 from swarmgrad.protocol.types.signing import NO_SUBJECT
-from swarmgrad.protocol.types.statements import Certified, Proposal, Vote
+from swarmgrad.protocol.types.statements import Certified, Proposal, Statement, Vote
 
 
 @dataclass(frozen=True)
 class Candidate:
+    """The valid proposal of my round."""
+
     signed: Signed
     proposal: Proposal
     subject: bytes
     block: Block
     after: View
 
+    @property
+    def prevote_phase(self) -> Phase:
+        if self.block.work is None:
+            return Phase.EMPTY
+        return Phase.REPEATED if self.proposal.justification else Phase.AUDITED
+
+
+class Host(Protocol):
+    """All that agreement needs of the rest of a peer."""
+
+    def accepts(self, candidate: Candidate) -> bool:
+        """The checks that need my model and my disk."""
+
+    def verify(self, signed: Signed, statement: Statement) -> None:
+        """Raise `Invalid` unless the signature is good."""
+
+    def save(self, promises: Promises, then: Callable[[], None]) -> None:
+        """Write the record, and call `then` once it is durable. Writes end in order."""
+
+    def send_vote(self, vote: Vote) -> None: ...
+
+    def on_proposal(self, signed: Signed, rival: Signed | None) -> None:
+        """My round's leader has proposed a block, or else a second one after its `rival`."""
+
+    def on_certified(self, certified: Certified) -> None:
+        """A good certificate has changed my round, my lock or the decision."""
+
 
 class Agreement:
     def __init__(
-        self,
-        stage: Stage,
-        promises: Promises | None,
-        doubt: int,
-        acceptable: Callable[[Candidate], bool],
-        on_change: Callable[[], None],
-        on_commit: Callable[[Commit], None],
+        self, view: View, identity: Identity, host: Host, promises: Promises | None, doubt: int
     ) -> None:
-        """`acceptable` holds the checks that need my model and my disk. It is asked at each `review`."""
-        self._stage, self._acceptable = stage, acceptable
-        self._on_change, self._on_commit = on_change, on_commit
-        if promises is None or promises.height != stage.height:
-            promises = Promises(stage.height)
-        stage.round, self.saved_round = promises.round, 0
+        """`promises` is the last record that I have saved, and `doubt` goes into the next."""
+        self._view, self._identity, self._host = view, identity, host
+        if promises is None or promises.height != view.height:
+            promises = Promises(view.height)
+        self.round, self.saved_round = promises.round, 0
         self._doubt, self._wish_due = doubt, -1
         self._prevoted, self._precommitted = promises.prevoted, promises.precommitted
         self.entry, self.lock = promises.entry, promises.lock
@@ -58,14 +81,14 @@ class Agreement:
     @property
     def promises(self) -> Promises:
         """A block that I last voted for before my lock's round can no longer matter."""
-        stage, lock = self._stage, self.lock
+        lock = self.lock
         blocks = tuple(
             self.blocks[subject]
             for subject, round in self._voted.items()
             if lock is None or round >= lock.round or subject == lock.subject
         )
         votes = self._prevoted, self._precommitted
-        return Promises(stage.height, stage.round, *votes, self.entry, lock, blocks, self._doubt)
+        return Promises(self._view.height, self.round, *votes, self.entry, lock, blocks, self._doubt)
 
     @property
     def proofs(self) -> tuple[Certified, ...]:
@@ -73,91 +96,18 @@ class Agreement:
 
     @property
     def prevoted(self) -> bool:
-        return self._prevoted == self._stage.round
+        return self._prevoted == self.round
 
     @property
     def precommitted(self) -> bool:
-        return self._precommitted == self._stage.round
+        return self._precommitted == self.round
 
     @property
     def lacks_block(self) -> bool:
         return any(proof and proof.subject not in self.blocks for proof in (self.lock, self.decided))
 
-    def _lacks(self, subject: bytes) -> bool:
-        return subject not in self.blocks and any(
-            p and p.subject == subject for p in (self.lock, self.decided)
-        )
-
-    def on_block(self, block: bytes) -> None:
-        """A quorum has vouched for the block that a certificate names, so it may come from anybody."""
-        if self._lacks(subject := digest(block)):
-            self.blocks[subject] = block
-            self._on_change()
-
-    def on_proposal(self, signed: Signed, proposal: Proposal) -> None:
-        stage, subject = self._stage, digest(proposal.block)
-        self.on_block(proposal.block)
-        if signed.signer != stage.view.leader(proposal.round) or proposal.round > stage.round:
-            return
-        stage.verify(signed, proposal)
-        if proposal.round < stage.round:
-            return
-        if self.candidate:
-            if subject != self.candidate.subject:
-                self._on_rival(self.candidate.signed, signed)
-            return
-        block, after = decode_block(proposal.block), ledger.extend(stage.view, proposal.block)
-        if proof := proposal.justification:
-            require(proof.subject == subject and proof.round < proposal.round, "a stray justification")
-            require(proof.phase < Phase.COMMIT, "a justification that is no prepare certificate")
-            stage.view.check_certified(proof)
-            self.on_certified(proof)
-        else:
-            require(block.round == proposal.round, "a new block from another round")
-        self.blocks[subject] = proposal.block
-        self.candidate = Candidate(signed, proposal, subject, block, after)
-        stage.mark("proposal")
-        stage.router.spread(signed.signer, signed)
-        self._on_change()
-
-    def _on_rival(self, first: Signed, second: Signed) -> None:
-        """Two proposals split the votes. Whoever sees both tells others, so that all give up at once."""
-        stage = self._stage
-        if self.divided_round < stage.round:
-            self.divided_round = stage.round
-            witnesses = stage.ctx.some_links(3)
-            for signed in first, second:
-                stage.ctx.send(witnesses, signed)
-            stage.router.spread(second.signer, second)
-            self._on_change()
-
-    def on_certified(self, certified: Certified) -> None:
-        stage, phase = self._stage, certified.phase
-        if phase is Phase.COMMIT:
-            # Anybody can strip a commit of its proof of audit, so a later copy may add that.
-            news = self.decided is None or bool(certified.audit and not self.decided.audit)
-        elif phase is Phase.WISH:
-            news = certified.round >= stage.round
-        else:
-            news = self.lock is None or certified.round > self.lock.round
-        if not news:
-            return
-        stage.view.check_certified(certified)
-        stage.router.spread(certified.origin, certified)
-        if phase is Phase.COMMIT:
-            self.decided = certified
-        elif phase is not Phase.WISH:
-            self.lock = certified
-            stage.mark("prepared")
-            if certified.round == stage.round and certified.origin == stage.deputy:
-                stage.overdue_round = stage.round
-        round = certified.round + (phase is Phase.WISH)
-        if phase is not Phase.COMMIT and round > stage.round:
-            stage.round, self.entry, self.candidate = round, certified, None
-            self._save(lambda: None)
-        self._on_change()
-
-    def _commit(self) -> Commit | None:
+    @property
+    def commit(self) -> Commit | None:
         """The decided block with its proofs, once I have them all."""
         decided, lock = self.decided, self.lock
         if decided is None or (block := self.blocks.get(decided.subject)) is None:
@@ -165,64 +115,92 @@ class Agreement:
         audit = decided.audit or (lock.proof_of_audit if lock and lock.subject == decided.subject else None)
         return Commit(block, audit, decided.certificate) if audit or not decode_block(block).work else None
 
-    def review(self, *, may_vote: bool) -> None:
-        """Take whichever step has become possible."""
-        stage, candidate, lock = self._stage, self.candidate, self.lock
-        if commit := self._commit():
-            return self._on_commit(commit)
-        if stage.ctx.me not in stage.grid.voters or not may_vote:
-            return None
+    def on_block(self, block: bytes) -> None:
+        """A quorum has vouched for the block that a certificate names, so it may come from anybody."""
+        subject = digest(block)
+        if any(proof and proof.subject == subject for proof in (self.lock, self.decided)):
+            self.blocks[subject] = block
+
+    def on_proposal(self, signed: Signed, proposal: Proposal) -> None:
+        view, subject = self._view, digest(proposal.block)
+        if self.lacks_block:
+            self.on_block(proposal.block)
+        if signed.signer != view.leader(proposal.round) or proposal.round > self.round:
+            return
+        self._host.verify(signed, proposal)
+        if proposal.round < self.round:
+            return
+        if self.candidate:
+            if subject != self.candidate.subject and self.divided_round < self.round:
+                self.divided_round = self.round
+                self._host.on_proposal(signed, self.candidate.signed)
+            return
+        block, after = decode_block(proposal.block), ledger.extend(view, proposal.block)
+        if proof := proposal.justification:
+            require(proof.subject == subject and proof.round < proposal.round, "a stray justification")
+            require(proof.phase < Phase.COMMIT, "a justification that is no prepare certificate")
+            view.check_certified(proof)
+            self.on_certified(proof)
+        else:
+            require(block.round == proposal.round, "a new block from another round")
+        self.blocks[subject] = proposal.block
+        self.candidate = Candidate(signed, proposal, subject, block, after)
+        self._host.on_proposal(signed, None)
+
+    def on_certified(self, certified: Certified) -> None:
+        phase = certified.phase
+        if phase is Phase.COMMIT:
+            # Anybody can strip a commit of its proof of audit, so a later copy may add that.
+            news = self.decided is None or bool(certified.audit and not self.decided.audit)
+        elif phase is Phase.WISH:
+            news = certified.round >= self.round
+        else:
+            news = self.lock is None or certified.round > self.lock.round
+        if not news:
+            return
+        self._view.check_certified(certified)
+        if phase is Phase.COMMIT:
+            self.decided = certified
+        elif phase is not Phase.WISH:
+            self.lock = certified
+        round = certified.round + (phase is Phase.WISH)
+        if phase is not Phase.COMMIT and round > self.round:
+            self.round, self.entry, self.candidate = round, certified, None
+            self._save(lambda: None)
+        self._host.on_certified(certified)
+
+    def vote(self) -> None:
+        """Cast whichever vote has become possible."""
+        candidate, lock = self.candidate, self.lock
         # A justification has become my lock if it was the newer, so an older lock never stands in the way.
         free = candidate and (lock is None or lock.subject == candidate.subject)
-        if candidate and free and self._prevoted < stage.round and self._acceptable(candidate):
-            self._prevoted = self._voted[candidate.subject] = stage.round
-            self._vote(prevote_phase(candidate), candidate.subject)
-        if lock and lock.round == stage.round and self._precommitted < stage.round:
-            self._precommitted = stage.round
-            self._vote(Phase.COMMIT, lock.subject)
-        return None
-
-    def _save(self, then: Callable[[], None]) -> None:
-        """`then` runs once my promises are durable, unless the round has ended."""
-        stage, round = self._stage, self._stage.round
-
-        def saved(_: None) -> None:
-            self.saved_round = round
-            if stage.round == round:
-                then()
-
-        stage.scope.run(SavePromises(self.promises), saved)
-
-    def _vote(self, phase: Phase, subject: bytes) -> None:
-        def send() -> None:
-            stage = self._stage
-            stage.mark("precommit" if phase is Phase.COMMIT else "prevote")
-            signed = stage.tell_leader(self._ballot(phase, subject))
-            ahead = stage.ctx.ahead
-            if phase is Phase.COMMIT and ahead and ahead.leader(0) != stage.leader:
-                # The next leader's proposal waits for nothing else, so it certifies these votes too.
-                stage.router.to(ahead.leader(0), signed)
-
-        self._save(send)
+        if candidate and free and self._prevoted < self.round and self._host.accepts(candidate):
+            self._prevoted = self._voted[candidate.subject] = self.round
+            self._save(lambda: self._host.send_vote(self._ballot(candidate.prevote_phase, candidate.subject)))
+        if lock and lock.round == self.round and self._precommitted < self.round:
+            self._precommitted = self.round
+            self._save(lambda: self._host.send_vote(self._ballot(Phase.COMMIT, lock.subject)))
 
     def wish(self, send: Callable[[Vote], None]) -> None:
         """A round ends only once a quorum has it on disk, which bounds what a lost disk can have held."""
-        if self.saved_round == self._stage.round:
+        if self.saved_round == self.round:
             send(self._ballot(Phase.WISH, NO_SUBJECT))
-        elif self._wish_due < self._stage.round:
-            self._wish_due = self._stage.round
+        elif self._wish_due < self.round:
+            self._wish_due = self.round
             self._save(lambda: self.wish(send))
 
+    def _save(self, then: Callable[[], None]) -> None:
+        """`then` runs once my promises are durable, unless the round has ended."""
+        round = self.round
+
+        def saved() -> None:
+            self.saved_round = round
+            if self.round == round:
+                then()
+
+        self._host.save(self.promises, saved)
+
     def _ballot(self, phase: Phase, subject: bytes) -> Vote:
-        stage = self._stage
-        message = stage.view.domain.vote(stage.height, stage.round, phase, subject)
-        signature = stage.ctx.options.identity.bls_sign(message)
-        return Vote(
-            stage.height, stage.round, phase, subject, signature, self.lock if phase is Phase.WISH else None
-        )
-
-
-def prevote_phase(candidate: Candidate) -> Phase:
-    if candidate.block.work is None:
-        return Phase.EMPTY
-    return Phase.REPEATED if candidate.proposal.justification else Phase.AUDITED
+        height = self._view.height
+        signature = self._identity.bls_sign(self._view.domain.vote(height, self.round, phase, subject))
+        return Vote(height, self.round, phase, subject, signature, self.lock if phase is Phase.WISH else None)

@@ -1,12 +1,9 @@
 """When to remind a leader, and when to wish for the next. Timing decides only speed, never safety."""
 
-from collections import defaultdict
 from collections.abc import Callable
 
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
-from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import Vote
 
 MIN_PATIENCE_SECONDS = 0.12
@@ -23,7 +20,10 @@ SLICES = "slices"
 """The wait for a proposal's slices. It is rarely the leader's fault, and a new round would not shorten it."""
 AUDITS = "audits"
 """The wait for a proposal, where audits follow their auditors' own gradients and so take as long again."""
-EMPTY_PREPARE = "empty prepare"
+ANNOUNCEMENT, EMPTY_PREPARE, COMMIT = ROUND_TRIPS = "announcement", "empty prepare", "commit"
+"""These waits hold no work, so a leader that fails in one is replaced in a few round trips."""
+MAX_JITTER_SECONDS = 1.0
+"""What a busy machine may add to a round trip."""
 COLLECTORS = 8
 OUTLIER = 4
 """A wait counts for at most this many times my patience, so that a pause does not set the next timeout."""
@@ -43,17 +43,17 @@ def backoff(stage: Stage, timeouts: int) -> float:
 
 
 class Pacemaker:
+    """I vote to leave a round when a wait for its leader times out, or when the round is hopeless."""
+
     def __init__(self, stage: Stage, agreement: Agreement, on_nudge: Callable[[], None]) -> None:
         self._stage, self._agreement, self._on_nudge = stage, agreement, on_nudge
         self._round = stage.round
-        self._waiting: str | None = None
+        self.waiting: str | None = None
         self._since = self._patience = 0.0
         self._own_seconds: float | None = None
         self._timer = stage.scope.child()
         self._wishes = self._timeouts = 0
-        self._timed_out = False
-        self._collector: PeerId | None = None
-        self._bounces: defaultdict[PeerId, set[PeerId]] = defaultdict(set)
+        self._timed_out = self._leaving = False
 
     def expect(self, what: str | None, worked: float) -> None:
         """Say what I now wait for from the leader. Each new thing, and each new round, restarts the clock.
@@ -63,91 +63,84 @@ class Pacemaker:
         stage, ctx = self._stage, self._stage.ctx
         if stage.round != self._round:
             self._timeouts += self._timed_out
-            if self._timed_out:
-                ctx.failed_leaders[stage.view.leader(self._round)] = stage.height
-            self._timed_out = False
-            self._round, self._wishes, self._collector = stage.round, 0, None
-        elif what == self._waiting:
+            self._round, self._wishes, self._timed_out = stage.round, 0, False
+        elif what == self.waiting:
             return
-        elif self._waiting and not (what == EMPTY_PREPARE and stage.training):
+        elif self.waiting and not (what == EMPTY_PREPARE and stage.training):
             # A redraw ends a wait only when it has timed out, so that time would compound.
-            ctx.pace.record(self._waiting, min(ctx.now - self._since, OUTLIER * self._patience))
-        self._waiting, self._since = what, ctx.now
-        self._timer.close()
-        self._timer = stage.scope.child()
+            ctx.pace.record(self.waiting, min(ctx.now - self._since, OUTLIER * self._patience))
+        self.waiting, self._since, self._leaving = what, ctx.now, False
+        self._restart_timer()
         if what:
-            if self._own_seconds is None:
-                # Work that I had done ahead says nothing of how long the others need.
-                worked = max(worked, ctx.pace.typical("step", 0) / 2)
-                self._own_seconds = min(worked, OUTLIER * ctx.step_seconds)
-            usual = ctx.pace.typical(what, max(0.5, self._own_seconds))
-            least = self._own_seconds / (1.5 if what == SLICES else 4)
-            if what == AUDITS:
-                least = max(least, min(self._own_seconds, FULL_EFFORT * ctx.pace.typical("gradient", 0)))
-            self._patience = max(MIN_PATIENCE_SECONDS, 2 * usual, least) * backoff(stage, self._timeouts)
-            self._timer.after(self._patience + (0 if stage.training else idle_seconds(stage)), self._remind)
+            self._patience = self._patience_for(what, worked) * backoff(stage, self._timeouts)
+            rest = 0 if stage.training or what in ROUND_TRIPS else idle_seconds(stage)
+            self._timer.after(self._patience + rest, self._remind)
+
+    def _restart_timer(self) -> None:
+        self._timer.close()
+        self._timer = self._stage.scope.child()
+
+    @property
+    def _round_trip(self) -> float:
+        """Ample for a word with the leader, however long the step's work takes."""
+        ctx = self._stage.ctx
+        jitter = min(ctx.step_seconds / 8, MAX_JITTER_SECONDS)
+        return max(MIN_PATIENCE_SECONDS, 2 * ctx.pace.typical(COMMIT, MAX_JITTER_SECONDS), jitter)
+
+    def _patience_for(self, what: str, worked: float) -> float:
+        ctx = self._stage.ctx
+        if what in ROUND_TRIPS:
+            return self._round_trip
+        if self._own_seconds is None:
+            # Work that I had done ahead says nothing of how long the others need.
+            worked = max(worked, ctx.pace.typical("step", 0) / 2)
+            self._own_seconds = min(worked, OUTLIER * ctx.step_seconds)
+        usual = ctx.pace.typical(what, max(0.5, self._own_seconds))
+        least = self._own_seconds / (1.5 if what == SLICES else 4)
+        if what == AUDITS:
+            # Medians lag, so this alone shows that the work has suddenly become slow.
+            least = max(least, ctx.gradient_seconds)
+        return max(MIN_PATIENCE_SECONDS, 2 * usual, least)
 
     def _remind(self) -> None:
-        self._timed_out, self._stage.overdue_round = True, self._round
-        self._nudge()
-        grace = LEADERS_GRACE if self._stage.leader == self._stage.ctx.me else GRACE
-        self._timer.after(grace * self._patience, lambda: self._give_up(self._patience))
+        stage = self._stage
+        if self.waiting != ANNOUNCEMENT:
+            # A leader that is not there says nothing of how long the work takes.
+            self._timed_out, stage.overdue_round = True, self._round
+            self._nudge()
+        grace = LEADERS_GRACE if stage.leader == stage.ctx.me else GRACE
+        self._timer.after(grace * self._patience, self.leave)
 
     def _nudge(self) -> None:
         self._stage.retell_leader(detour=True)
         self._on_nudge()
 
-    def _give_up(self, interval: float) -> None:
+    def leave(self) -> None:
+        """Vote to leave this round, and go on doing so until it ends or its leader makes progress."""
+        if not self._leaving:
+            self._leaving = True
+            self._restart_timer()
+            self._repeat(self._round_trip)
+
+    def _repeat(self, interval: float) -> None:
         """Repeats do not slow down for long, so that a paused swarm resumes soon after it can."""
-        if self._wishes:
-            self._nudge()
-        self._wish()
         longest = max(MAX_REPEAT_SECONDS, self._stage.ctx.step_seconds / 2)
-        self._timer.after(min(interval, longest), lambda: self._give_up(min(interval * BACKOFF, longest)))
 
-    def on_bounce(self, relay: PeerId, peer: PeerId) -> None:
-        if peer in self._stage.grid.voters and relay in self._stage.grid.place:
-            self._bounces[peer].add(relay)
+        def again() -> None:
+            if interval >= min(self._patience, longest):
+                self._nudge()
+            self._repeat(min(interval * BACKOFF, longest))
 
-    def _lost(self, peer: PeerId) -> bool:
-        """It takes all the relays' word, or one hostile neighbour could depose every leader."""
-        stage, ctx = self._stage, self._stage.ctx
-        if peer in ctx.down or peer not in self._bounces or peer in ctx.links or peer == ctx.me:
-            return peer in ctx.down
-        return self._bounces[peer].issuperset(stage.router.relays(peer))
-
-    def _leaderless(self) -> bool:
-        """The leader is lost, or it let a round time out and has given no sign of life since."""
-        stage, ctx, leader = self._stage, self._stage.ctx, self._stage.leader
-        failed = ctx.failed_leaders.get(leader, 0)
-        unseen = failed > 0 and stage.view.state.seen[leader] <= failed < stage.height
-        silent = unseen and leader != ctx.me and not ctx.is_lively(leader)
-        return self._lost(leader) or (stage.round == 0 and silent)
-
-    def check_round(self, sitting_out: set[PeerId], *, forfeit: bool) -> None:
-        """A round that cannot succeed gets no timeout: its leader, a column or a quorum is missing."""
-        stage, ctx = self._stage, self._stage.ctx
-        if self._collector is not None:
-            if self._lost(self._collector) and not self._lost(self._collectors()[0]):
-                self._wish()
-        elif forfeit or self._leaderless():
-            self._wish()
-        elif absent := ctx.down | sitting_out:
-            # Only a certain failure counts, since liars may be most of my links. A redraw needs no column.
-            no_quorum = sitting_out and len(stage.grid.voters - absent) < stage.view.quorum
-            if no_quorum or (stage.round < REDRAW_ROUND and stage.lacks_a_column(absent)):
-                self._wish()
-
-    def _collectors(self) -> list[PeerId]:
-        """The next leaders that may be alive."""
-        stage = self._stage
-        leaders = [stage.view.leader(stage.round + ahead) for ahead in range(1, 3 * COLLECTORS)]
-        return list(dict.fromkeys([peer for peer in leaders if not self._lost(peer)] or leaders))[:COLLECTORS]
+        self._wish()
+        self._timer.after(min(interval, longest), again)
 
     def _wish(self) -> None:
-        """A repeated wish also tries a later leader, in case the first is silent."""
-        stage, collectors, repeats = self._stage, self._collectors(), self._wishes
-        self._wishes, self._collector = repeats + 1, collectors[0]
+        """The next leader counts the votes. A repeat also tries a later one, in case that is silent too."""
+        stage, repeats = self._stage, self._wishes
+        leaders = [stage.view.leader(stage.round + ahead) for ahead in range(1, 3 * COLLECTORS)]
+        alive = [peer for peer in leaders if peer not in stage.ctx.down] or leaders
+        collectors = list(dict.fromkeys(alive))[:COLLECTORS]
+        self._wishes += 1
 
         def send(wish: Vote) -> None:
             signed = stage.ctx.sign(wish)

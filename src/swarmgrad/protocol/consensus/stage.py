@@ -51,7 +51,8 @@ class Stage:
         All are logged, and three also steer waits: "gradient" a round's timeout (`Cell.worked`), "inputs" the
         waits for audits and messages, and "proposal" the estimate of how long agreement takes.
         """
-        self.round = 0
+        self.round = self.setbacks = 0
+        """`setbacks` counts the rounds that have failed although their leaders were there."""
         self.overdue_round = -1
         """The last round whose leader has kept me waiting."""
         few = len(self.grid.voters) < view.voters_to_begin or self._has_yet_to_declare_invitations()
@@ -79,11 +80,6 @@ class Stage:
     def deputy(self) -> PeerId:
         """The next leader. Votes speak for themselves, so it can certify them for a leader that does not."""
         return self.view.leader(self.round + 1)
-
-    @property
-    def setbacks(self) -> int:
-        """The rounds that have failed."""
-        return self.round
 
     @property
     def elapsed(self) -> float:

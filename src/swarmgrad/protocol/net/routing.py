@@ -5,7 +5,7 @@ from collections import Counter
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.net.routes import Routes, routes_of
 from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Bounce, Message, Poll, Routed, Standing, read_sent
+from swarmgrad.protocol.types.messages import Message, Poll, Routed, Standing, read_sent
 from swarmgrad.protocol.types.run import PeerId
 
 RELAY_QUOTA = 24
@@ -96,8 +96,6 @@ class Router:
         onward = routed.detour and own and not (self.routes.star and ctx.me in ctx.view.dialable)
         if routed.to == ctx.me or routed.to in ctx.links or onward:
             self._forward(Routed(routed.to, routed.signed))
-        elif routed.to in ctx.down:
-            ctx.send([sender], Bounce(routed.to))
 
     def spread(self, origin: PeerId, message: Message) -> None:
         """Do my part in a broadcast that I have checked, wherever I got it from."""

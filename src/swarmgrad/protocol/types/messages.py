@@ -38,12 +38,6 @@ class Routed(Record, tag="routed", frozen=True):
     detour: bool = False
 
 
-class Bounce(Record, tag="bounce", frozen=True):
-    """I have lost my link to the peer that you asked me to reach."""
-
-    peer: PeerId
-
-
 class Parcel(Record, tag="parcel", frozen=True):
     """Please pass this letter or receipt on, with the blob."""
 
@@ -207,7 +201,7 @@ class Commits(Record, tag="commits", frozen=True):
 
 
 Message = (
-    Signed | Certified | Routed | Bounce | Abstain | Inspect | Offer | Push | WantTile | Want | Give | Lack
+    Signed | Certified | Routed | Abstain | Inspect | Offer | Push | WantTile | Want | Give | Lack
     | WantHeader | Submit | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
     | Parcel | Returned | Meet
 )  # fmt: skip

@@ -218,6 +218,14 @@ def plan_digest(tiles: TileList, *, afresh: bool) -> bytes:
     return digest(encode((tiles, afresh)))
 
 
+class NewRound(Statement, frozen=True):
+    """I lead this round and am there. A leader that does not say so is replaced before its work is due."""
+
+    round: Count
+    opening: Certified | None
+    """What ended the round or the height before. It reaches those whom the last leader has left out."""
+
+
 class Proposal(Statement, frozen=True):
     round: Count
     block: BlockBytes
@@ -317,6 +325,7 @@ AnyStatement = (
     | Confirmations
     | Plan
     | Claim
+    | NewRound
     | Proposal
     | Vote
     | Accusation

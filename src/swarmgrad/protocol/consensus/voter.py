@@ -1,0 +1,109 @@
+"""Connects `Agreement` to the disk and the network, and turns the votes that I am sent into certificates."""
+
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.consensus.tally import Tally
+from swarmgrad.protocol.jobs import Promises, SavePromises
+from swarmgrad.protocol.types.blocks import Phase, Signed
+from swarmgrad.protocol.types.signing import NO_SUBJECT
+from swarmgrad.protocol.types.statements import Certified, Vote
+
+WITNESSES = 3
+"""Two proposals split the votes. Whoever sees both shows them to so many others, so that all give up."""
+
+
+class Voter:
+    def __init__(
+        self,
+        stage: Stage,
+        promises: Promises | None,
+        doubt: int,
+        accepts: Callable[[Candidate], bool],
+        on_change: Callable[[], None],
+    ) -> None:
+        self._stage, self._on_change = stage, on_change
+        self.accepts, self.verify = accepts, stage.verify
+        self.agreement = Agreement(stage.view, stage.ctx.options.identity, self, promises, doubt)
+        stage.round = stage.setbacks = self.agreement.round
+        self._tallies: dict[tuple[int, Phase], Tally] = {}
+        self.withdrawn_round = -1
+        """The last round in which I have led and will certify nothing but its end."""
+
+    def save(self, promises: Promises, then: Callable[[], None]) -> None:
+        self._stage.scope.run(SavePromises(promises), lambda _: then())
+
+    def send_vote(self, vote: Vote) -> None:
+        stage, ahead = self._stage, self._stage.ctx.ahead
+        stage.mark("precommit" if vote.phase is Phase.COMMIT else "prevote")
+        signed = stage.tell_leader(vote)
+        if vote.phase is Phase.COMMIT and ahead and ahead.leader(0) != stage.leader:
+            # The next leader's proposal waits for nothing else, so it certifies these votes too.
+            stage.router.to(ahead.leader(0), signed)
+
+    def on_proposal(self, signed: Signed, rival: Signed | None) -> None:
+        stage = self._stage
+        if rival:
+            witnesses = stage.ctx.some_links(WITNESSES)
+            stage.ctx.send(witnesses, rival)
+            stage.ctx.send(witnesses, signed)
+        stage.mark("proposal")
+        stage.router.spread(signed.signer, signed)
+        self._on_change()
+
+    def on_certified(self, certified: Certified) -> None:
+        stage = self._stage
+        stage.router.spread(certified.origin, certified)
+        if certified.phase < Phase.COMMIT:
+            stage.mark("prepared")
+            if certified.round == stage.round and certified.origin == stage.deputy:
+                stage.overdue_round = stage.round
+        stage.round = self.agreement.round
+        self._on_change()
+
+    def on_vote(self, signed: Signed, vote: Vote) -> None:
+        """Votes speak for themselves, so I count them whether or not I lead."""
+        stage, agreement = self._stage, self.agreement
+        known = agreement.lock.round if agreement.lock else -1
+        if vote.lock and vote.lock.phase < Phase.COMMIT and vote.lock.round > known:
+            stage.view.check_signed(signed)
+            agreement.on_certified(replace(vote.lock, origin=stage.ctx.me))
+        candidate = agreement.candidate
+        if vote.round != stage.round:
+            return
+        if vote.phase is Phase.WISH:
+            subject, audit = NO_SUBJECT, None
+        elif vote.round == self.withdrawn_round:
+            return
+        elif candidate and vote.phase in (Phase.COMMIT, candidate.prevote_phase):
+            proof = agreement.lock if vote.phase is Phase.COMMIT else candidate.proposal.justification
+            subject, audit = candidate.subject, proof.proof_of_audit if proof else None
+            if vote.phase is Phase.COMMIT and not (proof and proof.subject == subject):
+                # I have missed the lock, and a commit is useless without its proof of audit.
+                return
+        else:
+            return
+        tally = self._tally(vote.phase, subject)
+        if tally.certificate or (vote.subject == subject and signed.signer in tally.voters):
+            return
+        stage.verify(signed, vote)
+        if vote.subject == subject and (certificate := tally.add(signed.signer, vote.signature)):
+            # The next height's leader is only ahead of this one, whose broadcast it must not cross.
+            own = vote.phase is not Phase.COMMIT or stage.ctx.me == stage.deputy
+            origin = stage.ctx.me if own else stage.leader
+            agreement.on_certified(Certified(stage.height, vote.phase, subject, certificate, audit, origin))
+
+    def _tally(self, phase: Phase, subject: bytes) -> Tally:
+        stage, key = self._stage, (self._stage.round, phase)
+        if key not in self._tallies:
+            self._tallies = {old: tally for old, tally in self._tallies.items() if old[0] == stage.round}
+            message, enough = (
+                stage.view.domain.vote(stage.height, *key, subject),
+                partial(stage.view.suffices, phase),
+            )
+            self._tallies[key] = Tally(stage.ctx, message, stage.round, enough)
+        return self._tallies[key]

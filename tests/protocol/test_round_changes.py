@@ -1,0 +1,66 @@
+"""What a failed leader costs, and how waits follow a change of pace. All times are simulated."""
+
+import pytest
+
+from swarmgrad.lab.watched import WatchedSwarm
+
+GRADIENT_SECONDS = 30
+
+
+def slow_down(swarm, seconds):
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = seconds
+
+
+@pytest.mark.parametrize("mesh_peers", [100, 4])
+def test_dead_leaders_are_replaced_while_the_gradients_are_made(mesh_peers):
+    swarm = WatchedSwarm(21, delay=0.05, rules={"mesh_peers": mesh_peers})
+    slow_down(swarm, GRADIENT_SECONDS)
+    swarm.advance(3, seconds=1000)
+    view = swarm.checker.view
+    # Each hangs as soon as its turn is known, and before it has said a word of that.
+    hung = []
+
+    def hang(host, _):
+        ahead = host.peer._height and host.peer._height.agreement.candidate
+        if ahead and not hung and ahead.block.height == view.height:
+            hung.extend(ahead.after.leader(round) for round in range(2))
+            for leader in hung:
+                swarm.at(0, lambda leader=leader: swarm.pause(swarm.hosts[leader]))
+
+    swarm.observers.append(hang)
+    assert swarm.run_until(lambda: swarm.checker.view.height > view.height, 1000)
+    began = swarm.now
+    assert swarm.run_until(lambda: any(note["round"] == 2 for note in swarm.noted("round")), 1000)
+    assert swarm.now - began < GRADIENT_SECONDS / 3
+    swarm.advance(1, seconds=1000)
+    assert swarm.checker.blocks[view.height].work
+
+
+def test_the_next_leader_passes_on_a_commit_that_its_predecessor_keeps_to_itself():
+    swarm = WatchedSwarm(10, delay=0.05)
+    swarm.advance(4)
+    hung = []
+
+    def hang(host, _):
+        height = host.peer._height
+        mine = height and height.stage.leader == host.number and height.agreement.lock
+        if mine and not hung and height.agreement.candidate.after.leader(0) != host.number:
+            hung.append(height.stage.height)
+            swarm.at(0, lambda: swarm.pause(host))
+
+    swarm.observers.append(hang)
+    assert swarm.run_until(lambda: hung and swarm.checker.view.height > hung[0], 60)
+    swarm.wait(0.1)
+    commits = [note for note in swarm.noted("committed") if note["height"] == hung[0]]
+    assert len(commits) == 9 and not any(note["round"] for note in commits)
+
+
+@pytest.mark.parametrize("peers", [4, 10])
+def test_steps_go_on_when_gradients_suddenly_take_thousands_of_times_as_long(peers):
+    swarm = WatchedSwarm(peers)
+    slow_down(swarm, 0.002)
+    swarm.advance(20)
+    slow_down(swarm, 40)
+    assert swarm.advance(5, seconds=2000) < 5 * 2.5 * 40
+    assert not any(block.redraw for block in swarm.checker.blocks)
