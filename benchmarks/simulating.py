@@ -30,6 +30,7 @@ from swarmgrad.protocol.rules.grid import column_count, committee_count
 SLICE_FLOATS = 256
 ENDLESS = 1_000_000
 """A run that ended would mix its closing blocks into the last step's figures."""
+ROUNDS_IN_A_RUN = 230
 LONGEST_SECONDS = 7 * 86_400
 BLOB_THRESHOLDS = ("SMALL_TILE_BYTES", "SMALL_BLOB_BYTES", "ROUND_TRIP_BYTES")
 """The protocol's constants that it compares with a blob's size, so that they must shrink with the blobs."""
@@ -38,14 +39,18 @@ BLOB_THRESHOLDS = ("SMALL_TILE_BYTES", "SMALL_BLOB_BYTES", "ROUND_TRIP_BYTES")
 def simulate(plan: Plan) -> tuple[Report, Simulation]:
     """Raises `BrokenPromise` if the swarm breaks one."""
     columns = column_count(plan.peers, committee_count(plan.peers, plan.peers))
-    precision = Precision().for_floats(plan.floats)
+    local_steps = plan.scenario.task.get("local_steps", 1)
+    precision = Precision().for_floats(plan.floats, fitted=local_steps > 1)
     full = Codec(plan.floats, columns, precision)
     short = Codec(min(SLICE_FLOATS * columns, plan.floats), columns, precision)
     scale = full.size("input") / short.size("input")
+    # The checks of a round go by the run's length.
+    steps = ROUNDS_IN_A_RUN if local_steps > 1 else ENDLESS
     with _as_at_full_size(full, scale):
         simulation = Simulation(
-            [_profile(plan, number) for number in range(plan.peers)], plan.seed, steps=ENDLESS,
-            options={"floats": short.floats}, scale=scale, precision=precision, rules=plan.scenario.rules,
+            [_profile(plan, number) for number in range(plan.peers)], plan.seed, steps=steps,
+            options={"floats": short.floats, "local_steps": min(local_steps, 2)}, scale=scale,
+            precision=precision, rules=plan.scenario.rules,
         )  # fmt: skip
         Checker(simulation, frozenset(plan.attackers()))
         trace = Trace(plan.attackers())

@@ -7,8 +7,11 @@ from collections.abc import Callable
 from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
+from itertools import count
+from math import ceil
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import msgspec
 import uvloop
@@ -66,12 +69,25 @@ def _slowed(make: Callable[..., Engine], traits: Traits) -> Callable[..., Engine
         compute = engine.gradient
 
         def gradient(parameters: Vector, spec: GradientSpec) -> Vector:
-            start = time.monotonic()
-            result = compute(parameters, spec)
-            took = time.monotonic() - start
-            time.sleep(
-                max(took, traits.gradient_seconds * spec.effort / FULL_EFFORT) * traits.slowdown - took
-            )
+            share, task, resumed = spec.effort / FULL_EFFORT, engine.task, time.monotonic()
+            least = traits.gradient_seconds * share / ceil(engine.run.task.local_steps * share)
+            go_on, steps = task.between_steps, count()
+
+            def linger() -> None:
+                nonlocal resumed
+                took = time.monotonic() - resumed
+                time.sleep(max(took, least) * traits.slowdown - took)
+                resumed = time.monotonic()
+
+            def between_steps() -> None:
+                """A round takes its time step by step, so that it can be abandoned as a real one would."""
+                if next(steps):
+                    linger()
+                go_on()
+
+            with patch.object(task, "between_steps", between_steps):
+                result = compute(parameters, spec)
+            linger()
             return result
 
         engine.gradient = gradient  # type: ignore[method-assign]
