@@ -99,3 +99,18 @@ def test_a_peer_on_a_break_frees_its_seat_and_comes_back(collective, cli):
     assert not organizer.events("evicted") and not organizer.events("banned")
     capped.leave(signal.SIGTERM)
     paused.leave()
+
+
+def test_a_volunteer_sees_the_costs_and_can_decline_before_anything_is_fetched(collective, cli, monkeypatch):
+    collective.found(task={"name": "synthetic", "floats": 1_000_000})
+    (invite,) = collective.invite()
+    collective.join("organizer").takes_part()
+    monkeypatch.setattr("swarmgrad.cli.enrolment.confirm", lambda question: False)
+    home = collective.folder / "careful"
+    assert "invitation is still good" in cli("join", invite, "--home", home, fails=True)
+    assert not home.exists()
+    volunteer = collective.join("careful", invite, "--upload-mbit", 0.001, "--hours", "0-24")
+    volunteer.until(lambda: "Duration" in volunteer.output)
+    shown = volunteer.output
+    assert "1,000,000 parameters" in shown and "Memory" in shown and "Disk" in shown
+    assert "Upload    about 1 MB in a day" in shown

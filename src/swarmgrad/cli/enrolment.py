@@ -7,6 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from swarmgrad.cli.preview import costs
 from swarmgrad.errors import UserError
 from swarmgrad.node.breaks import parse_hours
 from swarmgrad.node.home import Home
@@ -21,6 +22,7 @@ from swarmgrad.node.setup.invitations import Invite, check_admission, read_invit
 from swarmgrad.node.succession.checks import predecessor
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.node.succession.swap import exclusive
+from swarmgrad.numeric import aggregation
 from swarmgrad.protocol.types.run import MAX_NAME, Run, decode_run
 from swarmgrad.tasks import hf
 from swarmgrad.tasks.custom import check_code, import_factory
@@ -58,14 +60,9 @@ def _prepare(home: Home, arguments: Namespace) -> None:
     following = not new and data != home.run_blob().data
     if invite and not _is_founder(home, run):
         check_admission(invite, run)
-    if new or following:
-        say(terms(run))
     _check_address(settings, run, typed=bool(arguments.address or arguments.listen))
     if not arguments.temporary and addresses.run_network(settings, run) != "machine":
         capacity.check_lasting(home.path)
-    if (new or following) and run.task.name not in BUILT_IN:
-        _ask_consent(run)
-    _check_installation(run, settings.device)
     capacity.check_memory(run)
     if new:
         # A member that resumes on a full disk waits for room instead.
@@ -74,6 +71,9 @@ def _prepare(home: Home, arguments: Namespace) -> None:
         limit = settings.disk_bytes + settings.data_bytes if settings.data_bytes and not new else None
         limit = limit if arguments.disk_gb is None else int(arguments.disk_gb * 1e9)
         settings = capacity.with_disk_limit(settings, run, limit)
+    if new or following:
+        _ask_consent(run, settings, always=new)
+    _check_installation(run, settings.device)
 
     if following:
         _follow(home, data, run)
@@ -154,12 +154,26 @@ def _check_address(settings: Settings, run: Run, *, typed: bool) -> None:
         )
 
 
-def _ask_consent(run: Run) -> None:
-    check_code(run.task.name, run.task.code_digest)
-    say(f"This run's task, {run.task.name}, is not part of swarmgrad. The organizer chose it.")
-    say("It runs as your user: it can read, change and send any of your files, and use your network.")
-    if not confirm("Run it?"):
-        raise UserError("the task was not run, and nothing was changed")
+def _ask_consent(run: Run, settings: Settings, *, always: bool) -> None:
+    """Only the run file has been fetched so far, and none of the organizer's code has run."""
+    own = {}
+    if run.task.name not in BUILT_IN:
+        check_code(run.task.name, run.task.code_digest)
+        own["task"] = run.task.name
+    if run.rules.aggregation not in aggregation.BUILT_IN:
+        aggregation.RULES.check(run.rules.aggregation, run.rules.aggregation_digest)
+        own["rule"] = run.rules.aggregation
+    for label, text in costs(run, settings):
+        say(f"{label:<10}{text}")
+    say(terms(run))
+    for kind, name in own.items():
+        say(f"This run's {kind}, {name}, is not part of swarmgrad. The organizer chose it.")
+    if own:
+        say("It runs as your user: it can read, change and send any of your files, and use your network.")
+        if not confirm("Run it?"):
+            raise UserError("the task was not run, and nothing was changed")
+    elif always and not confirm("Join?"):
+        raise UserError("this peer did not join, and its invitation is still good")
 
 
 def _check_installation(run: Run, device: str) -> None:

@@ -13,6 +13,7 @@ from swarmgrad.terminal import complain
 
 COMMANDS = {
     "local": "train with a whole swarm on this machine",
+    "compare": "plot how robust rules fare against attacks",
     "init": "found a run",
     "invite": "admit a volunteer",
     "join": "run one peer",

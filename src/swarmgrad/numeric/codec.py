@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.numeric import _kernels
+from swarmgrad.numeric.aggregation import Rule
 from swarmgrad.numeric.clipping import Sweep, centered_clipping
 from swarmgrad.numeric.specs import Precision
 
@@ -27,6 +28,7 @@ _Stages = tuple[Stage, Stage, Stage]
 """Of a sum's parts, its result and its residue."""
 
 KEY_BYTES = 8
+FINEST_BITS = 8
 GROUP_FLOATS, GROUPS_PER_BLOCK = 64, 2
 SMALLEST = 2.0**-50
 """Any smaller value is sent as zero."""
@@ -62,7 +64,9 @@ class Codec:
     Any bytes of the right length are a valid slice with finite values. Other lengths raise ValueError.
     """
 
-    def __init__(self, floats: int, columns: int, precision: Precision) -> None:
+    def __init__(self, floats: int, columns: int, precision: Precision, rule: Rule | None = None) -> None:
+        """`rule` takes the place of centered clipping."""
+        self._rule = rule
         self.floats = floats
         self.columns = columns
         self.shape = floats, columns
@@ -223,16 +227,30 @@ class Codec:
         carried = () if carry is None else ((carry, residue_bits, 1 / divisor),)
         outputs = (result_bits, _key(stages[1], seed)), (residue_bits, _key("residue", seed)), divisor * keep
 
-        def sweep(shares: Sequence[float]) -> Sweep[tuple[bytes, bytes | None]]:
+        def sweep(
+            shares: Sequence[float], *more: tuple[Buffer, int, float]
+        ) -> Sweep[tuple[bytes, bytes | None]]:
             parts = [(data, bits, share * gain) for data, share in zip(packed, shares, strict=True)]
-            data, residue, found = _kernels.mix(self.shape, column, (*parts, *carried), *outputs)
+            data, residue, found = _kernels.mix(self.shape, column, (*parts, *more, *carried), *outputs)
             *pairs, square = memoryview(found).cast("d")
             products = [product / gain for product in pairs[1 : 2 * count : 2]]
             return Sweep((data, residue), pairs[: 2 * count : 2], products, square / gain / gain)
 
-        last = centered_clipping(sweep, weights, radius)
+        if self._rule:
+            values = np.stack([self.decode(stages[0], column, data) for data in packed])
+            centre = self._rule(values, np.array(weights, np.float32), radius)
+            last = sweep([0] * count, (self._finely_packed(column, centre, seed), FINEST_BITS, gain))
+        else:
+            last = centered_clipping(sweep, weights, radius)
         lengths = tuple(map(math.sqrt, last.squares)) if stages[0] == "input" else ()
         return Clipped(last.result[0], lengths, gain * math.sqrt(last.square), last.result[1])
+
+    def _finely_packed(self, column: int, values: Floats, seed: bytes) -> Buffer:
+        vector = np.zeros((self._blocks, self.columns, self._width), np.float32)
+        vector[:, column] = values.reshape(self._blocks, self._width)
+        return _kernels.encode(self.shape, FINEST_BITS, vector.ravel()[: self.floats], _key("rule", seed))[
+            column
+        ]
 
 
 def _key(stage: str, seed: bytes) -> int:

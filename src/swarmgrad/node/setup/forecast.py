@@ -44,6 +44,12 @@ class Expectation(Struct, frozen=True, forbid_unknown_fields=True):
     """It replaces the estimate from `device`, which only `text` and `hf` have."""
 
 
+def step_upload_bytes(floats: int, precision: Precision) -> int:
+    """A peer sends its input, passes as much on for checking, and sends tiles and slices of that size."""
+    size = Codec(floats, 1, precision).size
+    return 2 * size("input") + size("tile") + size("slice")
+
+
 @dataclass(frozen=True)
 class Forecast:
     """For a calm swarm whose members are alike and can link to each other."""
@@ -72,10 +78,8 @@ class Forecast:
         return max(operations / OPERATIONS_PER_SECOND[self.expected.device], SHORTEST_GRADIENT_SECONDS)
 
     def upload_bytes(self, precision: Precision) -> int:
-        """A peer sends its input, passes as much on for checking, and sends tiles and slices of that size."""
-        floats = sum(tensor.size for tensor in self.tensors if tensor.role in ("trained", "averaged"))
-        size = Codec(floats, 1, precision).size
-        return 2 * size("input") + size("tile") + size("slice")
+        sent = (tensor.size for tensor in self.tensors if tensor.role in ("trained", "averaged"))
+        return step_upload_bytes(sum(sent), precision)
 
     def sending_seconds(self, precision: Precision) -> float:
         return self.upload_bytes(precision) * 8e-6 / self.mbit

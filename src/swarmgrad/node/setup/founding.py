@@ -11,11 +11,13 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
+from swarmgrad.node.settings import Network
 from swarmgrad.node.setup import capacity
-from swarmgrad.node.setup.forecast import Expectation
+from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.shelf import Shelf, room_for
 from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.aggregation import prove_rule
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision, TensorSpec
@@ -46,6 +48,7 @@ class Charter:
     outer: OptimizerSpec = OUTER
     """What follows the mean of the rounds, if there are any."""
     expected: Expectation = field(default_factory=Expectation)
+    network: Network = "internet"
 
     @property
     def swarms_optimizer(self) -> OptimizerSpec:
@@ -87,6 +90,7 @@ def found(
 ) -> tuple[Run, list[Blob]]:
     """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored."""
     capacity.check_founders_memory(least_floats(charter.task))
+    rules = replace(charter.rules, aggregation_digest=prove_rule(charter.rules.aggregation))
     spec = replace(charter.task, local_optimizer=charter.optimizer if charter.task.has_rounds else None)
     task = load_task(spec, Machine(Shelf(shards).path))
     initial = inherited.parameters if inherited else task.initial()
@@ -120,11 +124,13 @@ def found(
     origin, inviter = (inherited.origin, inherited.inviter) if inherited else (None, founders[0].key)
     blobs = checkpoints.initial(initial, *((inherited.origin.step, inherited.moments) if inherited else ()))
     precision = _precision(charter.precision, spec, calibration)
+    forecast = Forecast(charter.expected, charter.network, rules, spec, spec.tensors)
     run = Run(
         FORMAT, charter.name, charter.seed, charter.steps, spec, calibration, optimizer,
-        precision, charter.rules, blobs[0].digest, inviter,
+        precision, rules, blobs[0].digest, inviter,
         tuple(founders), origin,
         {} if by_each_member else loaded_versions(),
+        forecast.step_seconds(spec.local_steps, charter.steps, precision),
     )  # fmt: skip
     return run, [] if task.portable_initial and not run.start else blobs
 

@@ -144,7 +144,7 @@ class RunFile:
         if document.outer and not spec.has_rounds:
             raise UserError(f"{self.path}: [outer] follows rounds, and this run has none: set {LOCAL_STEPS}")
         return Charter(
-            document.name, document.seed, steps, spec, optimizer, precision, rules, outer, expected
+            document.name, document.seed, steps, spec, optimizer, precision, rules, outer, expected, network
         )
 
     def _steps(

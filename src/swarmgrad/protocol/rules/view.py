@@ -9,6 +9,7 @@ from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
+from swarmgrad.numeric.aggregation import rule_named
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol.rules import batches, forfeits, radius, roll
 from swarmgrad.protocol.rules.debts import Dues
@@ -137,7 +138,8 @@ class View:
         return member and peer not in self.grid.place
 
     def codec(self, columns: int | None = None) -> Codec:
-        return Codec(self.run.calibration.floats, columns or self.grid.columns, self.run.precision)
+        rule = rule_named(self.run.rules.aggregation, self.run.rules.aggregation_digest)
+        return Codec(self.run.calibration.floats, columns or self.grid.columns, self.run.precision, rule)
 
     @cached_property
     def gauges(self) -> radius.Radii:

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 
 from swarmgrad.crypto.merkle import ROOT_BYTES, Part
 from swarmgrad.errors import UserError
+from swarmgrad.numeric.aggregation import CENTERED_CLIPPING
 from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
 
 FORMAT = 4
@@ -161,6 +162,10 @@ class Rules(Struct, frozen=True, forbid_unknown_fields=True):
     audit_rate: Annotated[float, Meta(gt=0, le=1)] = 0.115
     trainers: Annotated[int, Meta(ge=1, le=64)] = 32
     """The most members that train in one step of a run of rounds. The others recompute their rounds."""
+    aggregation: str = CENTERED_CLIPPING
+    """The robust rule: a built-in one, or `module:function`."""
+    aggregation_digest: bytes = b""
+    """Of such a function's source. Founding fills it in."""
     layout_blocks: Annotated[int, Meta(ge=4)] = 48
     absence_blocks: Annotated[int, Meta(ge=16)] = 64
     checkpoint_steps: Positive = 32
@@ -205,6 +210,8 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
     origin: Origin | None = None
     libraries: dict[str, str] = {}
     """The founder's version of each library that the task used. It is advice, and no peer is held to it."""
+    step_seconds: Annotated[float, Meta(ge=0, le=1e12)] = 0
+    """How long the organizer expects a step to take, for volunteers to see."""
 
     @property
     def start(self) -> int:

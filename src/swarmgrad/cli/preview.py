@@ -1,0 +1,41 @@
+"""What a run will cost a volunteer, as far as the run file tells."""
+
+from collections.abc import Iterator
+
+from swarmgrad.node.breaks import hours_per_day
+from swarmgrad.node.settings import Settings
+from swarmgrad.node.setup.capacity import amount, history_needed, memory_needed
+from swarmgrad.node.setup.forecast import step_upload_bytes
+from swarmgrad.numeric.aggregation import CENTERED_CLIPPING
+from swarmgrad.protocol.types.run import Run
+from swarmgrad.terminal import duration
+
+LABEL_CHARACTERS = 100
+
+
+def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
+    task, steps = run.task, run.steps - run.start
+    yield "Run", repr(run.name[:LABEL_CHARACTERS])
+    kind = f"{task.name} {task.options.get('model', '') if task.name == 'hf' else ''}".strip()
+    yield "Model", f"{kind[:LABEL_CHARACTERS]}, with {run.calibration.trainable:,} parameters to train"
+    if run.rules.aggregation != CENTERED_CLIPPING:
+        yield "Rule", f"{run.rules.aggregation[:LABEL_CHARACTERS]}, in place of centered clipping"
+    if task.shard_names:
+        kept = "all" if settings.archive else f"up to {amount(settings.data_bytes or 0)}"
+        yield "Data", f"{amount(task.disk_bytes)}, of which this peer keeps {kept}"
+    least, most = history_needed(run), settings.disk_bytes + (settings.data_bytes or 0)
+    yield (
+        "Disk",
+        f"at least {amount(least)}, and " + ("no limit" if settings.archive else f"up to {amount(most)}"),
+    )
+    yield "Memory", f"{amount(memory_needed(run))}, beside libraries, frozen weights and activations"
+    if run.step_seconds:
+        seconds = min(3600 * hours_per_day(settings), steps * run.step_seconds)
+        rate = step_upload_bytes(run.calibration.floats, run.precision) / run.step_seconds
+        daily = min(rate, 125_000 * (settings.upload_mbit or rate)) * seconds
+        limit = settings.monthly_upload_bytes
+        yield "Upload", f"about {amount(min(daily, limit or daily))} in a day, and as much to download"
+        yield (
+            "Duration",
+            f"about {duration(steps * run.step_seconds)} for {steps:,} steps, if the organizer is right",
+        )

@@ -1,0 +1,93 @@
+"""Finds the code behind `module:function`, and decides whether to run it before any of it has run.
+
+The name comes from a stranger's run file, and importing a module already executes it. So the source is
+located and parsed first: it must mark the function with a decorator of ours, and match the run's digest.
+"""
+
+import ast
+import importlib
+import importlib.util
+from collections.abc import Sequence
+from dataclasses import dataclass
+from importlib.machinery import ModuleSpec, PathFinder
+from pathlib import Path
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import UserError
+
+
+@dataclass(frozen=True)
+class Plugins:
+    """One kind of function that a run file may name."""
+
+    noun: str
+    choices: str
+    markers: Sequence[str]
+    """The names of the decorators that mark one."""
+
+    def digest(self, name: str) -> bytes:
+        """Of the installed source of a marked function: its module, or the whole package around it."""
+        module, _, function = name.partition(":")
+        if not all(part.isidentifier() for part in (*module.split("."), function)):
+            raise UserError(f"there is no {self.noun.split()[0]} {name!r}: use {self.choices}")
+        sources = _sources_on_the_way_to(module, self.noun)
+        if not _is_marked(sources[-1], function, self.markers):
+            raise UserError(
+                f"{name} is not a {self.noun}: it must be a top-level def marked @{self.markers[0]}"
+            )
+        outermost = sources[0]
+        files = outermost.parent.rglob("*.py") if outermost.name == "__init__.py" else [outermost]
+        named = sorted((path.relative_to(outermost.parent).as_posix(), path) for path in files)
+        # A checkout on Windows changes line ends, and not what the code does.
+        parts = [(label.encode(), path.read_bytes().replace(b"\r\n", b"\n")) for label, path in named]
+        return derive("task code", *(part for pair in parts for part in pair))
+
+    def check(self, name: str, expected_digest: bytes) -> None:
+        if self.digest(name) != expected_digest:
+            raise UserError(
+                f"the installed code of {name} differs from the run's: install the founder's version"
+            )
+
+    def load(self, name: str, expected_digest: bytes) -> object:
+        self.check(name, expected_digest)
+        module, _, function = name.partition(":")
+        return getattr(importlib.import_module(module), function, None)
+
+
+def _sources_on_the_way_to(module: str, noun: str) -> list[Path]:
+    """The files that importing `module` would run: each enclosing `__init__.py`, then its own."""
+    top, *rest = module.split(".")
+    try:
+        specs = [importlib.util.find_spec(top)]
+    except ValueError:  # `__main__` has no spec.
+        specs = [None]
+    for part in rest:
+        # `find_spec` on a dotted name would import the parents.
+        folders = specs[-1].submodule_search_locations if specs[-1] else None
+        specs.append(PathFinder.find_spec(part, list(folders or ())))
+    if specs[-1] is None:
+        # The organizer chose this name, and may own a package that has it. So nobody is told to install it.
+        raise UserError(
+            f"the module {module} is not installed. Its code could read and change all your files: "
+            "if you trust the run's organizer, get it from them and add it to PYTHONPATH"
+        )
+    if _source(specs[-1]) is None:
+        raise UserError(f"the module {module} has no Python source, so it cannot hold a {noun}")
+    return [source for spec in specs if spec and (source := _source(spec))]
+
+
+def _source(spec: ModuleSpec) -> Path | None:
+    return Path(spec.origin) if spec.origin and spec.origin.endswith(".py") else None
+
+
+def _is_marked(source: Path, function: str, markers: Sequence[str]) -> bool:
+    try:
+        tree = ast.parse(source.read_bytes())
+    except SyntaxError as error:
+        raise UserError(f"fix line {error.lineno} of {source}: {error.msg}") from error
+    return any(
+        ast.unparse(decorator).rpartition(".")[2] in markers
+        for node in tree.body
+        if isinstance(node, ast.FunctionDef) and node.name == function
+        for decorator in node.decorator_list
+    )
