@@ -50,6 +50,7 @@ scripts are too.
 | [Exact arithmetic](exact-arithmetic.md) | How can strangers get the same gradient bytes, without paying much for it? |
 | [Tasks](tasks.md) | How can a stranger repeat a gradient? |
 | [Parity](parity.md) | Does a calm swarm export the model that PyTorch would, whatever the task? |
+| [Recipes](recipes.md) | How does somebody else's optimizer, data folder or chat template get into a run? |
 | [Hidden state](hidden-state.md) | What else does a task remember or draw on, and how would we know? |
 | [Divergence](divergence.md) | When has a run failed, and which step is still good? |
 | **Costs and plumbing** | |
