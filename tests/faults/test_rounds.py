@@ -8,9 +8,11 @@ from swarmgrad.lab.attacks import colluders, parts_for
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.schedules import RoundsSchedule
 from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules.rounds import Standard
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.messages import Inspect
 from swarmgrad.tasks.synthetic import SyntheticTask
 
 ROUND_SECONDS = 1.0
@@ -78,6 +80,22 @@ def test_a_tile_that_an_ally_attests_never_counts():
     for height, row, column in forged:
         work = swarm.checker.blocks[height - 1].work if height <= len(swarm.checker.blocks) else None
         assert not (work and bitmap.contains(work.slices[column].rows, row))
+
+
+def test_attesters_are_sent_no_carry_unless_they_have_lost_it():
+    swarm, sizes = Swarm(16), []
+
+    def observe(host, effect):
+        if isinstance(effect, Send) and isinstance(effect.message, Inspect):
+            sizes.append(effect.blob.size / host.peer.ctx.view.codec().size("input"))
+
+    swarm.observers.append(observe)
+    swarm.reach(3)
+    assert set(sizes) == {4} and all(swarm.checker.view.state.carries.tiles)
+    swarm.crash(swarm.hosts[5])
+    swarm.start(swarm.hosts[5])
+    swarm.reach(6)
+    assert all(bitmap.count(result.rows) == 4 for result in swarm.works[-1].slices)
 
 
 def test_checkers_who_frame_honest_trainers_are_banned_and_keep_none_out():

@@ -127,6 +127,8 @@ class Clipping:
     parts: list[Blob]
     """For a tile, its bundle, and then each input as a view into the bundle."""
     residue: Buffer | None = None
+    bare: Blob | None = None
+    """For a tile of rounds, its bundle without the carry."""
 
 
 @dataclass(frozen=True)

@@ -204,7 +204,9 @@ class Engine:
         clipped = evidence.clip(view.codec(), place, parts, view.reaches[job.column], job.carry)
         outcome = evidence.outcome_of(clipped)
         inputs = [Blob(blob.digest, part) for blob, part in zip(job.inputs, parts, strict=True)]
-        return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [bundle, *inputs], clipped.residue)
+        bare = Blob.of(memoryview(bundle.data)[: sum(map(len, parts))]) if carried and view.lineup else None
+        tile = Blob(outcome.digest, clipped.data)
+        return jobs.Clipping(tile, outcome, [bundle, *inputs], clipped.residue, bare)
 
     @perform.register
     def _remake_tile(self, job: jobs.RemakeTile) -> Blob | None:

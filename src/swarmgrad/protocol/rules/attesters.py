@@ -6,6 +6,7 @@ from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules.grid import majority
 from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.run import PeerId
 
 
@@ -19,7 +20,10 @@ class Attesters:
         self.line: list[PeerId]
         """In the order in which they count."""
         if view.lineup:
-            drawn = draws.shuffled(self._committee, derive("attesters", beacon, row, column))
+            # It lasts as long as the layout, so that its first members have the tile's last residue.
+            seed = derive("attesters", encode(view.state.layout.seats), row, column)
+            seated = view.state.layout.seats[column % len(grid.committees) :: len(grid.committees)]
+            drawn = (peer for peer in draws.shuffled(seated, seed) if peer in grid.voters)
             self.line = [peer for peer in drawn if peer != self._owner] or [self._owner]
         else:
             self.line = grid.tile_auditors(row, column, beacon)

@@ -9,13 +9,14 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Urgency
-from swarmgrad.protocol.jobs import Clipping, ClipSlice, RemakeTile, SaveBlobs
+from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, RemakeTile, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import carries, confirmations, radius
 from swarmgrad.protocol.rules.attesters import Attesters
+from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS
 from swarmgrad.protocol.rules.evidence import bundle_size, recipe_for, split
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
-from swarmgrad.protocol.step.tiles import SMALL_TILE_BYTES
+from swarmgrad.protocol.step.tiles import SMALL_TILE_BYTES, keep_residue
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Signed, SliceResult, require
 from swarmgrad.protocol.types.messages import WantTile
@@ -58,7 +59,7 @@ class Column:
         on_change: Callable[[], None],
     ) -> None:
         self._stage, self._court, self._on_change = stage, court, on_change
-        self.index, self._publish = index, publish
+        self.index, self._publish, self._fetcher = index, publish, fetcher
         grid = stage.grid
         self.tiles: dict[bytes, HeldTile] = {}
         self._attesters = cache(lambda row: Attesters(stage.view, row, index))
@@ -125,6 +126,34 @@ class Column:
         if not mine or ctx.me not in self._auditors(tile.row):
             return
         stage.verify(signed, tile)
+        if self._has_room("inspect", tile.row, b""):
+            (self._inspect_rounds if stage.view.lineup else self._inspect)(signed, tile, bundle)
+
+    def _inspect_rounds(self, signed: Signed, tile: Tile, sent: Blob) -> None:
+        """I attest the same tile at each step, so I keep its residue and need not be sent that."""
+        stage, whole = self._stage, bundle_size(self._stage.codec, tile)
+        require(
+            sent.size in (whole, len(tile.inputs) * stage.codec.size("input")), "a bundle of a wrong size"
+        )
+        parts, carry = split(stage.codec, sent.data, len(tile.inputs))
+        if tile.carry and sent.size < whole:
+            if (kept := stage.ctx.held(tile.carry)) is None:
+                again = partial(self._inspect_rounds, signed, tile)
+                self._fetcher.get(tile.bundle, whole, stage.scope, again, [signed.signer], exclusive=True)
+                return
+            stage.ctx.hold(kept, stage.height + CHALLENGE_BLOCKS)  # It is due again if this tile goes unused.
+            carry = memoryview(kept.data)
+
+        def made(result: Clipping) -> None:
+            keep_residue(stage, result)
+            if result.parts[0].digest == tile.bundle:
+                self._inspect(signed, tile, result.parts[0])
+
+        inputs = [Blob(b"", part) for part in parts]
+        stage.ctx.forever.run(ClipTile(stage.view, tile.row, tile.column, inputs, carry), made)
+
+    def _inspect(self, signed: Signed, tile: Tile, bundle: Blob) -> None:
+        stage, ctx = self._stage, self._stage.ctx
         require(bundle.digest == tile.bundle, "not the bundle of this tile")
         require(bundle.size == bundle_size(stage.codec, tile), "a bundle of the wrong size")
 
@@ -153,9 +182,8 @@ class Column:
                 ctx.send([ctx.me], signed, blob)
             return attest()
 
-        if self._has_room("inspect", tile.row, b""):
-            # A lie is worth finding even once the height is over.
-            ctx.forever.run(RemakeTile(stage.view, tile, bundle), remade)
+        # A lie is worth finding even once the height is over.
+        ctx.forever.run(RemakeTile(stage.view, tile, bundle), remade)
 
     def _auditors(self, row: int) -> list[PeerId]:
         return self._attesters(row).line

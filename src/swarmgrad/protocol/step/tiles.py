@@ -19,6 +19,13 @@ SMALL_TILE_BYTES = 16 << 10
 """A smaller tile waits for its attestation, so that both go out in one packet."""
 
 
+def keep_residue(stage: Stage, made: Clipping) -> None:
+    """For the next tile. The ledger will know it by its fingerprint alone."""
+    if made.residue and made.outcome.residue:
+        residue = Blob(made.outcome.residue[:FINGERPRINT_BYTES], made.residue)
+        stage.ctx.hold(residue, stage.height + CHALLENGE_BLOCKS)
+
+
 class TileOwner:
     def __init__(self, stage: Stage, row: int, column: int, refuted: Callable[[Signed], bool]) -> None:
         """`refuted` tells whether an input is known to be wrong."""
@@ -84,10 +91,7 @@ class TileOwner:
                 ctx.unhurried.add(bundle.digest)
             for part in result.parts:
                 ctx.hold(part, stage.height + CHALLENGE_BLOCKS)
-            if result.residue and result.outcome.residue:
-                # The ledger will know it by its fingerprint alone.
-                residue = Blob(result.outcome.residue[:FINGERPRINT_BYTES], result.residue)
-                ctx.hold(residue, stage.height + CHALLENGE_BLOCKS)
+            keep_residue(stage, result)
             radius = stage.view.reaches[self._column]
             tile = Tile(
                 stage.height, stage.step, self._row, self._column, stage.grid.columns, radius,
@@ -108,7 +112,7 @@ class TileOwner:
 
     def _send(self, tile: Signed, result: Clipping) -> None:
         stage, self._tile = self._stage, tile
-        self._ask_auditor(tile, result.parts[0])
+        self._ask_auditor(tile, result.parts[0], result.bare)
         if result.blob.size > SMALL_TILE_BYTES:
             # Its auditor clips it anyway, and what that saves pays for the carry in the bundle.
             members = stage.grid.column_members[self._column]
@@ -116,8 +120,11 @@ class TileOwner:
         else:
             self._unsent = result.blob
 
-    def _ask_auditor(self, tile: Signed, bundle: Blob) -> None:
-        """Ask as many more as would do, if none of those who are late ever answers."""
+    def _ask_auditor(self, tile: Signed, bundle: Blob, bare: Blob | None = None) -> None:
+        """Ask as many more as would do, if none of those who are late ever answers.
+
+        The first get the `bare` bundle if there is one, since they have most likely made its carry too.
+        """
         stage, ctx = self._stage, self._stage.ctx
         untried = [peer for peer in self._attesters.line if peer not in self._asked]
         if self._attesters.suffice(self._attestations) or not untried:
@@ -129,12 +136,15 @@ class TileOwner:
             if not self._attesters.suffice(hoped):
                 hoped.add(auditor)
                 self._asked[auditor] = ctx.now
-                stage.post([auditor], Inspect(stage.height, tile), bundle, relay=True)
+                stage.post([auditor], Inspect(stage.height, tile), bare or bundle, relay=True)
         patience = JITTER_SECONDS + 2 * ctx.pace.typical("attest", stage.exchanging)
         stage.scope.after(patience, lambda: self._ask_auditor(tile, bundle))
 
     def _unreliability(self, peer: PeerId) -> tuple[bool, int]:
         ctx = self._stage.ctx
+        if self._stage.view.lineup:
+            # Each one that is passed over makes a line need more, and its substitute lacks the residue.
+            return peer in ctx.down or ctx.is_tardy("attest", peer), 0
         return not ctx.is_lively(peer), ctx.strikes["attest", peer] + ctx.strikes["tile", peer]
 
     def on_attestation(self, signed: Signed, attestation: Attestation) -> None:
