@@ -43,7 +43,7 @@ MUTANTS = {
         {"on-disk"},
     ),
     "packs_not_synced": Mutant(
-        [Edit("node/storage/packs.py", "os.fsync(descriptor)", "pass")], trials.power_cuts, {"on-disk"}
+        [Edit("node/storage/packs.py", "sync(descriptor)", "pass")], trials.power_cuts, {"on-disk"}
     ),
     "majority_for_quorum": Mutant(
         [Edit("protocol/rules/grid.py", "2 * count // 3 + 1", "count // 2 + 1")],

@@ -23,7 +23,7 @@ from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
-from swarmgrad.node.storage.files import sync_directory
+from swarmgrad.node.storage.files import sync, sync_directory
 
 _MAGIC = b"SGPACK\x00\x01"
 _ENTRY = struct.Struct("<32sQ")
@@ -109,7 +109,7 @@ class Packs:
                 checksum = derive("pack", kind.encode(), number, index)
                 file.write(index + _TRAILER.pack(len(sizes), checksum))
                 size = file.truncate()
-                os.fsync(descriptor)
+                sync(descriptor)
                 # A pack is seldom read, and the next one can then reuse these pages of the kernel's cache.
                 if hasattr(os, "posix_fadvise"):
                     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
