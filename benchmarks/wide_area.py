@@ -95,12 +95,14 @@ def describe(name: str, case: Case, report: Report, *, marks: bool) -> str:
     return "\n".join([*lines, *(f"  BROKEN: {violation}" for violation in report["violations"])])
 
 
-def run_in_houses(case: Case, loss: float, words: list[str]) -> None:
+def run_in_houses(case: Case, options: argparse.Namespace, words: list[str]) -> None:
     """`swarmgrad local`, with the kernel's TCP, NAT and queues in place of the emulated links."""
 
     def line(peer: Traits) -> Line:
         router = "open" if not peer.nat else "drop" if peer.punch_odds else "random"
-        return Line(router, peer.upload_mbit, peer.download_mbit, peer.delay_ms, loss)
+        return Line(
+            router, peer.upload_mbit, peer.download_mbit, peer.delay_ms, options.loss, not options.cubic
+        )
 
     parser, scenario = argparse.ArgumentParser(), plan_of(case).scenario
     local_command.configure(parser)
@@ -121,7 +123,7 @@ def measure(options: argparse.Namespace, case: Case) -> Report:
         size = synthetic(case.peers, case.floats, case.steps)
         _, *line = local(folder, *size, "--seed", case.seed, scenario=case.scenario())
         if options.command == "shaped":
-            run_in_houses(case, options.loss, line[line.index("local") + 1 :])
+            run_in_houses(case, options, line[line.index("local") + 1 :])
         else:
             subprocess.run([options.python, *line], check=True, stdout=subprocess.DEVNULL)
         return report_of(folder)
@@ -137,6 +139,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--marks", action="store_true", help="also print where a step's time goes, and each step's time")
     add("--python", default=sys.executable, help="the interpreter that `run` starts the swarm with")
     add("--loss", type=float, default=0.001, help="the share of packets that a `shaped` line loses")
+    add("--cubic", action="store_true", help="the `shaped` machines do not let programs choose BBR")
     add("--dir", type=Path, help="keep the folder of a `run` here")
     add("--report", type=Path, default=Path("report.json"), help="what `show` reads")
     for setting in fields(Case):

@@ -75,7 +75,7 @@ async def test_a_rate_is_a_total_shared_fairly(limited):
     started = time.monotonic()
     for other, header, size in zip(others, (b"large", b"small"), (4 * MB, MB), strict=True):
         sender, receiver = (home, other) if limited == "upload" else (other, home)
-        sender.send(receiver, header, Blob.of(bytes(size)), Lane.STEP)
+        sender.send(receiver, header, Blob.of(bytes(size)), Lane.BACKGROUND)
     await until(lambda: len(arrivals) == 2)
     assert arrivals == [b"small", b"large"]
     assert time.monotonic() - started > 0.95 * 5 * MB / 10e6

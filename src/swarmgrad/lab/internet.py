@@ -57,6 +57,8 @@ class Line:
     download_mbit: float | None = None
     delay_ms: float = 0.0
     loss: float = 0.0
+    bbr: bool = True
+    """Whether programs may choose BBR. The default is CUBIC, as on most machines."""
 
 
 @dataclass(frozen=True)
@@ -139,7 +141,7 @@ def _build(house: House, line: Line, built: ExitStack) -> int:
             "ip link set lo up",
             f"ip address add {MACHINE}/24 dev {INTERFACE}",
             f"ip link set {INTERFACE} up",
-            "ip route add default via 192.168.1.1",
+            f"ip route add default via 192.168.1.1 congctl {'' if line.bbr else 'lock'} cubic",
         )
     return wire
 

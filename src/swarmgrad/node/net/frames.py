@@ -4,6 +4,7 @@ A record is either a batch of frames, which carry small messages whole and annou
 the next piece of the large message that is open in one lane. docs/wire.md has the layout.
 """
 
+import itertools
 import struct
 from collections import deque
 from collections.abc import Callable
@@ -57,6 +58,7 @@ _WHOLE, _OPEN, _CANCEL = range(3)
 _SIGNALS = frozenset(Signal)
 _FRAME = struct.Struct(">BBII")
 _NO_BLOB = 0xFFFFFFFF
+_SERIALS = itertools.count()
 _INLINE_BYTES = 32 * 1024
 """Up to this size, copying a message into a batch is cheaper than giving it records of its own."""
 
@@ -80,6 +82,7 @@ class _Outgoing(Struct, gc=False):
     """As announced, which tells an empty blob from none."""
     size: int
     expires: int | None
+    serial: int
     unsent: list[memoryview] | None = None
     """What is left of the header and the blob, once the message has been announced."""
 
@@ -95,7 +98,8 @@ class Outbox:
     def put(self, lane: int, header: bytes, blob: Blob | None, expires: int | None) -> None:
         data = blob.data if blob else b""
         size = len(header) + len(data)
-        self.queues[lane].append(_Outgoing(header, data, len(data) if blob else _NO_BLOB, size, expires))
+        blob_size = len(data) if blob else _NO_BLOB
+        self.queues[lane].append(_Outgoing(header, data, blob_size, size, expires, next(_SERIALS)))
         self.queued_bytes[lane] += size
 
     def signal(self, kind: Signal, value: int) -> None:
@@ -117,6 +121,11 @@ class Outbox:
         # Unrolled, and without the names of `Lane`, since this runs several times for each message.
         control, step, background = self.queues
         return 0 if control or self._signals else 1 if step else 2 if background else None
+
+    def deadline(self) -> tuple[int, int]:
+        """Where the step's next message stands among all links': by its expiry, and then by its age."""
+        queue = self.queues[Lane.STEP]
+        return (queue[0].expires or 0, queue[0].serial) if queue else (0, 0)
 
     def take(self, piece_bytes: int, last_lane: int) -> list[tuple[int, Buffer]]:
         """The next records as (channel, plaintext): all signals, then about `piece_bytes` of messages."""

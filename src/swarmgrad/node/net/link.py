@@ -25,6 +25,7 @@ from swarmgrad.node.net.frames import (
     Signal,
     record_size,
 )
+from swarmgrad.node.net.gauge import DISTANT_S, prefer_bbr, progress
 from swarmgrad.node.net.greeting import Credentials, Greeting
 from swarmgrad.node.net.noise import TAG_BYTES
 from swarmgrad.node.net.pacing import TIMER_S, Pace, Uplink
@@ -89,10 +90,16 @@ class Link(asyncio.BufferedProtocol):
         self._filled = self._needed = 0
         self._piece_bytes = 4 * _MIN_PIECE_BYTES
         self._blocked_at = 0.0
+        self._distant: socket.socket | None = None
+        """My socket, if the other end is far enough away for queues to matter."""
 
     def start(self, frame_pace: Pace) -> None:
         self.up = True
         self._frame_pace, self._wanted_at = frame_pace, self._ticks
+        tcp = self._stream.get_extra_info("socket") if self._stream else None
+        if tcp and (path := progress(tcp)) and path.shortest_s > DISTANT_S:
+            self._distant = tcp
+            prefer_bbr(tcp)
         if not self.dialled:
             self.signal(Signal.ACCEPT, next(self._hub.credentials.serials))
             if self.host and ":" not in self.host:
@@ -163,6 +170,8 @@ class Link(asyncio.BufferedProtocol):
     def write_some(self, max_piece_bytes: int, last_lane: int) -> None:
         if not self.writable:
             return
+        if self._distant and sum(self.outbox.queued_bytes) >= _MIN_PIECE_BYTES:
+            self._hub.uplink.gauge.watch(self._distant)
         parts: list[bytes] = []
         for channel, plaintext in self.outbox.take(min(max_piece_bytes, self._piece_bytes), last_lane):
             prefix = PREFIX.pack(channel << 24 | len(plaintext))

@@ -3,9 +3,11 @@
 import asyncio
 import time
 from collections import OrderedDict
+from math import inf
 from typing import Protocol
 
 from swarmgrad.node.net.frames import MAX_PIECE_BYTES, Lane, Outbox
+from swarmgrad.node.net.gauge import Gauge
 
 TIMER_S = 0.001
 """The event loop's resolution. A shorter wait would spin."""
@@ -19,11 +21,11 @@ class Pace:
     """A token bucket that may go into debt, kept as the time at which the debt is paid."""
 
     def __init__(self, per_s: float) -> None:
-        self._per_s = per_s
+        self.per_s = per_s
         self._paid_at = 0.0
 
     def spend(self, amount: float) -> None:
-        self._paid_at += amount / self._per_s
+        self._paid_at += amount / self.per_s
 
     def wait_s(self, burst_s: float) -> float:
         """Seconds of debt, or of credit if negative. Credit beyond `burst_s` is forfeited."""
@@ -48,14 +50,26 @@ class Sender(Protocol):
 
 
 class Uplink:
-    """Gives links turns at writing: the most urgent lane first, and round robin within a lane."""
+    """Gives links turns at writing: the most urgent lane first, and round robin within a lane.
+
+    Once the rate is known, from a cap or the gauge, the step's blobs go one after another instead, since
+    half of one is of no use to anybody. A link whose socket is full leaves its turn to the next.
+    """
 
     def __init__(self, bytes_per_s: float | None) -> None:
         self.sent_bytes = 0
-        self._pace = None if bytes_per_s is None else Pace(bytes_per_s)
-        self._turn_bytes = turn_bytes(bytes_per_s)
+        self.gauge = Gauge(self._set_rate)
+        self._cap = bytes_per_s or inf
+        self._pace: Pace | None = None
+        self._turn_bytes = MAX_PIECE_BYTES
+        self._set_rate(inf)
         self._waiting: list[OrderedDict[Sender, None]] = [OrderedDict() for _ in Lane]
         self._scheduled = False
+
+    def _set_rate(self, measured: float) -> None:
+        if (rate := min(measured, self._cap)) < inf:
+            self._pace = self._pace or Pace(rate)
+            self._pace.per_s, self._turn_bytes = rate, turn_bytes(rate)
 
     def request_turn(self, sender: Sender) -> None:
         lane = sender.outbox.first_lane()
@@ -79,12 +93,16 @@ class Uplink:
         while control or step or background:
             lane = 0 if control else 1 if step else 2
             if self._pace and (wait_s := self._pace.wait_s(burst_s)) > 0:
+                self.gauge.limiting = self.gauge.bytes_per_s < self._cap
                 loop.call_later(max(wait_s, TIMER_S), self._give_turns, _CATCH_UP_S)
                 return
             if self.sent_bytes >= yield_at:
                 loop.call_soon(self._give_turns, burst_s)
                 return
-            sender, _ = self._waiting[lane].popitem(last=False)
+            if lane == Lane.STEP and self._pace:
+                del step[sender := min(step, key=lambda sender: sender.outbox.deadline())]
+            else:
+                sender, _ = self._waiting[lane].popitem(last=False)
             # Under a cap, bulk data that rode along would delay other links' urgent messages.
             sender.write_some(self._turn_bytes, lane if self._pace else Lane.BACKGROUND)
             self.request_turn(sender)

@@ -1,0 +1,111 @@
+"""Finding the rate of this machine's uplink, so that the queue stays in the process and not in the router.
+
+Left to themselves, a peer's connections share the uplink evenly and fill the router's buffer. Every blob then
+arrives last, and votes wait behind them. The figures are Linux's. Elsewhere nothing is measured or held back.
+"""
+
+import asyncio
+import socket
+import struct
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from math import inf
+from typing import NamedTuple, Protocol
+
+TICK_S, SAMPLE_TICKS = 0.1, 3
+"""Acknowledgements come in bunches, so a rate is taken over several ticks."""
+SAMPLES, QUANTILE = 200, 0.9
+"""The line's rate is taken to be this quantile of so many samples. The highest are bunches."""
+DISTANT_S = 0.004
+"""Links with a shorter round trip stay within a building, where no queue lasts."""
+QUEUE_S = 0.03
+"""So much more than its shortest round trip, on every busy link, shows a queue that they have in common."""
+BUSY_BYTES = 8192
+"""Delivered in a tick. A quieter link's round trips include its receiver's delay in acknowledging."""
+LOW, HIGH, GROWTH = 0.85, 1.1, 1.05
+"""While there is a queue, the rate swings between these multiples of the line's."""
+
+_INFO = struct.Struct("=16xI4xII36xI48xQ16xII")
+
+
+class Socket(Protocol):
+    def getsockopt(self, level: int, option: int, size: int, /) -> bytes: ...
+
+
+class Progress(NamedTuple):
+    delivered_bytes: int
+    idle: bool
+    round_trip_s: float
+    shortest_s: float
+
+
+def progress(tcp: Socket) -> Progress | None:
+    with suppress(OSError, ValueError, AttributeError, struct.error):
+        info = tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INFO.size)
+        segment, flying, sacked, round_trip, acked, unsent, shortest = _INFO.unpack(info)
+        return Progress(acked + sacked * segment, not (flying or unsent), round_trip / 1e6, shortest / 1e6)
+    return None
+
+
+def prefer_bbr(tcp: socket.socket) -> bool:
+    """Most systems' default restarts slowly after each pause, and halves its rate at each lost packet."""
+    with suppress(OSError, ValueError, AttributeError):
+        tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+        return True
+    return False
+
+
+class Gauge:
+    """The rate never falls far below what has lately been delivered, so slow receivers cannot hold it down.
+
+    It grows for as long as it is what holds data back, and so finds a line that has become faster.
+    """
+
+    def __init__(self, on_rate: Callable[[float], None]) -> None:
+        self._on_rate = on_rate
+        self.bytes_per_s = inf
+        self.limiting = False
+        """Set this whenever data has to wait for the rate."""
+        self._watched: dict[Socket, int] = {}
+        self._totals: deque[tuple[float, int]] = deque(maxlen=SAMPLE_TICKS + 1)
+        self._rates: deque[float] = deque(maxlen=SAMPLES)
+
+    def watch(self, tcp: Socket) -> None:
+        """Call before bulk data is written to a distant link."""
+        if tcp not in self._watched and (now := progress(tcp)):
+            if not self._totals:
+                self._totals.append((time.monotonic(), 0))
+                asyncio.get_running_loop().call_later(TICK_S, self._tick)
+            self._watched[tcp] = now.delivered_bytes
+
+    def _tick(self) -> None:
+        total, queues = self._totals[-1][1], []
+        watched, self._watched = self._watched, {}
+        for tcp, before in watched.items():
+            if now := progress(tcp):
+                total += now.delivered_bytes - before
+                if now.delivered_bytes - before >= BUSY_BYTES:
+                    queues.append(now.round_trip_s - now.shortest_s)
+                if not now.idle:
+                    self._watched[tcp] = now.delivered_bytes
+        self._totals.append((time.monotonic(), total))
+        if len(self._totals) > SAMPLE_TICKS:
+            (start, earlier), end = self._totals[0], self._totals[-1][0]
+            self.adjust((total - earlier) / (end - start), min(queues, default=0))
+        if self._watched:
+            asyncio.get_running_loop().call_later(TICK_S, self._tick)
+        else:
+            self._totals.clear()
+
+    def adjust(self, delivered_per_s: float, queue_s: float) -> None:
+        self._rates.append(delivered_per_s)
+        before, line = self.bytes_per_s, sorted(self._rates)[int(QUANTILE * len(self._rates))]
+        if queue_s > QUEUE_S and before > HIGH * line > 0:
+            self.bytes_per_s = LOW * line
+        elif self.limiting:
+            self.bytes_per_s *= GROWTH
+        self.limiting = False
+        if self.bytes_per_s != before:
+            self._on_rate(self.bytes_per_s)

@@ -1,0 +1,84 @@
+"""A peer finds its uplink's rate, and then sends a step's blobs one after another."""
+
+import socket
+from contextlib import ExitStack
+from math import inf
+
+import pytest
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.lab.internet import Line, internet
+from swarmgrad.node.net.gauge import SAMPLES, Gauge
+from swarmgrad.node.net.transport import Lane
+
+from .houses import Machine, needs_houses, until
+from .loopback import MB, Peer, linked, on_uvloop
+from .loopback import until as eventually
+
+LINE = 1e6
+
+
+def drive(gauge, line, ticks, foreign_queue_s=0.0):
+    """A sender that always has data, behind a buffer of 200 ms. Returns the rates and the queues."""
+    queue_s, history = 0.0, []
+    for _ in range(ticks):
+        offered = min(gauge.bytes_per_s, 2 * line)
+        delivered = min(line, offered + queue_s * line / 0.1)
+        queue_s = min(0.2, queue_s + 0.1 * (offered - delivered) / line)
+        gauge.limiting = offered == gauge.bytes_per_s
+        gauge.adjust(delivered, queue_s + foreign_queue_s)
+        history.append((delivered, queue_s))
+    return zip(*history[ticks // 2 :], strict=True)
+
+
+def test_the_line_stays_full_and_its_queue_short_as_its_rate_changes():
+    gauge = Gauge(lambda _: None)
+    for line in LINE, 4 * LINE, LINE:
+        rates, queues = drive(gauge, line, 20 * SAMPLES)
+        assert sum(rates) / len(rates) > 0.9 * line and max(queues) < 0.1
+
+
+def test_a_queue_that_is_not_mine_does_not_hold_the_rate_down():
+    gauge = Gauge(lambda _: None)
+    gauge.adjust(LINE / 10, queue_s=0.2)
+    rates, _ = drive(gauge, LINE, 10 * SAMPLES, foreign_queue_s=0.2)
+    assert sum(rates) / len(rates) > 0.9 * LINE
+
+
+def test_a_line_without_a_queue_is_never_held_back():
+    gauge = Gauge(pytest.fail)
+    for rate in 1e3, 1e9, 0, 1e6:
+        gauge.adjust(rate, queue_s=0.01)
+    assert gauge.bytes_per_s == inf
+
+
+@on_uvloop
+async def test_at_a_known_rate_blobs_leave_whole_and_the_earliest_deadline_first():
+    sender, receivers, arrivals = Peer(1, upload_bytes_per_s=4 * MB), [Peer(n) for n in range(2, 6)], []
+    for receiver in receivers:
+        await linked(receiver, sender)
+        receiver.received = lambda key, header, blob: arrivals.append(header)
+    sizes_and_deadlines = [(MB // 8, 9), (MB, 7), (MB // 4, 7), (MB // 2, None)]
+    for number, (receiver, (size, expires)) in enumerate(zip(receivers, sizes_and_deadlines, strict=True)):
+        sender.send(receiver, b"%d" % number, Blob.of(bytes(size)), Lane.STEP, expires)
+    await eventually(lambda: len(arrivals) == 4)
+    assert arrivals == [b"3", b"1", b"2", b"0"]
+
+
+@needs_houses
+@pytest.mark.parametrize("bbr", [True, False])
+def test_a_real_uplinks_rate_is_found_whether_or_not_bbr_is_allowed(bbr):
+    lines = [Line(upload_mbit=8, delay_ms=15, bbr=bbr), *[Line(delay_ms=15)] * 3]
+    with ExitStack() as stack:
+        sender, *receivers = (Machine(house, stack) for house in stack.enter_context(internet(lines)))
+        for receiver in receivers:
+            receiver.listen()
+        sender.want(*receivers)
+        for receiver in receivers:
+            sender.do(sender.peer.send, receiver, b"", Blob.of(bytes(MB)), Lane.STEP)
+        until(lambda: all(receiver.peer.inbox for receiver in receivers))
+        assert 0.5 * LINE < sender.transport._uplink.gauge.bytes_per_s < 2 * LINE
+        tcp = sender.transport._links[receivers[0].key]._distant
+        chosen = tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0")
+        with open("/proc/sys/net/ipv4/tcp_available_congestion_control") as available:
+            assert chosen == (b"bbr" if bbr and "bbr" in available.read() else b"cubic")
