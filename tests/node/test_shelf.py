@@ -7,6 +7,7 @@ import pytest
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
+from swarmgrad.node.storage import files
 from swarmgrad.node.storage.shelf import Shelf, is_right
 from swarmgrad.protocol.jobs import ListData, Shelve
 from swarmgrad.protocol.types.run import TaskSpec
@@ -108,3 +109,11 @@ def test_a_shard_over_the_limit_is_read_from_memory_or_refused(source, tmp_path)
     with pytest.raises(UserError, match="raise --disk-gb"):
         shelf.path(source[0].shards[0])
     assert not (tmp_path / "mine").exists()
+
+
+def test_a_shard_gets_its_name_only_once_its_bytes_would_survive_a_power_cut(source, tmp_path, monkeypatch):
+    (_, fetch, _), name = volunteer(source, tmp_path / "mine"), source[0].shards[0]
+    path, synced = tmp_path / "mine" / name.hex(), []
+    monkeypatch.setattr(files, "sync", lambda file: synced.append((os.fstat(file).st_size, path.exists())))
+    fetch(name)
+    assert synced == [(path.stat().st_size, False)]

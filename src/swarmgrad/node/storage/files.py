@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.errors import DiskError, UserError
 
 
@@ -32,13 +33,17 @@ def sync(descriptor: int) -> None:
 @disk_errors()
 def write_durably(path: Path, data: bytes, mode: int = 0o644) -> None:
     """After a power cut the file is either as it was or complete."""
-    partial = path.with_name(f".{path.name}.partial")
+    write_whole(path, data, path.with_name(f".{path.name}.partial"), mode)
+    sync_directory(path.parent)
+
+
+def write_whole(path: Path, data: Buffer, partial: Path, mode: int = 0o644) -> None:
+    """The same by way of the file `partial`, but a power cut soon afterwards may still undo it."""
     with open(partial, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
         file.write(data)
         file.flush()
         sync(file.fileno())
     partial.replace(path)
-    sync_directory(path.parent)
 
 
 @disk_errors()

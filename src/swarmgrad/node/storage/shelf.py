@@ -12,7 +12,7 @@ from pathlib import Path
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import UserError
-from swarmgrad.node.storage.files import disk_errors
+from swarmgrad.node.storage.files import disk_errors, write_whole
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Machine, Task
@@ -21,6 +21,8 @@ from swarmgrad.tasks.registry import load_task
 BLOCK_BYTES = 4096
 """A file takes whole blocks of the disk."""
 RECENT_BATCHES = 16
+DRAFT = ".partial"
+"""One name for all writes, so that crashes leave no litter."""
 
 _Stamp = tuple[int, int, int]
 
@@ -210,7 +212,7 @@ class Shelf:
 
     @disk_errors()
     def _write(self, name: bytes, data: Buffer) -> list[bytes]:
-        """Without fsync, since every read is checked."""
+        """A power cut must not leave a name without its bytes, or I would claim data that I lack."""
         size, path = _footprint(len(data)), self._folder / name.hex()
         if name in self._files and self._load(name) is not None:
             return []
@@ -219,9 +221,9 @@ class Shelf:
         self._files.pop(name, None)
         dropped = self._make_room(size)
         self._folder.mkdir(parents=True, exist_ok=True)
-        path.unlink(missing_ok=True)  # It may be a link that other peers share.
+        path.unlink(missing_ok=True)  # A damaged copy, whose room is needed.
+        write_whole(path, data, self._folder / DRAFT)
         self._files[name] = size
-        path.write_bytes(data)
         if part := merkle.part_named(name):
             self._levels.add(part.level)
         return dropped
