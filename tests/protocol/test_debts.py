@@ -143,7 +143,7 @@ class LiesLate(Attack):
         ):
             return [send]
         if given.step <= view.state.step:
-            lie = Blob.of(bytes(send.blob.size))
+            lie = Blob.of(bytes(view.codec().size("input")))
             self.send(send.to, self.sign_as_twin(replace(given, digest=lie.digest)), lie)
         return []
 

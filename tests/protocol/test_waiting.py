@@ -62,17 +62,6 @@ def test_two_proposals_end_a_round_without_a_timeout():
     assert max(divided) < 1.6 * usual
 
 
-def test_being_in_time_every_other_step_does_not_keep_a_peer_punctual():
-    simulation, _ = swarm(4)
-    ctx = simulation.hosts[0].peer.ctx
-    for _ in range(3):
-        ctx.strike("input", 1)
-        ctx.forgive("input", 1)
-    assert ctx.is_tardy("input", 1)
-    ctx.strike("input", 2)
-    assert not ctx.is_tardy("input", 2)
-
-
 def test_a_voter_gets_about_one_aggregate_a_step_from_each_peer():
     simulation, _ = swarm(7, "greedy", [6], options={"floats": 9_000_000})
     served = Counter()

@@ -27,6 +27,8 @@ class Blob:
 
     digest: bytes
     data: Buffer = field(repr=False, compare=False)
+    seconds: float = field(default=0.0, repr=False, compare=False)
+    """From its first byte to its last, if it came over a link."""
 
     @classmethod
     def of(cls, data: Buffer) -> Self:

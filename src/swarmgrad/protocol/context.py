@@ -14,6 +14,7 @@ from swarmgrad.crypto.keys import Identity
 from swarmgrad.protocol.effects import Effect, Issued, Note, Perform, Send, Urgency
 from swarmgrad.protocol.jobs import Job
 from swarmgrad.protocol.rules.clock import Stopwatch
+from swarmgrad.protocol.rules.detector import FailureDetector
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed
 from swarmgrad.protocol.types.messages import Apply, CallBack, Lack, Message, Refusal, Status, Want
@@ -100,6 +101,7 @@ class Context:
         """The height at which each peer last sent me anything."""
         self.strikes: Counter[tuple[str, PeerId]] = Counter()
         """Points against a peer for being late with a duty."""
+        self.detector = FailureDetector()
         self.forgers: set[PeerId] = set()
         self.nonce = derive("nonce", options.secret)[:8]
         self.timers: list[tuple[float, int, Scope, Callable[[], None]]] = []
@@ -221,10 +223,10 @@ class Context:
         """It has sent me something during this very height."""
         return self.heard.get(peer, -1) >= self.view.height
 
-    def is_silent(self, peer: PeerId) -> bool:
-        """A peer without a tile may have nothing to tell me, so it must also have failed in some duty."""
-        failed = self.is_tardy("tile", peer) or peer in self.view.quiet
-        return failed and peer in self.links and not self.is_lively(peer)
+    def suspects(self, peer: PeerId) -> bool:
+        """It has lately failed me more than once, or the ledger shows that it fails others."""
+        known = peer in self.view.state.speeds.laggards or peer in self.view.quiet
+        return peer != self.me and (known or self.detector.failures(peer) > 1)
 
     def note(self, event: str, **fields: Any) -> None:
         self.effects.append(Note(event, fields))
@@ -245,6 +247,7 @@ class Context:
         """Forget what the last commit made useless."""
         self.committed_at = self.now
         self._blobs = {digest: entry for digest, entry in self._blobs.items() if entry[1] >= self.view.height}
+        self.detector.forget(self.view.height)
         self.unhurried &= self._blobs.keys()
         self.timers = [timer for timer in self.timers if timer[2].open]
         heapq.heapify(self.timers)

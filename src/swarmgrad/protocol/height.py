@@ -28,6 +28,7 @@ from swarmgrad.protocol.types.messages import (
     Inspect,
     Locked,
     Offer,
+    Part,
     Push,
     Status,
     WantHeader,
@@ -54,7 +55,7 @@ from swarmgrad.protocol.types.statements import (
     plan_digest,
 )
 
-StepMessage = Certified | Abstain | Ask | Inspect | Locked | Offer | Push | WantTile | WantHeader
+StepMessage = Certified | Abstain | Ask | Inspect | Locked | Offer | Part | Push | WantTile | WantHeader
 ROUNDS_AHEAD = 2
 """How far ahead of my round I keep a leader's messages."""
 

@@ -6,6 +6,7 @@ from enum import Enum, auto
 from typing import ClassVar, Generic, TypeVar
 
 from swarmgrad.crypto.hashing import Blob, Buffer
+from swarmgrad.numeric.codec import Clipped
 from swarmgrad.protocol.rules.claims import Claim, Expected, Failure
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.state import Case
@@ -127,8 +128,6 @@ class Clipping:
     parts: list[Blob]
     """For a tile, its bundle, and then each input as a view into the bundle."""
     residue: Buffer | None = None
-    bare: Blob | None = None
-    """For a tile of rounds, its bundle without the carry."""
 
 
 @dataclass(frozen=True)
@@ -142,13 +141,21 @@ class ClipTile(Job[Clipping]):
 
 
 @dataclass(frozen=True)
-class RemakeTile(Job[Blob | None]):
+class RemakeTile(Job[Clipped | None]):
     """An attester's own copy of a tile, or None if that is not what the tile's bundle gives."""
 
     queue = Queue.MATH
     view: View
     tile: Tile
     bundle: Blob
+
+
+@dataclass(frozen=True)
+class Join(Job[Blob]):
+    """Make a bundle of its parts."""
+
+    queue = Queue.MATH
+    parts: list[Blob]
 
 
 @dataclass(frozen=True)

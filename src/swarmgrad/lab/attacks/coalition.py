@@ -253,8 +253,9 @@ class Coalition:
         blob: Blob | None = None, **options: Any,
     ) -> None:  # fmt: skip
         given, tactic = statement_in(message), self._tactic
-        if isinstance(message, Signed) and isinstance(given, Input) and blob:
-            lean = sight.along("input", given.column, blob.data) - sight.centre[given.column]
+        values = (blob or stage.ctx.held(given.digest)) if isinstance(given, Input) else None
+        if isinstance(message, Signed) and isinstance(given, Input) and values:
+            lean = sight.along("input", given.column, values.data) - sight.centre[given.column]
             whole = sight.whole[stage.ctx.me] - sight.centre.sum() if given.step == stage.step else 0
             if (
                 self._worth(sight, message, lean) < 0

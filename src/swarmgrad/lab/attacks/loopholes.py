@@ -15,6 +15,7 @@ from swarmgrad.lab.attacks.roles import BadTile
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import ClipTile, Job
 from swarmgrad.protocol.rules import gradients
+from swarmgrad.protocol.rules.detector import Duty
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed, decode_block, encode
 from swarmgrad.protocol.types.messages import Inspect, Routed
@@ -100,7 +101,7 @@ class BlindSpot(BadTile):
     def on_height(self) -> None:
         for peer in self.victims:
             # The honest code asks its more reliable attester first.
-            self.ctx.strikes["attest", peer] += 1000
+            self.ctx.detector.blame(Duty(peer, "being honest"), self.ctx.view.height)
 
     def result(self, job: Job[Any], result: Any) -> Any:
         if isinstance(job, ClipTile) and self._is_unwatched(job.view, job.row, job.column):

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from math import inf
 
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.links import lets_through
 from swarmgrad.lab.simulator.hosts import Action, Clock, Host
 from swarmgrad.protocol import effects as fx
@@ -244,4 +245,7 @@ class Wires:
 
     def _receive(self, sender: Host, host: Host, serial: int, send: fx.Send) -> None:
         if host.links.get(sender.number) == serial:
-            self._feed(host, fx.Received(host.names[sender.number], send.message, send.blob))
+            if blob := send.blob:
+                seconds = blob.size * self._scale / sender.profile.upload_bytes_per_second
+                blob = Blob(blob.digest, blob.data, seconds)
+            self._feed(host, fx.Received(host.names[sender.number], send.message, blob))

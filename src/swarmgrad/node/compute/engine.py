@@ -18,6 +18,7 @@ from swarmgrad.node.compute.history import PROMISES, SNAPSHOT, History, commits
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.compute.versions import Version, Versions
 from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.codec import Clipped
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.rules import cases, claims, evidence, gradients, ledger
@@ -204,13 +205,16 @@ class Engine:
         clipped = evidence.clip(view.codec(), place, parts, view.reaches[job.column], job.carry)
         outcome = evidence.outcome_of(clipped)
         inputs = [Blob(blob.digest, part) for blob, part in zip(job.inputs, parts, strict=True)]
-        bare = Blob.of(memoryview(bundle.data)[: sum(map(len, parts))]) if carried and view.lineup else None
         tile = Blob(outcome.digest, clipped.data)
-        return jobs.Clipping(tile, outcome, [bundle, *inputs], clipped.residue, bare)
+        return jobs.Clipping(tile, outcome, [bundle, *inputs], clipped.residue)
 
     @perform.register
-    def _remake_tile(self, job: jobs.RemakeTile) -> Blob | None:
+    def _remake_tile(self, job: jobs.RemakeTile) -> Clipped | None:
         return evidence.remake(job.view, job.tile, job.bundle)
+
+    @perform.register
+    def _join(self, job: jobs.Join) -> Blob:
+        return Blob.of(b"".join(blob.data for blob in job.parts))
 
     @perform.register
     def _clip_slice(self, job: jobs.ClipSlice) -> jobs.Clipping:

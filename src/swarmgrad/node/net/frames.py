@@ -6,6 +6,7 @@ the next piece of the large message that is open in one lane. docs/wire.md has t
 
 import itertools
 import struct
+import time
 from collections import deque
 from collections.abc import Callable
 from enum import IntEnum
@@ -174,6 +175,7 @@ class _Incoming:
         self.unfilled = [part for part in (self.header, self.blob) if part]
         self.size = sum(map(len, self.unfilled))
         self.hasher = blake3()
+        self.opened = time.monotonic()
 
 
 class Inbox:
@@ -236,7 +238,8 @@ class Inbox:
         message.unfilled[:1] = [rest] if rest else []
         if not message.unfilled:
             del self.unfinished[lane]
-            blob = None if message.blob is None else Blob(message.hasher.digest(), message.blob.toreadonly())
+            data, seconds = message.blob, time.monotonic() - message.opened
+            blob = None if data is None else Blob(message.hasher.digest(), data.toreadonly(), seconds)
             self._on_message(bytes(message.header), blob)
 
     def _admit(self, lane: int, header_size: int, blob_size: int) -> int:

@@ -139,8 +139,8 @@ def clip(
     return codec.tile(place[2], inputs, radius, tile_seed(*place), carry, keep=keep)
 
 
-def remake(view: View, tile: Tile, bundle: Blob) -> Blob | None:
-    """A tile's bytes, if all that its owner has signed follows from the bundle."""
+def remake(view: View, tile: Tile, bundle: Blob) -> Clipped | None:
+    """The tile, if all that its owner has signed follows from the bundle."""
     parts, carry = split(view.codec(tile.columns), bundle.data, len(tile.inputs))
     if (digest(carry)[:FINGERPRINT_BYTES] if carry else None) != tile.carry:
         return None
@@ -151,7 +151,7 @@ def remake(view: View, tile: Tile, bundle: Blob) -> Blob | None:
     if any(given.digest != digest(part) for given, part in zip(inputs, parts, strict=True)):
         return None
     clipped = clip(view.codec(tile.columns), (tile.height, tile.row, tile.column), parts, tile.radius, carry)
-    return Blob(tile.outcome.digest, clipped.data) if outcome_of(clipped) == tile.outcome else None
+    return clipped if outcome_of(clipped) == tile.outcome else None
 
 
 def _tile_is_right(view: View, tile: Tile, bundle: Blob) -> bool:

@@ -5,11 +5,11 @@ committees are far larger than they are many, each serves several narrow columns
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from fractions import Fraction
 from functools import cache, lru_cache
-from itertools import product
-from math import comb, isqrt
+from itertools import product, repeat
+from math import ceil, comb, isqrt
 
 from msgspec import Struct
 
@@ -21,6 +21,9 @@ CAPTURE_ODDS = Fraction(1, 10_000)
 MIN_ROWS = 3
 MIN_TILES = 6
 """Columns are split only as far as leaves each this many tiles, so that no owner weighs too much in one."""
+USUAL_SPEED, MOST_SKEW = 16, 2
+TILE_GRADIENTS = 2
+"""A tile costs its owner about so many times the upload of its own gradient."""
 BUNDLE_GRADIENTS = 3
 """Links and trials have room for a tile's inputs and carry up to the size of this many whole gradients."""
 
@@ -109,10 +112,27 @@ def draw_layout(
     return Layout(tuple(order), tuple(probationers), committees, len(dialable), hostile)
 
 
+def apportion(tiles: int, speeds: Mapping[PeerId, int], skew: float) -> Counter[PeerId]:
+    """How many tiles each owns, so that all are done soonest. Earlier peers win ties.
+
+    Nobody gets over `skew` times an even share, rounded up.
+    """
+    most = ceil(skew * tiles / len(speeds))
+    bids = sorted(
+        ((1 + TILE_GRADIENTS * count) / (speed + 1), place, peer)
+        for place, (peer, speed) in enumerate(speeds.items())
+        for count in range(1, most + 1)
+    )
+    return Counter(peer for _, _, peer in bids[:tiles])
+
+
 class Grid:
     """A layout without its banned members, and with a stand-in for each owner who cannot serve."""
 
-    def __init__(self, layout: Layout, banned: frozenset[PeerId], unfit: frozenset[PeerId]) -> None:
+    def __init__(
+        self, layout: Layout, banned: frozenset[PeerId], unfit: frozenset[PeerId], speeds: Sequence[int] = ()
+    ) -> None:
+        """`speeds` are by seat."""
         self.columns, count = layout.columns, layout.committees
         self.rows = len(layout.seats) // self.columns
         self.voters = frozenset(layout.seats) - banned
@@ -133,26 +153,32 @@ class Grid:
         self.column_members = members * (self.columns // count)
         """With the probationers."""
         self._owners: dict[tuple[int, int], PeerId] = {}
+        speed_of = dict(zip(layout.seats, speeds or repeat(USUAL_SPEED), strict=False))
+        # Attackers may have the quickest links. Speed must not give them over a third of the tiles.
+        self._skew = min(max(len(self.voters - unfit) / (3 * layout.hostile or 1), 1), MOST_SKEW)
         for committee in range(count):
-            self._choose_owners(layout, committee, unfit)
+            self._choose_owners(layout, committee, unfit, speed_of)
         self._owned: defaultdict[PeerId, list[tuple[int, int]]] = defaultdict(list)
         for tile, owner in self._owners.items():
             self._owned[owner].append(tile)
         self._neighbours: dict[PeerId, frozenset[PeerId]] = {}
 
-    def _choose_owners(self, layout: Layout, committee: int, unfit: frozenset[PeerId]) -> None:
+    def _choose_owners(
+        self, layout: Layout, committee: int, unfit: frozenset[PeerId], speeds: Mapping[PeerId, int]
+    ) -> None:
         seated, voters = layout.seats[committee :: layout.committees], self.committees[committee]
-        fit = {peer for peer in voters if peer not in unfit} or set(voters or seated)
+        fit = [peer for peer in voters if peer not in unfit] or voters or seated
         tiles = list(product(range(self.rows), range(committee, self.columns, layout.committees)))
-        owners = dict(zip(tiles, seated, strict=False))
-        load = Counter(owners.values())
+        left = apportion(len(tiles), {peer: speeds[peer] for peer in fit}, self._skew)
+        owners = {tile: peer for tile, peer in zip(tiles, seated, strict=False) if left[peer]}
+        left.subtract(owners.values())
         for seat, tile in enumerate(tiles):
-            if owners[tile] not in fit:
+            if tile not in owners:
                 # Search onward from the vacant seat, so that one vacancy rarely moves another's stand-in.
-                onward = (peer for peer in seated[seat:] + seated[:seat] if peer in fit)
-                in_column = Counter(owners[row, tile[1]] for row in range(self.rows))
-                owners[tile] = min(onward, key=lambda peer: (load[peer], in_column[peer]))
-                load[owners[tile]] += 1
+                onward = (peer for peer in seated[seat:] + seated[:seat] if left[peer])
+                in_column = Counter(owners.get((row, tile[1])) for row in range(self.rows))
+                owners[tile] = min(onward, key=in_column.__getitem__)
+                left[owners[tile]] -= 1
         self._owners |= owners
 
     def columns_of(self, peer: PeerId) -> range:

@@ -206,6 +206,8 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     forfeits.count(state.waivers, sorted(waived))
     batches.strike_off(state, view.dues, view.picks)
     confirmations.prune(state, work)
+    excused = view.on_duty | view.benched
+    state.speeds = state.speeds.after(state.step, state.step - view.run.start, view.dues, work, excused)
     resting.note_deliveries(view, state, work)
     return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
 

@@ -9,6 +9,7 @@ from swarmgrad.protocol.rules.carries import Carries
 from swarmgrad.protocol.rules.debts import NOTHING_OWED, Lane
 from swarmgrad.protocol.rules.grid import Layout
 from swarmgrad.protocol.rules.radius import Radii
+from swarmgrad.protocol.rules.speeds import Speeds
 from swarmgrad.protocol.types.blocks import Finding, Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT, Member, PeerId
 from swarmgrad.protocol.types.statements import Charge
@@ -165,6 +166,7 @@ class State(Struct, kw_only=True):
     carries: Carries = Carries()
     rounds: dict[bytes, TrueRound] = {}
     """By name, the confirmed rounds that no step has used in full."""
+    speeds: Speeds = Speeds()
     turnout: float = 0.0
     """How many inputs a slice has lately had."""
 

@@ -87,6 +87,11 @@ class View:
         """Members that offer to own tiles. An offer earns an equal share, and owners that fail rest."""
         return frozenset(filter(self.state.is_willing, map(PeerId, range(len(self.state.members)))))
 
+    @property
+    def owners_are_scarce(self) -> bool:
+        """The hostile may be over a third of those who can own tiles, so owners' word counts for little."""
+        return len(self.willing) < 3 * self.hostile
+
     def grid_for(self, layout: Layout) -> Grid:
         """A committee's tiles go to its fittest voters, even if all have some fault."""
         state, lapsed = self.state, self.state.lapsed()
@@ -101,7 +106,10 @@ class View:
             voters = {peer: faults(peer) for peer in seated if peer not in state.banned}
             fewest = min(voters.values(), default=None)
             unfit.update(peer for peer, found in voters.items() if found != fewest)
-        return grid_of(layout, frozenset(state.banned), frozenset(unfit))
+        # Members that cannot punch a link depend on the dialable, which leaves those less to spare.
+        burden = 1 + sum(peer not in self.willing for peer in layout.seats) / max(len(self.dialable), 1)
+        speeds = tuple(int(state.speeds.of(p) / (burden if p in self.dialable else 1)) for p in layout.seats)
+        return grid_of(layout, frozenset(state.banned), frozenset(unfit), speeds)
 
     @property
     def quorum(self) -> int:
@@ -257,6 +265,7 @@ class View:
         unreliable = {peer for peer, turns in failing.items() if turns > SPARE_TURNS}
         # A rest counts from its second block, since the last leader may have chosen to cause it.
         unreliable.update(state.resting.keys() - state.missed.keys(), state.lapsed())
+        unreliable.update(() if self.owners_are_scarce else state.speeds.laggards)
         alive = (peer for peer in able if state.seen[peer] > oldest and peer not in unreliable)
         return list(islice(alive, FAVOURED_ROUNDS)) or able[:FAVOURED_ROUNDS], able
 

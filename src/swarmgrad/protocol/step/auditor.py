@@ -11,7 +11,7 @@ from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules.view import ticket_lot
 from swarmgrad.protocol.step.audit import Audit
 from swarmgrad.protocol.step.audit_policy import AuditPlan, Circumstances, audit_plan
-from swarmgrad.protocol.step.column import Column, HeldTile
+from swarmgrad.protocol.step.column import Column, HeldTile, well_formed
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import WantHeader
@@ -187,7 +187,7 @@ class Auditor:
     def on_header(self, signed: Signed, tile: Tile) -> None:
         """Another column's tile, without its bytes."""
         stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
-        if fingerprint in self._wanted and self._column.well_formed(signed, tile):
+        if fingerprint in self._wanted and well_formed(stage, signed, tile):
             stage.view.check_signed(signed)
             held = HeldTile(signed, tile)
             for audit in self._wanted.pop(fingerprint):

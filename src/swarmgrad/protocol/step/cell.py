@@ -8,19 +8,25 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.rules.attesters import Attesters
+from swarmgrad.protocol.rules.detector import Duty
+from swarmgrad.protocol.step.attester import Attester
 from swarmgrad.protocol.step.auditor import Auditor
 from swarmgrad.protocol.step.checker import Checker
-from swarmgrad.protocol.step.column import Column
+from swarmgrad.protocol.step.column import Column, tile_duties
 from swarmgrad.protocol.step.complaints import Complainant
 from swarmgrad.protocol.step.contributor import Contributor
+from swarmgrad.protocol.step.gather import Gather
 from swarmgrad.protocol.step.slices import Slices
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types.blocks import Signed, Work
-from swarmgrad.protocol.types.messages import Abstain, Inspect, WantHeader, WantTile
+from swarmgrad.protocol.types.messages import Abstain, Inspect, Part, WantHeader, WantTile
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Attestation, Claim, Input, Plan, Tile, read_as
+from swarmgrad.protocol.types.statements import Attestation, Claim, Input, Plan, Tile
 
 MIN_FALLBACK_SECONDS = 0.5
+TILE_LIMIT = 0.4
+"""In steps. An owner may itself have waited for an input, or own a tile of the last column."""
 
 
 class Cell:
@@ -36,19 +42,35 @@ class Cell:
         self._stage, self._contributor, self._juror, self._server = stage, contributor, court.juror, server
         self._health = court.health
         self.slices = Slices(stage)
+        parts = [duty for index in stage.columns for duty in tile_duties(stage.grid, index)]
+        self._tiles = Gather(
+            stage, parts if stage.training else (), TILE_LIMIT, on_change, doubtful=self._doubtful_tiles()
+        )
         self.columns = {
-            index: Column(stage, index, court, fetcher, self.slices.publish, on_change)
+            index: Column(stage, index, self._tiles, court, fetcher, server, self.slices.publish, on_change)
             for index in stage.columns
         }
+        self._attester = Attester(stage, court, fetcher)
         self.complainant = Complainant(stage, self.columns.values())
         tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []
         lineup = stage.view.lineup
         self.checker = Checker(stage, lineup, court, on_change) if lineup and stage.training else None
         refuted = self.checker.refutes if self.checker else lambda _: False
-        self._owned = {tile: TileOwner(stage, *tile, refuted) for tile in tiles}
+        self._owned = {tile: TileOwner(stage, *tile, fetcher, refuted) for tile in tiles}
         self.auditor = Auditor(stage, self.columns, contributor, court, fetcher)
         self._hurried: set[tuple[int, int]] = set()
         self._timed = self._sampled = False
+
+    def _doubtful_tiles(self) -> set[Duty]:
+        """Those whose possible attesters are all suspects."""
+        stage = self._stage
+        return {
+            duty
+            for index in stage.columns
+            if sum(map(stage.ctx.suspects, stage.grid.column_voters[index])) > 1
+            for row, duty in enumerate(tile_duties(stage.grid, index))
+            if all(map(stage.ctx.suspects, Attesters(stage.view, row, index).line))
+        }
 
     @property
     def worked(self) -> float:
@@ -75,7 +97,7 @@ class Cell:
         if stage.training:
             self.slices.subscribe()
             for column in self.columns.values():
-                column.write_off()
+                column.begin()
             contributor.begin(stage, auditing or judging, self._contributed, fit=self._health.fit)
         juror.work()
         if stage.tentative:
@@ -120,7 +142,7 @@ class Cell:
                 self.auditor.on_header(signed, statement)
             case _ if not (column and stage.training):
                 return
-            case Input() if blob:
+            case Input():
                 if owner := self._owned.get((stage.view.dues.row(signed.signer, column.index), column.index)):
                     owner.on_input(signed, statement, blob)
             case Tile() if blob:
@@ -133,7 +155,7 @@ class Cell:
                 column.on_claim(signed, statement)
 
     def on_message(
-        self, sender: PeerId, message: Abstain | Inspect | WantTile | WantHeader, blob: Blob | None
+        self, sender: PeerId, message: Abstain | Inspect | Part | WantTile | WantHeader, blob: Blob | None
     ) -> None:
         stage = self._stage
         match message:
@@ -147,13 +169,12 @@ class Cell:
             case Abstain():
                 for owner in self._owned.values():
                     owner.excuse(sender)
-            case Inspect() if blob and stage.training and sender == message.tile.signer:
-                if column := self.columns.get(read_as(message.tile, Tile).column):
-                    column.on_inspect(message.tile, blob)
-            case WantTile() if column := self._holder_of(message.fingerprint):
-                in_committee = sender in stage.grid.column_members[column.index]
-                if in_committee and self._server.allow(sender, message.fingerprint):
-                    column.serve(sender, message.fingerprint, self._server.lane(sender))
+            case Part() if blob and stage.training:
+                self._attester.on_part(sender, message, blob)
+            case Inspect() if stage.training and sender == message.tile.signer:
+                self._attester.on_inspect(message.tile, blob)
+            case WantTile() if message.column in self.columns:
+                self.columns[message.column].on_want(sender, message)
             case WantHeader() if column := self._holder_of(message.fingerprint):
                 if sender in stage.grid.voters and self._server.allow(sender, message.fingerprint):
                     stage.ctx.send([sender], column.tiles[message.fingerprint].signed)
@@ -173,7 +194,6 @@ class Cell:
         for owner in self._owned.values():
             owner.excuse(peer)
         for column in self.columns.values() if self._stage.training else ():
-            column.excuse(peer)
             column.write_off()
 
     def enter_round(self) -> None:
@@ -182,6 +202,7 @@ class Cell:
 
     def close(self) -> None:
         self.auditor.end()
+        self._attester.close()
         for column in self.columns.values():
             column.close()
 
@@ -189,12 +210,14 @@ class Cell:
         stage, columns = self._stage, self.columns.values()
         if not stage.training:
             return
+        for column in columns:
+            column.review()
         self.auditor.review()
         self.complainant.review()
         if self.checker:
             tiles = (held.tile for column in columns for held in column.tiles.values())
             self.checker.review(given for tile in tiles for given in tile.inputs)
-        if not self._timed and all(column.gather.closed for column in columns):
+        if not self._timed and self._tiles.closed:
             self._timed = True
             stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))
         if self.reported:

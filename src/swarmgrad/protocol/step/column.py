@@ -1,24 +1,25 @@
 """A committee member's duty in one column: audit a tile if drawn, hold the tiles, and recompute the slice."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import cache
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Urgency
-from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, RemakeTile, SaveBlobs
+from swarmgrad.protocol.jobs import Clipping, ClipSlice, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.rules import carries, confirmations, radius
+from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.rules import carries, confirmations, radius, speeds
 from swarmgrad.protocol.rules.attesters import Attesters
-from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS
-from swarmgrad.protocol.rules.evidence import bundle_size, recipe_for, split
+from swarmgrad.protocol.rules.detector import Duty
+from swarmgrad.protocol.rules.evidence import recipe_for
+from swarmgrad.protocol.rules.grid import Grid
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather
-from swarmgrad.protocol.step.tiles import SMALL_TILE_BYTES, keep_residue
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Signed, SliceResult, require
+from swarmgrad.protocol.types.blocks import Signed, SliceResult
 from swarmgrad.protocol.types.messages import WantTile
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
@@ -28,16 +29,13 @@ from swarmgrad.protocol.types.statements import (
     Charge,
     Claim,
     Holdings,
-    Input,
     Plan,
     Recipe,
     Tile,
     TileList,
     plan_digest,
-    read_as,
 )
 
-TILE_SLACK = 0.6
 VERSIONS = 3
 """How many different tiles I keep for one row, besides a planned one."""
 
@@ -48,18 +46,46 @@ class HeldTile:
     tile: Tile
 
 
+def tile_duties(grid: Grid, column: int) -> list[Duty]:
+    """By row."""
+    return [Duty(owner, ("tile", row, column)) for row, owner in enumerate(grid.owners(column))]
+
+
+def well_formed(stage: Stage, signed: Signed, tile: Tile) -> bool:
+    """Whether a tile, of whichever column, belongs to this step."""
+    grid = stage.grid
+    wanted = stage.height, stage.step, grid.columns, stage.model.state_hash
+    if (tile.height, tile.step, tile.columns, tile.state_hash) != wanted:
+        return False
+    if stage.view.reaches[tile.column : tile.column + 1] != (tile.radius,):
+        return False
+    on_grid = tile.column < grid.columns and tile.row < grid.rows
+    if not on_grid or signed.signer != grid.owner(tile.row, tile.column):
+        return False
+    keeps = (tile.outcome.residue is not None) == carries.are_kept(grid.columns)
+    if not (keeps and stage.view.state.carries.admits(signed.signer, tile.row, tile.column, tile.carry)):
+        return False
+    if len(tile.timings) != 2 * len(tile.inputs):
+        return False
+    senders = {given.signer for given in tile.inputs}
+    allowed = stage.view.dues.senders(tile.row, tile.column) - stage.view.benched
+    return len(senders) == len(tile.inputs) and senders <= allowed and stage.admits(tile.inputs, tile.column)
+
+
 class Column:
     def __init__(
         self,
         stage: Stage,
         index: int,
+        gather: Gather,
         court: Court,
         fetcher: Fetcher,
+        server: Server,
         publish: Callable[[int, Blob], None],
         on_change: Callable[[], None],
     ) -> None:
-        self._stage, self._court, self._on_change = stage, court, on_change
-        self.index, self._publish, self._fetcher = index, publish, fetcher
+        self._stage, self._court, self._server, self._on_change = stage, court, server, on_change
+        self.index, self._gather, self._publish = index, gather, publish
         grid = stage.grid
         self.tiles: dict[bytes, HeldTile] = {}
         self._attesters = cache(lambda row: Attesters(stage.view, row, index))
@@ -81,9 +107,11 @@ class Column:
         self._owners = grid.owners(index)
         self._claimed = self._published = b""
         """The plan digests of the last slice that I have claimed, and of the last that I have sent out."""
-        self.gather = Gather(
-            stage.ctx, stage.scope, "tile", sorted(set(self._owners)), TILE_SLACK, self._report_if_useful
-        )
+        self._parts = tile_duties(grid, index)
+        self._helpers: dict[int, Duty] = {}
+        """For each row whose owner I have no link to, the member that I have asked for its tile."""
+        self._askers: defaultdict[int, list[PeerId]] = defaultdict(list)
+        """The members that have asked me so."""
         if stage.training and (carry := stage.view.state.carries.of_slice(self.index)):
             members, size = grid.column_members[self.index], stage.codec.size("remainder")
             fetcher.get(carry, size, stage.scope, self._on_carry, members, exclusive=True)
@@ -96,101 +124,16 @@ class Column:
             stage.ctx.forever.run(SaveBlobs("residue", stage.step, [blob]))
         self._compute()
 
-    def well_formed(self, signed: Signed, tile: Tile) -> bool:
-        """Whether a tile, of whichever column, belongs to this step."""
-        stage, grid = self._stage, self._stage.grid
-        wanted = stage.height, stage.step, grid.columns, stage.model.state_hash
-        if (tile.height, tile.step, tile.columns, tile.state_hash) != wanted:
-            return False
-        if stage.view.reaches[tile.column : tile.column + 1] != (tile.radius,):
-            return False
-        on_grid = tile.column < grid.columns and tile.row < grid.rows
-        if not on_grid or signed.signer != grid.owner(tile.row, tile.column):
-            return False
-        keeps = (tile.outcome.residue is not None) == carries.are_kept(grid.columns)
-        if not (keeps and stage.view.state.carries.admits(signed.signer, tile.row, tile.column, tile.carry)):
-            return False
-        senders = {given.signer for given in tile.inputs}
-        allowed = stage.view.dues.senders(tile.row, tile.column) - stage.view.benched
-        return (
-            len(senders) == len(tile.inputs) and senders <= allowed and stage.admits(tile.inputs, tile.column)
-        )
-
     def _has_room(self, kind: str, row: int, fingerprint: bytes) -> bool:
         self._versions[kind, row] += 1
         return self._versions[kind, row] <= VERSIONS or (row, fingerprint) in (self._plan or ())
-
-    def on_inspect(self, signed: Signed, bundle: Blob) -> None:
-        stage, ctx, tile = self._stage, self._stage.ctx, read_as(signed, Tile)
-        mine = tile.column == self.index and self.well_formed(signed, tile)
-        if not mine or ctx.me not in self._auditors(tile.row):
-            return
-        stage.verify(signed, tile)
-        if self._has_room("inspect", tile.row, b""):
-            (self._inspect_rounds if stage.view.lineup else self._inspect)(signed, tile, bundle)
-
-    def _inspect_rounds(self, signed: Signed, tile: Tile, sent: Blob) -> None:
-        """I attest the same tile at each step, so I keep its residue and need not be sent that."""
-        stage, whole = self._stage, bundle_size(self._stage.codec, tile)
-        require(
-            sent.size in (whole, len(tile.inputs) * stage.codec.size("input")), "a bundle of a wrong size"
-        )
-        parts, carry = split(stage.codec, sent.data, len(tile.inputs))
-        if tile.carry and sent.size < whole:
-            if (kept := stage.ctx.held(tile.carry)) is None:
-                again = partial(self._inspect_rounds, signed, tile)
-                self._fetcher.get(tile.bundle, whole, stage.scope, again, [signed.signer], exclusive=True)
-                return
-            stage.ctx.hold(kept, stage.height + CHALLENGE_BLOCKS)  # It is due again if this tile goes unused.
-            carry = memoryview(kept.data)
-
-        def made(result: Clipping) -> None:
-            keep_residue(stage, result)
-            if result.parts[0].digest == tile.bundle:
-                self._inspect(signed, tile, result.parts[0])
-
-        inputs = [Blob(b"", part) for part in parts]
-        stage.ctx.forever.run(ClipTile(stage.view, tile.row, tile.column, inputs, carry), made)
-
-    def _inspect(self, signed: Signed, tile: Tile, bundle: Blob) -> None:
-        stage, ctx = self._stage, self._stage.ctx
-        require(bundle.digest == tile.bundle, "not the bundle of this tile")
-        require(bundle.size == bundle_size(stage.codec, tile), "a bundle of the wrong size")
-
-        def attest() -> None:
-            # Auditors ask me as well, so an owner can neither hide these inputs nor lose them in a crash.
-            parts, carry = split(stage.codec, bundle.data, len(tile.inputs))
-            inputs = [
-                Blob(read_as(given, Input).digest, part)
-                for given, part in zip(tile.inputs, parts, strict=True)
-            ]
-            for blob in inputs:
-                ctx.hold(blob, stage.height)
-            if len(inputs) > 1 or carry:
-                ctx.hold(bundle, stage.height)
-                ctx.unhurried.add(bundle.digest)
-            stage.post(
-                [signed.signer],
-                ctx.sign(Attestation(stage.height, tile.row, tile.column, signed.digest)),
-                relay=True,
-            )
-
-        def remade(blob: Blob | None) -> None:
-            if blob is None:
-                return self._court.examine(Accusation(stage.height, Charge.TILE, signed), [bundle], attest)
-            if blob.size > SMALL_TILE_BYTES and stage.scope.open:
-                ctx.send([ctx.me], signed, blob)
-            return attest()
-
-        # A lie is worth finding even once the height is over.
-        ctx.forever.run(RemakeTile(stage.view, tile, bundle), remade)
 
     def _auditors(self, row: int) -> list[PeerId]:
         return self._attesters(row).line
 
     def on_tile(self, signed: Signed, tile: Tile, blob: Blob) -> None:
         stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
-        if fingerprint in self.tiles or tile.column != self.index or not self.well_formed(signed, tile):
+        if fingerprint in self.tiles or tile.column != self.index or not well_formed(stage, signed, tile):
             return
         stage.verify(signed, tile)
         fits = blob.digest == tile.outcome.digest and blob.size == stage.codec.size("tile")
@@ -235,7 +178,9 @@ class Column:
             return
         self._attested[fingerprint] = held
         self.ready.setdefault(held.tile.row, fingerprint)
-        self._account_for(held.signed.signer)
+        self._gather.arrive(self._parts[held.tile.row])
+        for peer in self._askers.pop(held.tile.row, ()):
+            self._serve(peer, fingerprint, "step")
         if self._plan is not None:
             self._compute()
         elif len(self.ready) == stage.grid.rows:
@@ -243,41 +188,21 @@ class Column:
         elif self.reported and not self._report_due:
             self._report_due = True
             stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, self.report)
-        elif self.gather.closed and not self.reported:
-            self._report_if_useful()
-        elif self.moving_on and not self.reported:
-            delay = JITTER_SECONDS + TILE_SLACK * stage.elapsed
-            stage.scope.after(delay, partial(self._report_if_dry, len(self.ready)))
         self._on_change()
 
-    def _report_if_dry(self, tiles: int) -> None:
-        """A few owners may each lack one tile of many, so that none of them ever counts as arrived."""
-        if tiles == len(self.ready) and not self.reported:
-            self._report_if_useful()
-
-    def _account_for(self, owner: PeerId) -> None:
-        rows = [row for row, peer in enumerate(self._owners) if peer == owner]
-        if all(row in self.ready or row in self._lost for row in rows):
-            self.gather.arrive(owner) if any(row in self.ready for row in rows) else self.excuse(owner)
-
-    def excuse(self, owner: PeerId) -> None:
-        """No tile will come from this owner."""
-        self.gather.excuse(owner)
-        if self.gather.exhausted and not self.reported:
-            self.report()
-
     def write_off(self) -> None:
-        """Stop waiting for each tile whose senders, or possible auditors, are all gone."""
-        stage, ctx, grid = self._stage, self._stage.ctx, self._stage.grid
-        gone = ctx.down.union(filter(ctx.is_silent, grid.column_voters[self.index]))
-        for row in range(grid.rows) if gone or stage.view.lineup else ():
-            if stage.view.dues.senders(row, self.index) <= gone or gone.issuperset(self._auditors(row)):
+        """Stop waiting for each tile whose owner, senders or possible auditors are all gone."""
+        stage, gone = self._stage, self._stage.ctx.down
+        for row, owner in enumerate(self._owners) if gone or stage.view.lineup else ():
+            senders = stage.view.dues.senders(row, self.index)
+            if owner in gone or senders <= gone or gone.issuperset(self._auditors(row)):
                 self.give_up(row)
 
     def give_up(self, row: int) -> None:
         """No tile will come for this row."""
         self._lost.add(row)
-        self._account_for(self._owners[row])
+        self._gather.excuse(self._parts[row])
+        self._on_change()
 
     @property
     def _has_contributors(self) -> bool:
@@ -290,31 +215,29 @@ class Column:
         surplus = 2 * len(self.ready) - self._stage.grid.rows
         return surplus > 0 or (surplus == 0 and self._has_contributors)
 
-    def _report_if_useful(self) -> None:
-        """A leader gives up on too few contributors or rows, so with no more I wait for the other tiles."""
-        stage = self._stage
-        covered = len(self.ready)
-        enough = self._has_contributors and 3 * covered > stage.grid.rows
-        if enough or covered >= MOST * stage.grid.rows or self.gather.exhausted:
+    def review(self) -> None:
+        """Report once the wait is over. A leader gives up on too few tiles, so with those I wait on."""
+        rows, gather = self._stage.grid.rows, self._gather
+        if self.reported or not (gather.closed or gather.awaited.isdisjoint(self._parts)):
+            return
+        enough = self._has_contributors and 3 * len(self.ready) > rows
+        if enough or len(self.ready) >= MOST * rows or len(self._lost.union(self.ready)) == rows:
             self.report()
 
     def report(self) -> None:
         """After a plan, only a new round makes a report worth sending."""
-        self._report_due = False
+        stage, self._report_due = self._stage, False
         if self._plan is None or not self.reported:
+            if not self.reported and self.ready:
+                middle = speeds.usual_arrival(held.tile for held in self.ready_tiles)
+                stage.ctx.pace.record(f"inputs to {self.index}", min(middle, 1) * stage.ctx.step_seconds)
             self.reported = True
             self._refresh_report()
             self._on_change()
 
     def enter_round(self) -> None:
-        """An owner's last rows may have no live sender. Behind NAT I cannot know, until a round fails."""
-        stage = self._stage
         if self.reported:
             self._refresh_report()
-        elif stage.setbacks and self.ready:
-            delivering = {self._owners[row] for row in self.ready}
-            if self.gather.outstanding <= delivering:
-                self._report_if_useful()
 
     def _refresh_report(self) -> None:
         self._stage.tell_leader(Holdings(self._stage.height, self.index, self._holdings), self.index)
@@ -337,23 +260,49 @@ class Column:
             self._compute()
             return
         self._plan, self.reported = plan, True
+        for row in self._helpers.keys() & set(rows) - self.ready.keys():
+            stage.ctx.detector.blame(self._helpers[row], stage.height)
         self._compute()
         self._pull(plan, attempt=0)
 
     def _pull(self, plan: TileList, attempt: int) -> None:
         """Ask the column for planned tiles that I lack, at first only for those that are not on their way."""
         stage, ctx = self._stage, self._stage.ctx
-        lacking = [fingerprint for _, fingerprint in plan if fingerprint not in self._attested]
+        lacking = [(row, fingerprint) for row, fingerprint in plan if fingerprint not in self._attested]
         if plan != self._plan or not lacking:
             return
         peers = [peer for peer in stage.grid.column_members[self.index] if ctx.is_lively(peer)]
         coming = {digest[:FINGERPRINT_BYTES] for _, digest in self._attestations}
-        for fingerprint in lacking:
+        for row, fingerprint in lacking:
             if peers and (attempt or fingerprint not in coming):
-                ctx.send([ctx.random.choice(peers)], WantTile(stage.height, fingerprint))
+                source = stage.sharing.sources.sample(peers, 1)
+                ctx.send(source, WantTile(stage.height, row, self.index, fingerprint))
         stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, lambda: self._pull(plan, attempt + 1))
 
-    def serve(self, peer: PeerId, fingerprint: bytes, lane: Urgency) -> None:
+    def begin(self) -> None:
+        """Ask other members for the tiles whose owners I have no link to."""
+        stage, ctx = self._stage, self._stage.ctx
+        self.write_off()
+        unlinked = [row for row, peer in enumerate(self._owners) if peer not in ctx.links and peer != ctx.me]
+        members = ctx.links.intersection(stage.grid.column_members[self.index]) if unlinked else set()
+        members = {peer for peer in members if not ctx.suspects(peer)} or members
+        for row in sorted(set(unlinked) - self._lost):
+            # The dialable have enough to do for those who can reach nobody else.
+            for helper in stage.sharing.sources.sample(sorted(members - stage.view.dialable or members), 1):
+                self._helpers[row] = Duty(helper, ("passing on", row, self.index))
+                stage.post([helper], WantTile(stage.height, row, self.index))
+
+    def on_want(self, peer: PeerId, want: WantTile) -> None:
+        name = want.fingerprint or self.ready.get(want.row)
+        if peer not in self._stage.grid.column_members[self.index] or want.row >= self._stage.grid.rows:
+            return
+        if name is None:
+            if peer not in self._askers[want.row]:
+                self._askers[want.row].append(peer)
+        elif name in self.tiles and self._server.allow(peer, name):
+            self._serve(peer, name, self._server.lane(peer))
+
+    def _serve(self, peer: PeerId, fingerprint: bytes, lane: Urgency) -> None:
         ctx = self._stage.ctx
         if held := self._attested.get(fingerprint):
             for attestation in self._attestations_of(held):
@@ -365,7 +314,9 @@ class Column:
         """The tiles to clip, and whether afresh. Once all that I awaited are in, I expect their plan."""
         if self._order:
             return self._order.columns[self.index], self._order.afresh
-        foreseeable = self.reported and self.gather.complete and self._has_contributors
+        foreseeable = (
+            self.reported and self._has_contributors and not any(map(self._gather.is_trusted, self._parts))
+        )
         return (self._holdings, False) if foreseeable else None
 
     def _announce(self, key: bytes) -> None:
@@ -409,9 +360,11 @@ class Column:
             measured = (([given.signer for given in tile.inputs], tile.outcome.lengths) for tile in tiles)
             lengths = radius.report(stage.view.sampled, measured)
             inputs = confirmations.summary(stage.view, (given for tile in tiles for given in tile.inputs))
+            timed = speeds.is_timed(stage.step, self.index, stage.grid.columns, len(stage.grid.place))
+            timings = speeds.report(tiles) if timed else b""
             result = SliceResult(
                 rows, contributors, recipe.digest, outcome, lengths, residues, bare, bool(recipe.carry),
-                inputs,
+                inputs, timings,
             )  # fmt: skip
             self.results[key] = recipe, result
             ctx.hold(blob, stage.height)

@@ -6,7 +6,6 @@ from functools import partial
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
-from swarmgrad.protocol.net.routes import MIN_RELAYS
 from swarmgrad.protocol.rules import resting
 from swarmgrad.protocol.step.column import Column
 from swarmgrad.protocol.step.gather import MOST, stragglers
@@ -26,7 +25,7 @@ class Deliveries:
     I complain at once if that leaves my column too little for a step. Otherwise it must concern over a
     third of the rows, since nobody waits for fewer, and have happened before or outlasted a round.
 
-    Where few can be dialled, the hostile may be most of a column's owners, and so set its pace. There any
+    Where few can own tiles, the hostile may be most of a column's owners, and so set its pace. There any
     share of the rows counts, and so does an owner that keeps being far slower than another owner or column.
     """
 
@@ -34,7 +33,7 @@ class Deliveries:
         self._stage, self._column = stage, column
         self._by_row = stage.grid.owners(column.index)
         self._owners = stage.grid.voters.intersection(self._by_row)
-        self._scarce = stage.router.routes.width > MIN_RELAYS
+        self._scarce = stage.view.owners_are_scarce
         self._inputs = Counter[PeerId]()
         self._counted = 0
         """How many of the column's tiles are in `_inputs`."""

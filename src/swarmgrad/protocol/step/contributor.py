@@ -156,9 +156,18 @@ class Contributor:
         return stage.grid.owner(stage.view.dues.row(self._ctx.me, column), column)
 
     def _send(self, stage: Stage, slices: Slices) -> None:
-        for column, (spec, blob) in slices.items():
+        count, first = len(stage.grid.committees), stage.column + stage.row
+        # Committees take turns, so that their first tiles are made early. Each sender begins with another.
+        for column in sorted(slices, key=lambda column: (column // count, (column - first) % count)):
+            spec, blob = slices[column]
             given = spec.statement(stage.height, column, stage.grid.columns, blob.digest)
-            stage.post([self._owner(stage, column)], self._ctx.sign(given), blob, relay=True)
+            again = spec.step < stage.step and not is_overdue(spec.step, stage.step)
+            if again:
+                # Its owner has kept it if it came late, and asks if it never came. Others get the bytes.
+                self._ctx.hold(blob, stage.height)
+            stage.post(
+                [self._owner(stage, column)], self._ctx.sign(given), None if again else blob, relay=True
+            )
 
     def learn(self, work: Work) -> None:
         """Shrink my batch while computing it is what makes me late, and grow it when there is room."""

@@ -1,15 +1,20 @@
 """Waiting for most of a group without letting any member set the pace."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
+from math import inf
 from typing import TypeVar
 
-from swarmgrad.protocol.context import Context, Scope
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.rules.detector import Duty
 
 T = TypeVar("T")
 JITTER_SECONDS = 0.04
 MOST = 0.8
 SLOW_FACTOR = 2.5
+PATIENCE, SUSPECTS_PATIENCE = 1 / 8, 1 / 32
+"""In steps. A trusted part may overrun the limit by the first, and a suspect its habit by the second."""
+SMALL_SWARM_STEPS = 3
+"""Divided among the members, it gives a longer limit to so few that each is a large part of the work."""
 
 
 def stragglers(seconds: Mapping[T, float]) -> list[T]:
@@ -19,114 +24,132 @@ def stragglers(seconds: Mapping[T, float]) -> list[T]:
 
 
 class Gather:
-    """Closes when the recently punctual have arrived, or when arrivals dry up.
+    """Closes once each part has come or is overdue. Parts that are usually too late are not waited for.
 
-    The clock starts only once half of the others are here, so the hostile can neither start it early nor
-    hold it back. `slack` is the extra wait, as a share of the time that this half took.
+    Lateness counts from the *middle*, when half of the others' parts are here, so the hostile can neither
+    start the clock early nor hold it back.
     """
 
     def __init__(
         self,
-        ctx: Context,
-        scope: Scope,
-        duty: str,
-        peers: Iterable[PeerId],
-        slack: float,
+        stage: Stage,
+        parts: Iterable[Duty],
+        limit: float,
         then: Callable[[], None],
+        *,
+        doubtful: Collection[Duty] = (),
+        earliest: float = 0,
     ) -> None:
-        self._ctx, self._scope, self._duty, self._slack, self._then = ctx, scope, duty, slack, then
-        # From the last commit, since a peer that was slow to apply it finds half of the others here at once.
-        self._start = max(ctx.height_began, ctx.now - ctx.step_seconds / 2)
-        self._deadline: float | None = None
-        self._tier = 0
-        self._arrived: set[PeerId] = set()
+        """A part is worth waiting for if it is usually late by at most `limit` steps.
+
+        `doubtful` parts may fail through no fault of their peers. The middle is no sooner than `earliest`
+        seconds into the height.
+        """
+        self._stage, self._ctx, self._then = stage, (ctx := stage.ctx), then
         self.closed = False
-        reachable = [peer for peer in peers if peer not in ctx.down]
-        tardy = sorted(filter(self._is_tardy, reachable), key=lambda peer: -ctx.strikes[duty, peer])
-        silent = [peer for peer in tardy if not ctx.is_lively(peer)]
-        slow = [peer for peer in tardy if ctx.is_lively(peer)]
-        self._expected = set(reachable)
-        # Of the slow I give up on a third at most, since a quorum needs the rest anyway.
-        self._missing = self._expected.difference(
-            silent, slow[: max(0, (len(reachable) + 1) // 3 - len(silent))]
-        )
-        self._others = len(self._missing - {ctx.me})
-        scope.after(0, self._review)
+        # A peer that was slow to apply the last block finds half of the others here at once.
+        self._start = max(ctx.height_began, ctx.now - ctx.step_seconds / 2)
+        self._earliest = stage.started + earliest
+        self._middle: float | None = None
+        self._cap = self._timer = inf
+        self._arrived: set[Duty] = set()
+        self.outstanding = {part for part in parts if part.peer not in ctx.down}
+        self._suspects = {part for part in self.outstanding if ctx.suspects(part.peer) or part in doubtful}
+        self._usual = {part: ctx.detector.usual(part) for part in self.outstanding}
+        self._limit = ctx.step_seconds * max(limit, SMALL_SWARM_STEPS / len(stage.grid.place))
+        self.awaited = {part for part, usual in self._usual.items() if (usual or 0) <= self._limit}
+        """The outstanding parts that are worth waiting for."""
+        self._trusted = len(self.awaited - self._suspects)
+        self._others = {part for part in self.outstanding if part.peer != ctx.me}
+        """Those whose arrival tells the time."""
+        stage.scope.after(0, self._review)
 
     @property
     def hopeless(self) -> bool:
-        return not (self._missing or self._arrived)
+        return not (self.awaited or self._arrived)
 
-    @property
-    def complete(self) -> bool:
-        """Everybody that I wait for has arrived."""
-        return not self._missing
+    def is_trusted(self, part: Duty) -> bool:
+        """It is outstanding, and I have reason to expect it."""
+        return part in self.awaited and part not in self._suspects
 
-    @property
-    def outstanding(self) -> set[PeerId]:
-        return self._expected - self._arrived
+    def arrive(self, part: Duty, *, head_start: bool = False) -> None:
+        """Also call this after the close: it is how a late peer is found punctual again.
 
-    @property
-    def exhausted(self) -> bool:
-        """Nobody is left who could still arrive."""
-        return self._expected <= self._arrived
-
-    def _is_tardy(self, peer: PeerId) -> bool:
-        """A stand-in has no record yet of its new row, where the silent owner that it replaces still sits."""
-        ctx = self._ctx
-        return peer != ctx.me and (ctx.is_tardy(self._duty, peer) or ctx.is_silent(peer))
-
-    def arrive(self, peer: PeerId, *, head_start: bool = False) -> None:
-        """Also call this after the close: it is how a tardy peer is found punctual again.
-
-        A peer with a `head_start` says nothing of how long the others need, so it does not start the clock.
+        A part with a `head_start` says nothing of how long the others need, nor of its peer.
         """
-        if head_start and peer in self._missing:
-            self._others -= peer != self._ctx.me
-        if peer not in self._arrived and (self._deadline is None or self._ctx.now <= self._deadline):
-            self._ctx.forgive(self._duty, peer, struck=self.closed)
-        self._arrived.add(peer)
-        self._missing.discard(peer)
+        if part in self.outstanding and not head_start:
+            lateness = 0 if self._middle is None else max(0, self._ctx.now - self._middle)
+            failed = lateness > self._allowance
+            self._ctx.detector.record(part, self._stage.height, lateness, failed=failed)
+        if head_start:
+            self._others.discard(part)
+        self._arrived.add(part)
+        self.outstanding.discard(part)
+        self.awaited.discard(part)
         self._review()
 
-    def excuse(self, peer: PeerId) -> None:
-        self._expected.discard(peer)
-        if peer in self._missing:
-            self._missing.remove(peer)
-            self._others -= peer != self._ctx.me
+    def excuse(self, part: Duty) -> None:
+        """It will not come, and that is no failure."""
+        if part in self.outstanding:
+            self._trusted -= self.is_trusted(part)
+            for parts in self.outstanding, self.awaited, self._others:
+                parts.discard(part)
             self._review()
 
     def hurry(self) -> None:
         """The rest of the swarm is moving on."""
-        self._limit(self._slack / 4)
+        self._cap = min(self._cap, self._ctx.now + JITTER_SECONDS + self._span(self._ctx.now) / 4)
+        self._review()
+
+    def _span(self, until: float) -> float:
+        """A peer that began the height late has seen little time pass, however slow the links are."""
+        return max(until - self._start, self._ctx.step_seconds / 8)
+
+    @property
+    def _allowance(self) -> float:
+        """How late a trusted part may be."""
+        return JITTER_SECONDS + self._limit + PATIENCE * self._ctx.step_seconds
 
     def _review(self) -> None:
+        ctx = self._ctx
         if self.closed:
             return
-        waiting = len(self._missing - {self._ctx.me})
-        here = 1 - waiting / self._others if self._others else 0
-        tier = (here >= 0.5) + (here >= MOST)
-        if not self._missing and self._arrived:
+        if self._middle is None:
+            unlikely = min(len(self._others & self._suspects), len(self._others) // 2)
+            here = len(self._others & self._arrived)
+            if self._arrived and 2 * here >= len(self._others) - unlikely:
+                self._middle = max(ctx.now, self._earliest)
+        deadline = min(self._deadline(), self._cap)
+        if deadline <= ctx.now or not self.outstanding:
             self.close()
-        elif tier > self._tier:
-            self._tier = tier
-            self._limit(self._slack if tier == 1 else self._slack / 2)
+        elif deadline < self._timer:
+            self._timer = deadline
+            self._stage.scope.after(deadline - ctx.now, self.close)
 
-    def _limit(self, slack: float) -> None:
-        # A peer that heard of the last commit late has seen little time pass, however slow the links are.
-        delay = JITTER_SECONDS + slack * max(self._ctx.now - self._start, self._ctx.step_seconds / 8)
-        if self._deadline is None or self._ctx.now + delay < self._deadline:
-            self._deadline = self._ctx.now + delay
-            self._scope.after(delay, self.close)
+    def _deadline(self) -> float:
+        if self._middle is None:
+            return inf
+        trusted, grace = self.awaited - self._suspects, SUSPECTS_PATIENCE * self._ctx.step_seconds
+        allowances = [
+            min(self._ctx.detector.worst(part), self._limit) + grace for part in self.awaited - trusted
+        ]
+        if trusted:
+            # Until steps have been timed, a share of one is only a guess.
+            timed = self._ctx.pace.typical("step", 0)
+            allowances.append(self._allowance if timed else JITTER_SECONDS + self._span(self._middle))
+        if len(trusted) > (1 - MOST) * self._trusted:
+            # So many do not fail at once. They may take as long again as the first half.
+            allowances.append(JITTER_SECONDS + self._span(self._middle))
+        return self._middle + max(allowances, default=0)
 
     def close(self) -> None:
         if self.closed:
             return
         if not self._arrived:
             # There is nothing to work on, so the first arrival closes.
-            self._missing.clear()
+            self._cap = 0
             return
         self.closed = True
-        for peer in self.outstanding:
-            self._ctx.strike(self._duty, peer)
+        for part in self.outstanding:
+            self._ctx.detector.record(part, self._stage.height, inf, failed=True)
         self._then()

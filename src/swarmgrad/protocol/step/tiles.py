@@ -1,41 +1,55 @@
 """An owner's duty: clip a row's inputs into a tile, have it audited, and hand it to the committee."""
 
 from collections.abc import Callable
+from functools import partial
 
-from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.rules import speeds
 from swarmgrad.protocol.rules.attesters import Attesters
 from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS
-from swarmgrad.protocol.rules.debts import is_overdue
+from swarmgrad.protocol.rules.debts import LANES
+from swarmgrad.protocol.rules.detector import Duty
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Abstain, Inspect
+from swarmgrad.protocol.types.blocks import Outcome, Signed
+from swarmgrad.protocol.types.messages import Abstain, Inspect, Part
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, Attestation, Input, Tile
 
-INPUT_SLACK = 1.0
+INPUT_LIMIT = 0.25
+"""In steps. It covers the detour through a relay, where round trips are all of a step."""
+ATTESTER_PATIENCE, SUSPECT_PATIENCE = 3, 1.5
+"""In usual waits for an attestation. To ask a second attester costs a whole bundle."""
+STREAMING_SHARE = 1 / 16
+"""Where a gradient's upload takes less of a step, a bundle is not worth a message for each part."""
 SMALL_TILE_BYTES = 16 << 10
 """A smaller tile waits for its attestation, so that both go out in one packet."""
 
 
-def keep_residue(stage: Stage, made: Clipping) -> None:
+def keep_residue(stage: Stage, outcome: Outcome, residue: Buffer | None) -> None:
     """For the next tile. The ledger will know it by its fingerprint alone."""
-    if made.residue and made.outcome.residue:
-        residue = Blob(made.outcome.residue[:FINGERPRINT_BYTES], made.residue)
-        stage.ctx.hold(residue, stage.height + CHALLENGE_BLOCKS)
+    if residue and outcome.residue:
+        stage.ctx.hold(Blob(outcome.residue[:FINGERPRINT_BYTES], residue), stage.height + CHALLENGE_BLOCKS)
 
 
 class TileOwner:
-    def __init__(self, stage: Stage, row: int, column: int, refuted: Callable[[Signed], bool]) -> None:
+    def __init__(
+        self, stage: Stage, row: int, column: int, fetcher: Fetcher, refuted: Callable[[Signed], bool]
+    ) -> None:
         """`refuted` tells whether an input is known to be wrong."""
         self._stage, self._row, self._column, self._refuted = stage, row, column, refuted
-        ctx = stage.ctx
+        ctx, self._fetcher = stage.ctx, fetcher
+        self._heard: set[PeerId] = set()
         self._senders = stage.view.dues.senders(row, column) - stage.view.benched
         # A guest's link is made for the occasion, and may not come up at all.
         awaited = self._senders & {*stage.grid.row_members[row], *ctx.links, ctx.me}
         self._inputs: dict[PeerId, tuple[Signed, Blob]] = {}
-        self.gather = Gather(ctx, stage.scope, "input", sorted(awaited), INPUT_SLACK, self._clip)
+        self._timings: dict[PeerId, speeds.Timing] = {}
+        """Of each input, unless it had no way to go or set out early."""
+        earliest = ctx.pace.typical(f"inputs to {column}", 0)
+        self.gather = Gather(stage, map(self._duty, awaited), INPUT_LIMIT, self._clip, earliest=earliest)
         self._attesters = Attesters(stage.view, row, column)
         self._asked: dict[PeerId, float] = {}
         self._tile: Signed | None = None
@@ -46,25 +60,52 @@ class TileOwner:
         self._carry = ctx.held(due) if due else None
         self._barred = not (self._carry or carries.admits(ctx.me, row, column, None))
         """I have lost a second residue too soon, so the column would refuse my tile."""
+        slow_links = stage.view.lineup or ctx.pace.typical("upload", 0) > STREAMING_SHARE * ctx.step_seconds
+        self._following = self._more_attesters() if slow_links and not self._barred else []
+        """The attesters that get each part of the bundle as I do."""
         if self._carry:
             ctx.hold(self._carry, stage.height + CHALLENGE_BLOCKS)
+            if not stage.view.lineup:  # There the same members attest at each step, and keep the residue.
+                self._pass_on(self._carry)
         elif self._barred:
             self._abstain()
 
-    def on_input(self, signed: Signed, given: Input, blob: Blob) -> None:
-        stage = self._stage
-        fits = given.digest == blob.digest and blob.size == stage.codec.size("input")
-        if signed.signer not in self._senders or not (fits and stage.admits([signed], self._column)):
+    def _duty(self, sender: PeerId) -> Duty:
+        return Duty(sender, ("input", self._column))
+
+    def on_input(self, signed: Signed, given: Input, blob: Blob | None) -> None:
+        """A slice that is sent again comes without its bytes, which I have most likely kept."""
+        stage, sender = self._stage, signed.signer
+        if sender not in self._senders or sender in self._heard or not stage.admits([signed], self._column):
             return
         stage.verify(signed, given)
-        if not self.gather.closed:
-            self._inputs.setdefault(signed.signer, (signed, blob))
-        self.gather.arrive(signed.signer, head_start=is_overdue(given.step, stage.step))
+        size, take = stage.codec.size("input"), partial(self._take, signed, given)
+        if blob is None and given.step < stage.step:
+            self._heard.add(sender)
+            self._fetcher.get(given.digest, size, stage.scope, take, [sender], exclusive=True)
+        elif blob and (blob.digest, blob.size) == (given.digest, size):
+            self._heard.add(sender)
+            take(blob)
+
+    def _take(self, signed: Signed, given: Input, blob: Blob) -> None:
+        stage, ctx = self._stage, self._stage.ctx
+        if self.gather.closed:
+            ctx.hold(blob, stage.height + LANES + 1)
+        else:
+            self._inputs[signed.signer] = signed, blob
+            self._pass_on(blob)
+        head_start = given.step < stage.step
+        if not head_start and signed.signer != ctx.me:
+            upload = blob.seconds * stage.grid.columns
+            ctx.pace.record("upload", upload)
+            timing = speeds.timing(stage.elapsed / ctx.step_seconds, upload / ctx.step_seconds)
+            self._timings.setdefault(signed.signer, timing)
+        self.gather.arrive(self._duty(signed.signer), head_start=head_start)
 
     def excuse(self, sender: PeerId) -> None:
         """No input will come from this peer."""
         hopeful = not self.gather.hopeless
-        self.gather.excuse(sender)
+        self.gather.excuse(self._duty(sender))
         if hopeful and self.gather.hopeless:
             self._abstain()
 
@@ -84,6 +125,8 @@ class TileOwner:
             self._abstain()
             return
         statements = tuple(signed for signed, _ in inputs)
+        middle = speeds.middle(self._timings.values() or [speeds.timing(stage.elapsed / ctx.step_seconds, 0)])
+        timings = speeds.pack(self._timings.get(signed.signer, middle) for signed in statements)
 
         def publish(result: Clipping) -> None:
             bundle = result.parts[0]
@@ -91,12 +134,12 @@ class TileOwner:
                 ctx.unhurried.add(bundle.digest)
             for part in result.parts:
                 ctx.hold(part, stage.height + CHALLENGE_BLOCKS)
-            keep_residue(stage, result)
+            keep_residue(stage, result.outcome, result.residue)
             radius = stage.view.reaches[self._column]
             tile = Tile(
                 stage.height, stage.step, self._row, self._column, stage.grid.columns, radius,
                 stage.model.state_hash, statements, bundle.digest, result.outcome,
-                carry.digest if carry else None,
+                carry.digest if carry else None, timings,
             )  # fmt: skip
             signed = ctx.sign(tile)
             if ctx.options.archive:
@@ -112,55 +155,70 @@ class TileOwner:
 
     def _send(self, tile: Signed, result: Clipping) -> None:
         stage, self._tile = self._stage, tile
-        self._ask_auditor(tile, result.parts[0], result.bare)
+        self._ask_attesters(tile, result.parts[0])
         if result.blob.size > SMALL_TILE_BYTES:
-            # Its auditor clips it anyway, and what that saves pays for the carry in the bundle.
+            # Its attester clips it anyway, and what that saves pays for the carry in the bundle.
             members = stage.grid.column_members[self._column]
             stage.post([peer for peer in members if peer not in self._asked], tile, result.blob)
         else:
             self._unsent = result.blob
 
-    def _ask_auditor(self, tile: Signed, bundle: Blob, bare: Blob | None = None) -> None:
-        """Ask as many more as would do, if none of those who are late ever answers.
+    def _more_attesters(self) -> list[PeerId]:
+        """As many as would do, if none of those who are late ever answers."""
+        hoped, chosen = set(self._attestations), list[PeerId]()
+        for peer in sorted(self._attesters.line, key=self._unreliability):
+            if peer not in self._asked and not self._attesters.suffice(hoped):
+                hoped.add(peer)
+                chosen.append(peer)
+        return chosen
 
-        The first get the `bare` bundle if there is one, since they have most likely made its carry too.
-        """
+    def _pass_on(self, part: Blob) -> None:
+        stage = self._stage
+        stage.post(self._following, Part(stage.height, self._row, self._column), part, relay=True)
+
+    def _ask_attesters(self, tile: Signed, bundle: Blob) -> None:
         stage, ctx = self._stage, self._stage.ctx
-        untried = [peer for peer in self._attesters.line if peer not in self._asked]
-        if self._attesters.suffice(self._attestations) or not untried:
+        if self._attesters.suffice(self._attestations):
             return
         for late in self._asked.keys() - self._attestations.keys():
-            ctx.strike("attest", late)
-        hoped = set(self._attestations)
-        for auditor in sorted(untried, key=self._unreliability):
-            if not self._attesters.suffice(hoped):
-                hoped.add(auditor)
-                self._asked[auditor] = ctx.now
-                stage.post([auditor], Inspect(stage.height, tile), bare or bundle, relay=True)
-        patience = JITTER_SECONDS + 2 * ctx.pace.typical("attest", stage.exchanging)
-        stage.scope.after(patience, lambda: self._ask_auditor(tile, bundle))
+            ctx.detector.blame(Duty(late, "attestation"), stage.height)
+        following, self._following = self._following, []
+        if not (hoped := following or self._more_attesters()):
+            return
+        self._asked |= dict.fromkeys(hoped, ctx.now)
+        stage.post(hoped, Inspect(stage.height, tile), None if following else bundle, relay=True)
+        factor = SUSPECT_PATIENCE if any(map(ctx.suspects, hoped)) else ATTESTER_PATIENCE
+        usual = ctx.pace.typical("attest", stage.exchanging)
+        patience = JITTER_SECONDS + factor * usual + ctx.pace.typical("upload", 0)
+        stage.scope.after(patience, lambda: self._ask_attesters(tile, bundle))
 
-    def _unreliability(self, peer: PeerId) -> tuple[bool, int]:
-        ctx = self._stage.ctx
-        if self._stage.view.lineup:
+    def _unreliability(self, peer: PeerId) -> tuple[int, ...]:
+        ctx, view = self._stage.ctx, self._stage.view
+        failures = ctx.detector.failures(peer)
+        if view.lineup:
             # Each one that is passed over makes a line need more, and its substitute lacks the residue.
-            return peer in ctx.down or ctx.is_tardy("attest", peer), 0
-        return not ctx.is_lively(peer), ctx.strikes["attest", peer] + ctx.strikes["tile", peer]
+            return (peer in ctx.down or failures > 1,)
+        return (
+            peer in ctx.down,
+            ctx.suspects(peer),
+            not ctx.is_lively(peer),
+            failures,
+            -view.state.speeds.of(peer),
+        )
 
     def on_attestation(self, signed: Signed, attestation: Attestation) -> None:
-        """The owner passes it on, since an auditor behind NAT has no link to much of the column."""
+        """The owner passes it on, since an attester behind NAT has no link to much of the committee."""
         stage, ctx = self._stage, self._stage.ctx
         if self._tile and attestation.tile == self._tile.digest and signed.signer in self._asked:
             stage.verify(signed, attestation)
             asked = self._asked[signed.signer]
-            ctx.forgive("attest", signed.signer, struck=asked < max(self._asked.values()))
             if self._attesters.suffice(self._attestations):
                 return
             self._attestations[signed.signer] = signed
             if self._attesters.suffice(self._attestations):
                 ctx.pace.record("attest", ctx.now - asked)
                 members = stage.grid.column_members[self._column]
-                # To myself as well: the auditor may have used up its own room in my column with false ones.
+                # To myself as well: the attester may have used up its own room in my column with false ones.
                 for word in self._attestations.values():
                     stage.post(members, word)
                 if self._unsent:

@@ -23,6 +23,8 @@ Count = Annotated[int, Meta(ge=0, le=1 << 48)]
 Length = Annotated[float, Meta(ge=0, le=1e300)]
 Lengths = Annotated[bytes, Meta(max_length=8 * MAX_COLUMNS)]
 """Packed by `radius.pack_lengths`."""
+Timings = Annotated[bytes, Meta(max_length=1 << 18)]
+"""Packed by `speeds.pack`."""
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Digests = Annotated[bytes, Meta(max_length=DIGEST_BYTES * MAX_COLUMNS)]
 """Of a round's input to each column, in order. Empty if its batch cannot be computed."""
@@ -111,6 +113,8 @@ class SliceResult(Record, frozen=True):
     """It holds the last slice's residue."""
     inputs: Annotated[bytes, Meta(max_length=DIGEST_BYTES)] = b""
     """In a run of rounds, the digest of the contributors' inputs' digests."""
+    timings: Timings = b""
+    """Of its inputs, in the order of their senders' numbers, if it was this column's turn."""
 
 
 class Work(Record, frozen=True):

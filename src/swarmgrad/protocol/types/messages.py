@@ -81,7 +81,7 @@ class Abstain(Record, tag="abstain", frozen=True):
 
 
 class Inspect(Record, tag="inspect", frozen=True):
-    """Please audit my tile. The blob is its bundle of inputs."""
+    """Please attest my tile. The blob is its bundle of inputs, unless I have sent that in parts."""
 
     height: Count
     tile: Signed
@@ -93,6 +93,14 @@ class Ask(Record, tag="ask", frozen=True):
     height: Count
     name: Name
     wanted: bool = True
+
+
+class Part(Record, tag="part", frozen=True):
+    """The blob is an input or the carry of a tile that I will ask you to attest."""
+
+    height: Count
+    row: Count
+    column: Count
 
 
 class Offer(Record, tag="offer", frozen=True):
@@ -112,8 +120,12 @@ class Push(Record, tag="push", frozen=True):
 
 
 class WantTile(Record, tag="want-tile", frozen=True):
+    """Without a fingerprint, whichever tile of this row you come to hold: I have no link to its owner."""
+
     height: Count
-    fingerprint: Fingerprint
+    row: Count
+    column: Count
+    fingerprint: Fingerprint | None = None
 
 
 class WantHeader(Record, tag="want-header", frozen=True):
@@ -201,8 +213,8 @@ class Commits(Record, tag="commits", frozen=True):
 
 
 Message = (
-    Signed | Certified | Routed | Abstain | Inspect | Offer | Push | WantTile | Want | Give | Lack
-    | WantHeader | Submit | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
+    Signed | Certified | Routed | Abstain | Inspect | Part | Offer | Push | WantTile | Want | Give
+    | Lack | WantHeader | Submit | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
     | Parcel | Returned | Meet
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)

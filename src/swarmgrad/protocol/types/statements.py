@@ -27,6 +27,7 @@ from swarmgrad.protocol.types.blocks import (
     Record,
     Signed,
     SliceResult,
+    Timings,
     encode,
     parse,
 )
@@ -128,6 +129,8 @@ class Tile(Statement, frozen=True):
     outcome: Outcome
     carry: Fingerprint | None = None
     """The residue of my last tile, whose bytes follow the inputs' in the bundle."""
+    timings: Timings = b""
+    """Of the inputs, in their order."""
 
     @property
     def slot(self) -> tuple[int, ...]:

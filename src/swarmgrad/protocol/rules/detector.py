@@ -1,0 +1,67 @@
+"""The failure detector: how late each peer has been with its duties, as I have seen it myself.
+
+Its suspicions only shorten waits and steer choices, so a wrong one costs a little time or work.
+"""
+
+from collections.abc import Hashable
+from math import inf
+from typing import NamedTuple
+
+from swarmgrad.protocol.types.run import PeerId
+
+MEMORY_HEIGHTS = 16
+"""A failure is held against a peer for this long, so that failing now and then does not pay."""
+SAMPLES = 8
+
+
+class Duty(NamedTuple):
+    """Something that one peer owes me at every height, such as its input to one column."""
+
+    peer: PeerId
+    what: Hashable
+
+
+class FailureDetector:
+    def __init__(self) -> None:
+        self._lateness: dict[Duty, dict[int, float]] = {}
+        """In seconds, by height. It is infinite for what never came."""
+        self._failures: dict[PeerId, set[tuple[int, Hashable]]] = {}
+
+    def record(self, duty: Duty, height: int, lateness: float, *, failed: bool) -> None:
+        """A second record of one height replaces the first."""
+        samples = self._lateness.setdefault(duty, {})
+        samples[height] = lateness
+        if len(samples) > SAMPLES:
+            del samples[min(samples)]
+        self.blame(duty, height) if failed else self.clear(duty, height)
+
+    def blame(self, duty: Duty, height: int) -> None:
+        self._failures.setdefault(duty.peer, set()).add((height, duty.what))
+
+    def clear(self, duty: Duty, height: int) -> None:
+        """It has come in time after all."""
+        if failures := self._failures.get(duty.peer):
+            failures.discard((height, duty.what))
+
+    def failures(self, peer: PeerId) -> int:
+        """How often a peer has lately failed, in any duty."""
+        return len(self._failures.get(peer, ()))
+
+    def usual(self, duty: Duty) -> float | None:
+        """How late it is when it comes, apart from its worst time. Infinite if it has stopped coming."""
+        samples = list(self._lateness.get(duty, {}).values())
+        if samples[-2:] == [inf, inf]:
+            return inf
+        came = sorted(seconds for seconds in samples if seconds < inf)
+        return came[-2] if len(came) > 1 else None
+
+    def worst(self, duty: Duty) -> float:
+        """The latest that it has lately come."""
+        return max((seconds for seconds in self._lateness.get(duty, {}).values() if seconds < inf), default=0)
+
+    def forget(self, height: int) -> None:
+        """Drop what is too old to count at this height."""
+        oldest = height - MEMORY_HEIGHTS
+        self._lateness = {duty: known for duty, known in self._lateness.items() if max(known) > oldest}
+        recent = ({item for item in failures if item[0] > oldest} for failures in self._failures.values())
+        self._failures = {peer: kept for peer, kept in zip(self._failures, recent, strict=True) if kept}
