@@ -255,6 +255,15 @@ def test_the_export_is_the_last_step(home, cli, tmp_path, name):
     assert {path.name for path in tmp_path.iterdir()} == {"home", name}
 
 
+def test_a_run_of_rounds_verifies_with_its_confirmations_and_a_liars_ban(collective):
+    scenario, home = collective.folder / "rounds.toml", collective.folder / "run" / "peers" / "0"
+    scenario.write_text("[task]\nlocal_steps = 3\n")
+    options = ("--dir", home.parents[1], "--peers", 7, "--task", "synthetic", "--floats", 2000, "--steps", 6)
+    collective.succeed("local", *options, "--scenario", scenario, "--attack", "sign-flip:1")
+    said = collective.succeed("verify", home)
+    assert "each round in those steps was confirmed" in said and "Peer 6 was banned" in said
+
+
 def test_local_steps_do_not_turn_an_export_into_a_folder(collective, cli, tmp_path):
     collective.found(task={"name": "synthetic", "floats": 500, "local_steps": 2})
     cli("export", collective.folder / "organizer", tmp_path / "model")

@@ -12,7 +12,7 @@ from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules.rounds import Standard
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.messages import Inspect
+from swarmgrad.protocol.types.messages import Inspect, Part
 from swarmgrad.tasks.synthetic import SyntheticTask
 
 ROUND_SECONDS = 1.0
@@ -86,12 +86,12 @@ def test_attesters_are_sent_no_carry_unless_they_have_lost_it():
     swarm, sizes = Swarm(16), []
 
     def observe(host, effect):
-        if isinstance(effect, Send) and isinstance(effect.message, Inspect):
+        if isinstance(effect, Send) and isinstance(effect.message, Inspect | Part) and effect.blob:
             sizes.append(effect.blob.size / host.peer.ctx.view.codec().size("input"))
 
     swarm.observers.append(observe)
     swarm.reach(3)
-    assert set(sizes) == {4} and all(swarm.checker.view.state.carries.tiles)
+    assert set(sizes) == {1} and all(swarm.checker.view.state.carries.tiles)
     swarm.crash(swarm.hosts[5])
     swarm.start(swarm.hosts[5])
     swarm.reach(6)
@@ -143,6 +143,6 @@ def test_rounds_of_twenty_minutes_lose_no_work_to_timeouts_and_survive_restarts(
     assert all(block.work for block in swarm.checker.blocks) and swarm.works[-1].share_of(3) == 1
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 364])
 def test_a_schedule_of_faults(seed):
     RoundsSchedule(seed).run()

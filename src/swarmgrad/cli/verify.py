@@ -26,6 +26,8 @@ def run(arguments: Namespace) -> None:
     say(
         f"Checked the certificates, audits and verdicts of {report.blocks} blocks, with {report.steps} steps."
     )
+    if home.run().task.has_rounds:
+        say("Checked that each round in those steps was confirmed by its checkers.")
     if old:
         say(f"Checked the certificates of {old.blocks} earlier blocks of format 3, with {old.steps} steps.")
     say(f"Checked every byte of {report.files} packs and data shards.")

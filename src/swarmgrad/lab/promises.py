@@ -124,7 +124,7 @@ class Checker:
         """Each round was repeated by an honest host. Only an honest trainer's may be left to the hostile."""
         members, hosts = self.view.state.members, self._simulation.hosts
         numbers = {host.identity.key: host.number for host in hosts}
-        alone = len(self.view.grid.voters - self.view.state.unfit - self.view.state.away) == 1
+        alone = len(self.view.grid.voters - self.view.state.unfit) == 1
         for column, result in enumerate(block.work.slices if block.work and not alone else ()):
             for peer in bitmap.unpack(result.contributors):
                 debt = self.view.dues.debts(peer).get(column)

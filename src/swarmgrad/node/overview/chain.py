@@ -36,6 +36,8 @@ def _summarize(block: Block, work: Work) -> _Summary:
     used = Counter(peer for result in work.slices for peer in bitmap.unpack(result.contributors))
     shares = {peer: count / len(work.slices) for peer, count in used.items()}
     audited = [read_as(audit, AuditNote).target for audit in work.audits]
+    if work.slices[0].inputs:
+        audited = list(shares)  # In a run of rounds, all that counts has been recomputed.
     return _Summary(block.step, hypot(*work.radii), shares, audited)
 
 
@@ -83,7 +85,8 @@ class Chain:
 
     def audits(self) -> Audits:
         passed = sum(len(summary.audited) for summary in self._recent)
-        return Audits(len(self._recent), passed, self.view.audit_share(0), self.view.alert)
+        share = 1.0 if self.view.run.task.has_rounds else self.view.audit_share(0)
+        return Audits(len(self._recent), passed, share, self.view.alert)
 
     def _standing(self, peer: PeerId) -> Standing:
         state = self.view.state

@@ -25,7 +25,7 @@ CHUNK_BYTES = 4 << 20
 STALL_SECONDS, STALL_STEPS = 10, 3
 """A wait is a stall once it is this long, and this many times the slowest recent step."""
 
-_ROUTINE = ("applied", "replayed", "committed", "computed", "abstained", "round")
+_ROUTINE = ("applied", "replayed", "committed", "computed", "checked", "abstained", "round")
 _NOT_ROUTINE = re.compile(rb'\n(\{"event":"(?!%b).*)' % "|".join(_ROUTINE).encode())
 _CONDITIONS: dict[str, Condition] = {
     "started": "starting",

@@ -15,7 +15,7 @@ import numpy as np
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.protocol.rules.debts import Dues
+from swarmgrad.protocol.rules.debts import LANES, Dues
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, Dataset, PeerId, Run
 from swarmgrad.protocol.types.statements import DRAW_BYTES
@@ -30,18 +30,27 @@ _NUMBER = np.dtype(">u4")
 """Hands are packed, since each block copies a thousand batches' numbers for each member."""
 
 
+def _in_rounds(run: Run, batches: int) -> int:
+    """A round's batch holds those of all its steps. A hand of dozens would outlast most runs of rounds."""
+    return max(batches // run.task.local_steps, LANES)
+
+
 def buffer_size(run: Run, dataset: Dataset, step: int) -> int:
     """It drains towards the last step, so that little is dealt and never used."""
     growth = (step - run.start) // 2
     if step <= run.steps:
         growth = min(growth, run.steps - step)
-    return min(FIRST_BATCHES + growth, run.rules.shuffle_batches, BUFFER_BYTES // dataset.batch_bytes)
+    return min(
+        _in_rounds(run, FIRST_BATCHES + growth),
+        run.rules.shuffle_batches,
+        BUFFER_BYTES // dataset.batch_bytes,
+    )
 
 
 def hand_bytes(run: Run, dataset: Dataset) -> int:
     """About the most that a member's shards take. Each stays until the last of its batches is drawn."""
     size, shard = buffer_size(run, dataset, run.start + (run.steps - run.start) * 2 // 3), dataset.shard_level
-    return (size * (2 + shard // 2) + NOTICE_BATCHES + (2 << shard)) * dataset.batch_bytes
+    return (size * (2 + shard // 2) + _in_rounds(run, NOTICE_BATCHES) + (2 << shard)) * dataset.batch_bytes
 
 
 def shards_of(dataset: Dataset, hand: bytes) -> list[int]:
@@ -80,7 +89,7 @@ def draw(run: Run, state: State) -> dict[PeerId, Pick]:
         holder = holders[lot % len(holders)] if peer in state.lanes[0].debts else peer
         while (holder, place) in taken:
             place += 1
-            if place == size + NOTICE_BATCHES:
+            if place == size + _in_rounds(run, NOTICE_BATCHES):
                 holder, place = holders[(holders.index(holder) + 1) % len(holders)], 0
         taken.add((holder, place))
         number = state.hands[holder][place * width : (place + 1) * width]
@@ -111,7 +120,7 @@ def deal(run: Run, state: State) -> None:
     seated = {*state.layout.seats, *(state.next_layout.seats if state.next_layout else ())} - state.banned
     for peer in sorted(state.hands.keys() - seated):
         state.returned += state.hands.pop(peer)
-    length = (buffer_size(run, dataset, state.step) + NOTICE_BATCHES) * _NUMBER.itemsize
+    length = (buffer_size(run, dataset, state.step) + _in_rounds(run, NOTICE_BATCHES)) * _NUMBER.itemsize
     for peer in sorted(seated):
         while len(hand := state.hands.get(peer, b"")) < length:
             state.hands[peer] = hand + _next_batches(run, dataset, state)

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from fractions import Fraction
 from functools import cache, cached_property
-from itertools import count, islice
+from itertools import count
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
@@ -115,8 +115,12 @@ class Lineup:
         steps: int,
         unable: Collection[PeerId],
         benched: Collection[PeerId],
+        away: Collection[PeerId] = (),
     ) -> None:
-        """The `unable` neither train nor check, and the `benched` only check."""
+        """The `unable` neither train nor check, and the `benched` only check.
+
+        Those who are `away` train if too few others can, since they may be running to keep up a quorum.
+        """
         self.size = trainer_count(len(layout.seats + layout.probationers), limit)
         """How many train, if as many can."""
         self._ring = _ring(layout, self.size, draw)
@@ -125,7 +129,8 @@ class Lineup:
         self.standard = Standard.of(len(self.checkers), layout.hostile, self.size, steps)
         willing = [peer for peer in self._ring if peer not in unable and peer not in benched]
         newcomers = [peer for peer in willing if peer not in self.checkers][: self.size // NEWCOMER_SHARE]
-        self.trainers = frozenset(islice(dict.fromkeys(newcomers + willing), self.size))
+        ranked = sorted(dict.fromkeys(newcomers + willing), key=away.__contains__)
+        self.trainers = frozenset(ranked[: self.size])
 
     @property
     def is_certain(self) -> bool:

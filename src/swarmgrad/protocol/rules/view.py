@@ -212,8 +212,9 @@ class View:
             state.draw,
             limit=run.rules.trainers,
             steps=max(run.steps, state.step + 1) - run.start,
-            unable=state.banned | state.away | state.unfit,
+            unable=state.banned | state.unfit,
             benched=self.benched,
+            away=state.away,
         )
 
     @cached_property

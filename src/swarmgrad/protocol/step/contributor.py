@@ -81,7 +81,7 @@ class Contributor:
             )
             self._send(stage, debts)
             self._misses -= not view.lineup
-            if auditing and not benched:
+            if (auditing or ctx.me in view.dues.idle) and not benched:
                 ctx.note("abstained", step=stage.step)
             return then()
         self._training = True
