@@ -424,6 +424,37 @@ That would have hidden the four, so each was run on ten other draws (`pytest --d
 | the cap on evictions, in Spin and `test_ledger` | replaced | The floor of seats took its place, with four mutants of its own |
 | promise 3, `test_records`, absences, silence, waiting, routes, handovers, exhibits, shams, withdrawals, `hoard`, `Turnstile`, `test_verify`, `test_cases` | as strict, by reading | They follow changed rules with the same limits. The deleted handover test pinned a block that no longer exists |
 
+## Seven swarms behind NAT
+
+The scripts behind the earlier runs were not kept, so `tests/promises/machines.py` now founds, records and judges such swarms. Seven ran together on 12
+machines with 4 cores each, in two sites 30 ms apart. Two honest peers in three were behind NAT, and 70% of their pairs could punch a link. The median machine
+was 65% busy. Besides each design's own joins, leaves, kills and disk faults, these struck all seven:
+
+| Fault | Seconds from the start |
+|---|---|
+| one machine's peers are killed | 15-23, 212-218 |
+| they are frozen | 20-38, 112-126, 190-204 |
+| one machine loses power | 32-40, 82-88, 194-202 |
+| all lose power, and one site returns 6 s before the other | 150-160 |
+| two machines hear the others, but are not heard | 48-63 |
+| an even partition | 76-94 |
+| two machines are cut off, and then two others | 116-132 |
+| one machine loses 3% of its packets; one disk is held to 200 operations a second | 41-81; 65-93 |
+
+The first run was on c724ff7, minutes after punching and running ahead had come in. It had no fork, honest ban or lost step, and it found three faults.
+
+| Verdict | Swarms | Cause | Fix |
+|---|---|---|---|
+| `progress` | 4 of 7 | A peer behind NAT that caught up over a newcomer's block asked for a port towards it before its host knew the key, and crashed. The simulator has no such table | 8c7d9ff |
+| `verify` | `text` | Fetched shards were written without a sync, since every read is checked. After a power cut three volunteers held empty files under those names, which they listed as data that they had | e2ddd7c |
+| none | `wide` | After the loss of all power, 38 s passed between the last peer's return and the next step. The columns' residues had been only in memory, and two rounds timed out | |
+
+The crashed peers also failed `archive`, `verify` and `on-disk` where they had stopped halfway through catching up.
+
+Running ahead broke the checker again, as looking ahead had. Peers now contribute and audit on a proposal's parameters, so a `computed` line in a log no longer
+means much. `trains-on-state` now starts from the ledger: for each honest input that was used, its peer's task must have seen that batch on the published
+parameters. That is shorter and stricter. `only-ahead` is weaker: any batch may be computed on unpublished parameters, but only while one step is undecided.
+
 ## Wrong guesses
 
 - Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a

@@ -33,7 +33,7 @@ FAILING_PROPOSALS = Edit(
 """Every eighth step fails after the peers have looked ahead. That costs time, and breaks no promise."""
 LENIENT_AUDITS = Edit("protocol/rules/claims.py", "INNOCENT if right else", "INNOCENT if True else")
 """Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
-GRADIENT = "self.own_gradient(job.view, spec, version.parameters)"
+GRADIENT = "self._calculator.gradient(parameters, spec)"
 FIRST = "vars(self).setdefault('first', {})"
 
 MUTANTS = {
@@ -61,6 +61,11 @@ MUTANTS = {
         ],
         trials.wrong_gradients,
         {"gradient-audit"},
+    ),
+    "rounds_never_finished": Mutant(
+        [Edit("tasks/rounds.py", "enumerate(times)", "enumerate(times if None in times else times[:-1])")],
+        trials.local_steps,
+        {"round-audit", "signs-its-gradient"},
     ),
     "tiles_passed_unseen": Mutant(
         [Edit("protocol/rules/evidence.py", "return _tile_is_right(", "return True or _tile_is_right(")],
@@ -100,8 +105,7 @@ MUTANTS = {
             Edit(
                 "node/compute/engine.py",
                 GRADIENT,
-                f"{FIRST}[version.step] if version.step in {FIRST} "
-                f"else {FIRST}.setdefault(version.step, {GRADIENT})",
+                f"{FIRST}[spec.step] if spec.step in {FIRST} else {FIRST}.setdefault(spec.step, {GRADIENT})",
             ),
         ],
         trials.quiet,
@@ -111,7 +115,7 @@ MUTANTS = {
         [
             FAILING_PROPOSALS,
             LENIENT_AUDITS,
-            Edit("node/compute/engine.py", GRADIENT, f"{FIRST}.setdefault(version.step, {GRADIENT})"),
+            Edit("node/compute/engine.py", GRADIENT, f"{FIRST}.setdefault(spec.step, {GRADIENT})"),
         ],
         trials.quiet,
         {"signs-its-gradient"},

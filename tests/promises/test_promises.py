@@ -23,7 +23,7 @@ TRIED = {
     trials.slow_machine: {*ARCHIVED, "effort"},
     trials.absent_archive: {*ARCHIVED, "saved-steps"},
     trials.lost_exhibits: {*ARCHIVED, "ban-evidence"},
-    trials.local_steps: {"tile-audit", "shift", "ban-evidence"},
+    trials.local_steps: {*ARCHIVED, "round-audit", "ban-evidence"},
     trials.storm: {*ARCHIVED, "no-honest-ban", "ban-evidence"},
     trials.wrong_tiles: {*ARCHIVED, "ban-evidence"},
     trials.allied_tiles: {*ARCHIVED, "no-free-lie", "ban-evidence"},

@@ -4,12 +4,12 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import takewhile
-from math import inf
+from math import ceil, inf
 
 import numpy as np
 from witness import Bowl
 
-from checker.history import HOLDING, History, Life, read_events
+from checker.history import HOLDING, Event, History, Life, read_events
 from checker.swarm import Swarm
 from checker.verdict import Verdict
 from swarmgrad.errors import Invalid
@@ -20,6 +20,7 @@ from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
+from swarmgrad.tasks.rounds import Rounds, seed_of_step
 
 FULL_EFFORT, SETTLING_BLOCKS = 8, 64
 OLDEST_INPUT_STEPS = 16
@@ -39,17 +40,22 @@ class Notes:
             for note in notes
             if note["pid"] in pids and note["seed"] not in rehearsed
         ]
-        self._first: dict[tuple[str, str, float], dict[int, float]] = defaultdict(dict)
-        for note in self.all:
-            self._first[note["seed"], note["parameters"], note["share"]].setdefault(
-                note["peer"], note["time"]
-            )
+        self._by_batch: dict[tuple[str, str], list[Event]] = defaultdict(list)
+        for note in reversed(self.all):
+            self._by_batch[note["seed"], note["parameters"]].append(note)
 
-    def computers(self, spec: GradientSpec) -> dict[int, float]:
-        """When each peer first computed this batch on the parameters that were published for it."""
-        return self._first[
-            spec.batch_seed.hex(), self.hashes.get(spec.step - 1, ""), spec.effort / FULL_EFFORT
-        ]
+    def computers(self, seed: str, step: int, effort: int | None = None) -> dict[int, float]:
+        """When each peer first computed a batch on the parameters that were published for a step."""
+        notes = self._by_batch[seed, self.hashes.get(step - 1, "")]
+        return {n["peer"]: n["time"] for n in notes if effort is None or n["share"] == effort / FULL_EFFORT}
+
+
+def _used(view: View, work: Work) -> set[GradientSpec]:
+    return {
+        gradients.owed(view, peer, column, b"")
+        for column, result in enumerate(work.slices)
+        for peer in bitmap.unpack(result.contributors)
+    }
 
 
 def _works(swarm: Swarm) -> Iterator[tuple[View, Work]]:
@@ -82,58 +88,82 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
     """Each honest input that was used is from published parameters, and each step waited for an audit."""
     trained, audited = Verdict("trains-on-state"), Verdict("gradient-audit")
     notes, applied = Notes(swarm, history), history.earliest("step", *HOLDING)
+    if Home(swarm.home(0)).run().task.has_rounds:
+        return [_rounds(swarm, history, notes)]
     folders = {
         Home(key.parent).identity().key: int(key.parent.name) for key in swarm.directory.glob("peers/*/key")
     }
     for view, work in _works(swarm):
         step = view.state.step + 1
-        used = {
-            gradients.owed(view, peer, column, b"")
-            for column, result in enumerate(work.slices)
-            for peer in bitmap.unpack(result.contributors)
-        }
-        for spec in used:
+        for spec in _used(view, work):
             if (peer := folders[view.state.members[spec.peer].key]) not in history.attackers:
                 trained.expect(
-                    peer in notes.computers(spec),
+                    peer in notes.computers(spec.batch_seed.hex(), spec.step, spec.effort),
                     f"peer {peer}'s gradient for step {spec.step} is not from the published parameters",
                 )
         deadline = applied.get(step, inf) + history.skew
-        due = (gradients.due(view, peer, b"") for peer in view.grid.place)
+        due = (gradients.due(view, peer, b"").batch_seed.hex() for peer in view.grid.place)
         audited.expect(
-            any(sum(time < deadline for time in notes.computers(spec).values()) > 1 for spec in due),
+            any(sum(time < deadline for time in notes.computers(seed, step).values()) > 1 for seed in due),
             f"step {step} was applied before any peer had recomputed another's gradient",
         )
     return [trained, _only_ahead(history, notes), audited]
 
 
+def _rounds(swarm: Swarm, history: History, notes: Notes) -> Verdict:
+    """An honest peer took each round that counts from its first local step to its last, before it counted."""
+    verdict, applied = Verdict("round-audit"), history.earliest("step", *HOLDING)
+    finishers = defaultdict(dict)
+    for note in notes.all:
+        finishers[note["seed"]].setdefault(note["peer"], note["time"])
+    for view, work in _works(swarm):
+        deadline = applied.get(view.state.step + 1, inf) + history.skew
+        for spec in _used(view, work):
+            steps = ceil(view.run.task.local_steps * spec.effort / FULL_EFFORT)
+            first, last = (seed_of_step(spec.batch_seed, number).hex() for number in (0, steps - 1))
+            began = notes.computers(first, spec.step).keys() - history.attackers
+            verdict.expect(
+                any(finishers[last].get(peer, inf) < deadline for peer in began),
+                f"no honest peer had computed peer {spec.peer}'s round of step {spec.step} when it counted",
+            )
+    return verdict
+
+
 def signed(swarm: Swarm, history: History) -> Verdict:
     """Each honest input that was used is, byte for byte, its batch's gradient on the published parameters.
 
-    The product's own rule says which batch is due, so this also demands that none is stale or used twice.
+    In a run of rounds that holds for the attackers' too. The product's own rule says which batch is due, so
+    this also demands that none is stale or used twice.
     """
     verdict, hashes, used = Verdict("signs-its-gradient"), Notes(swarm, history).hashes, set()
     with open_records(swarm.directory) as records:
+        run = records.run
+        task = Bowl(run.calibration.floats)
+        task.gradient = lambda parameters, seed, share, bowl=task: bowl.slope(parameters, seed)
+        if run.task.has_rounds:
+            task = Rounds(task, run.task.local_steps, run.task.local_optimizer)
         for step in records.steps():
-            current = bytes.fromhex(hashes[step.step - 1])
-            for part in step.slices:
-                for given in part.inputs:
-                    if given.peer not in history.attackers:
-                        spec = gradients.owed(step.view, given.peer, part.column, current)
-                        state, share = hashes[spec.step - 1], np.float32(spec.effort / FULL_EFFORT)
-                        parameters = np.fromfile(swarm.states / state, np.float32)
-                        slope = Bowl(len(parameters)).slope(parameters, spec.batch_seed)
-                        right = step.codec.encode(slope * share, spec.rounding_key)[part.column]
-                        verdict.expect(
-                            bytes(given.packed) == bytes(right) and given.statement.state_hash.hex() == state,
-                            f"peer {given.peer} signed another gradient for step {step.step}",
-                        )
-                        piece = spec.batch_seed, part.column, len(step.slices)
-                        verdict.expect(
-                            piece not in used and step.step - spec.step <= OLDEST_INPUT_STEPS,
-                            f"step {step.step} used a stale or spent input of peer {given.peer}",
-                        )
-                        used.add(piece)
+            current, slices = bytes.fromhex(hashes[step.step - 1]), {}
+            for column, given in [(part.column, given) for part in step.slices for given in part.inputs]:
+                if given.peer in history.attackers and not run.task.has_rounds:
+                    continue
+                spec = gradients.owed(step.view, given.peer, column, current)
+                state = hashes[spec.step - 1]
+                if spec not in slices:
+                    parameters = np.fromfile(swarm.states / state, np.float32)
+                    true = task.contribution(parameters, spec.batch_seed, spec.effort, spec.step)
+                    slices[spec] = step.codec.encode(true, spec.rounding_key)
+                verdict.expect(
+                    bytes(given.packed) == bytes(slices[spec][column])
+                    and given.statement.state_hash.hex() == state,
+                    f"peer {given.peer} signed another gradient for step {step.step}",
+                )
+                piece = spec.batch_seed, column, len(step.slices)
+                verdict.expect(
+                    piece not in used and step.step - spec.step <= OLDEST_INPUT_STEPS,
+                    f"step {step.step} used a stale or spent input of peer {given.peer}",
+                )
+                used.add(piece)
     return verdict
 
 

@@ -28,9 +28,12 @@ class Design:
     archived: bool = True
     """Tiles are checked from their owners' archives, so a swarm that loses disks has none."""
     task: str = "witness:make"
-    witnessed: bool = True
     punch_odds: float = 0.7
     """The share of the pairs behind NAT that can punch a link."""
+
+    @property
+    def witnessed(self) -> bool:
+        return self.task == Design.task
 
     @property
     def tables(self) -> list[Table]:
@@ -82,14 +85,13 @@ DESIGNS = {
         40, 420, 0.15, "false-history cry-wolf bad-slice stall drift silent", DISKS + _churn(40), False
     ),
     "unpaced": Design(24, 600, 0, "bad-tile twin-blocks withhold", punch_odds=0),
-    "text": Design(14, 300, 0, "drift bad-tile", _churn(14), task="text", witnessed=False),
+    "text": Design(14, 300, 0, "drift bad-tile", _churn(14), task="text"),
     "rounds": Design(
         24,
         300,
         0.2,
         "drift bad-tile cry-wolf",
         (("[task]", {"local_steps": 4}), *_churn(24)),
-        witnessed=False,
     ),
     "wide": Design(
         24, 280, 0.2, "false-history drift bad-tile", (("[task]", {"floats": 2_200_000}), *DISKS), False

@@ -38,13 +38,13 @@ def judge_archives(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
     ]
 
 
-def conclude(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
+def conclude(swarm: Swarm) -> list[Verdict]:
     swarm.finish()
-    return [*judge(swarm, witnessed=witnessed), stores.report(swarm, swarm.history())]
+    return [*judge(swarm), stores.report(swarm, swarm.history())]
 
 
-def conclude_archived(swarm: Swarm, *, witnessed: bool = True) -> list[Verdict]:
-    return [*conclude(swarm, witnessed=witnessed), *judge_archives(swarm, witnessed=witnessed)]
+def conclude_archived(swarm: Swarm) -> list[Verdict]:
+    return [*conclude(swarm), *judge_archives(swarm)]
 
 
 def _paused(history: History, peer: int) -> bool:
@@ -205,10 +205,10 @@ def lost_exhibits(swarm: Swarm) -> list[Verdict]:
 
 
 def local_steps(swarm: Swarm) -> list[Verdict]:
-    """The task sees each peer's own parameters between exchanges, so its notes prove nothing here."""
+    """In a run of rounds no lie may count at all, not even the first."""
     faults = fault("restart", 3, 0.03, 1), fault("pause", 6, 0.03, 2), fault("resume", 6, 1, 2)
     swarm.start(40, "sign-flip", ("[task]", {"local_steps": 4}), *faults, archive=True)
-    return conclude_archived(swarm, witnessed=False)
+    return conclude_archived(swarm)
 
 
 def _archived(swarm: Swarm, attack: str, founders: int = 8, steps: int = 40) -> list[Verdict]:
