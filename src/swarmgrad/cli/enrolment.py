@@ -124,7 +124,13 @@ def _with_options(settings: Settings, arguments: Namespace) -> Settings:
         raise UserError(f"give a --name of up to {MAX_NAME} printable characters")
     if arguments.behind_nat and (arguments.address or arguments.listen):
         raise UserError("a peer behind NAT has no address: leave out --behind-nat, or --address and --listen")
-    if arguments.behind_nat or arguments.address or arguments.listen:
+    chosen = arguments.behind_nat or arguments.address or arguments.listen
+    if arguments.open_port and chosen:
+        raise UserError(
+            "--open-port finds the address itself: leave out --behind-nat, --address and --listen"
+        )
+    if arguments.open_port or chosen:
+        changes["open_port"] = arguments.open_port
         changes["address"], changes["listen"] = addresses.endpoints(arguments.address, arguments.listen)
     return replace(settings, stop_at=None, **changes)
 
@@ -147,6 +153,8 @@ def _run_file(home: Home, invite: Invite | None) -> bytes:
 
 def _check_address(settings: Settings, run: Run, *, typed: bool) -> None:
     network = addresses.run_network(settings, run)
+    if settings.open_port and network != "internet":
+        raise UserError(f"this run is on {_PLACES[network]}, where no router needs opening: use --address")
     if typed and not addresses.belongs(addresses.locate(settings.address), network):
         raise UserError(
             f"this run is on {_PLACES[network]}, where nobody can dial {settings.address}: "

@@ -6,13 +6,15 @@ import signal
 import sys
 import time
 from argparse import Namespace
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from typing import NoReturn, TypeVar
+
+from msgspec.structs import replace
 
 from swarmgrad.cli.enrolment import enrol
 from swarmgrad.cli.narrator import Narrator
-from swarmgrad.errors import DiskError, describe
+from swarmgrad.errors import DiskError, UserError, describe
 from swarmgrad.node.attendance import BREAK_POLL_SECONDS, Attendance
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.compute.workers import RETRY_SECONDS
@@ -20,6 +22,7 @@ from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
 from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.node.net.addresses import run_network, runner, split_address
+from swarmgrad.node.net.gauge import ALLOW_BBR, may_use_bbr
 from swarmgrad.terminal import complain, say
 
 T = TypeVar("T")
@@ -71,7 +74,12 @@ def take_part(arguments: Namespace) -> NoReturn:
 
     code = 0
     try:
-        if runner(run_network(home.settings(), home.run())).run(attend()):
+        network = run_network(home.settings(), home.run())
+        if network == "internet" and not may_use_bbr():
+            say(f"BBR can double this peer's speed, and is not allowed here. To allow it: {ALLOW_BBR}")
+        with _open_port(home):
+            again = runner(network).run(attend())
+        if again:
             _start_again(arguments)
     except Exception as error:
         narrator.close()
@@ -84,6 +92,29 @@ def take_part(arguments: Namespace) -> NoReturn:
         sys.stdout.flush()
     # Python's own shutdown aborts if a worker is inside PyTorch. The store needs no closing.
     os._exit(code)
+
+
+@contextmanager
+def _open_port(home: Home) -> Iterator[None]:
+    """If the volunteer has asked for that. Without a port the peer takes part from behind NAT."""
+    with ExitStack() as opened:
+        if (settings := home.settings()).open_port:
+            from swarmgrad.node.net.forwarding import Forwarding
+
+            # A second start in this folder must leave the first one's port alone.
+            with home.locked():
+                address = listen = ""
+                try:
+                    last_port = split_address(settings.address)[1] if settings.address else None
+                    forwarding = opened.enter_context(closing(Forwarding(last_port)))
+                    address, listen = forwarding.address, f"0.0.0.0:{forwarding.port}"
+                    say(f"The router forwards {address} to this machine until the peer stops.")
+                except UserError as error:
+                    say(f"No port was opened: {error}. This peer takes part from behind NAT.")
+                _once_there_is_room(
+                    lambda: home.save_settings(replace(settings, address=address, listen=listen))
+                )
+        yield
 
 
 def _sit_out(home: Home, breaks: Breaks) -> None:

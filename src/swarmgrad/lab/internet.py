@@ -1,7 +1,7 @@
 """Houses behind real kernel NAT, with shaped lines, delay and loss, in network namespaces that reach nothing.
 
-Each house is a router and one machine. The routers' outer ends are TUN devices, and a thread carries their
-packets, since many virtual machines' kernels lack netem. It needs Linux, root, iproute2 and nftables.
+Each house is a router and one machine. The routers' outer ends are TUN devices, and a process carries
+their packets, since many virtual machines' kernels lack netem. It needs Linux, root, iproute2 and nftables.
 """
 
 import ctypes
@@ -16,12 +16,14 @@ import shutil
 import socket
 import struct
 import subprocess
-import threading
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from typing import Literal
+
+import msgspec
 
 from swarmgrad.errors import UserError
 
@@ -103,12 +105,12 @@ def internet(lines: list[Line]) -> Iterator[list[House]]:
         for number, line in enumerate(lines):
             address = f"11.0.{number // 250}.{number % 250 + 1}"
             houses.append(house := House(address, f"{name}-{number}", f"{name}-{number}-router"))
-            wires[_build(house, line, built)] = socket.inet_aton(address), line
-        stop = threading.Event()
-        carrier = threading.Thread(target=_carry, args=(wires, stop))
-        carrier.start()
-        built.callback(carrier.join)
-        built.callback(stop.set)
+            wires[_build(house, line, built)] = address, line
+        command = [sys.executable, "-m", __name__, msgspec.json.encode(wires).decode()]
+        pipe = subprocess.PIPE
+        carrier = built.enter_context(subprocess.Popen(command, stdin=pipe, stdout=pipe, pass_fds=[*wires]))
+        if carrier.stdout:
+            carrier.stdout.readline()
         yield houses
 
 
@@ -146,15 +148,22 @@ def _build(house: House, line: Line, built: ExitStack) -> int:
     return wire
 
 
-def _carry(wires: dict[int, tuple[bytes, Line]], stop: threading.Event) -> None:
-    by_address, chance = {address: wire for wire, (address, _) in wires.items()}, random.Random(0).random
+def _carry(wires: dict[int, tuple[str, Line]]) -> None:
+    """Until standard input closes. It goes ahead of the peers, or their work would show as jitter."""
+    with suppress(PermissionError):
+        os.nice(-10)
+    by_address = {socket.inet_aton(address): wire for wire, (address, _) in wires.items()}
+    chance = random.Random(0).random
     flying: list[tuple[float, int, list[bytes]]] = []
     order = itertools.count()
     with select.epoll() as poller:
-        for wire in wires:
+        for wire in 0, *wires:
             poller.register(wire, select.EPOLLIN)
-        while not stop.is_set():
-            for wire, _ in poller.poll(max(0, flying[0][0] - time.monotonic()) if flying else 0.05):
+        print(flush=True)
+        while True:
+            for wire, _ in poller.poll(max(0, flying[0][0] - time.monotonic()) if flying else -1):
+                if wire == 0:
+                    return
                 line, packets = wires[wire][1], list[bytes]()
                 with suppress(BlockingIOError):
                     while len(packets) < 64:
@@ -173,3 +182,7 @@ def _run(*commands: str) -> None:
     if done.returncode:
         reason = " ".join(done.stderr.split())
         raise UserError(f"cannot build a house ({reason}): use a kernel with veth, tun, tbf and nftables")
+
+
+if __name__ == "__main__":
+    _carry(msgspec.json.decode(sys.argv[1], type=dict[int, tuple[str, Line]]))

@@ -33,6 +33,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """`host:port` to accept links on, or empty to only dial out."""
     address: str = ""
     """`host:port` at which others can reach this peer, or empty behind NAT."""
+    open_port: bool = False
+    """Ask the router for a port at each start. The answer then sets `listen` and `address`."""
     network: Network | None = None
     """By default, the network of the first founder that can be dialled."""
     contacts: tuple[Contact, ...] = ()

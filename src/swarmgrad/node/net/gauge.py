@@ -7,6 +7,7 @@ arrives last, and votes wait behind them. The figures are Linux's. Elsewhere not
 import asyncio
 import socket
 import struct
+import sys
 import time
 from collections import deque
 from collections.abc import Callable
@@ -26,6 +27,7 @@ BUSY_BYTES = 8192
 """Delivered in a tick. A quieter link's round trips include its receiver's delay in acknowledging."""
 LOW, HIGH, GROWTH = 0.85, 1.1, 1.05
 """While there is a queue, the rate swings between these multiples of the line's."""
+ALLOW_BBR = "sudo modprobe tcp_bbr; sudo sysctl net.ipv4.tcp_allowed_congestion_control='reno cubic bbr'"
 
 _INFO = struct.Struct("=16xI4xII36xI48xQ16xII")
 
@@ -55,6 +57,12 @@ def prefer_bbr(tcp: socket.socket) -> bool:
         tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
         return True
     return False
+
+
+def may_use_bbr() -> bool:
+    """False only where `ALLOW_BBR` would help."""
+    with socket.socket() as tcp:
+        return sys.platform != "linux" or prefer_bbr(tcp)
 
 
 class Gauge:

@@ -1,0 +1,86 @@
+"""Whole swarms behind the kernel's own NAT. No packet leaves the namespaces that each test makes."""
+
+from contextlib import ExitStack, closing
+
+import pytest
+
+from swarmgrad.errors import UserError
+from swarmgrad.lab.internet import Line, inside, internet, is_available
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.net.forwarding import USUAL_PORT, Forwarding
+
+from .upnp_router import upnp_router
+
+pytestmark = pytest.mark.skipif(not is_available(), reason="it needs root, iproute2 and nftables")
+
+
+def start(collective, houses, *options):
+    """The first house holds the organizer. `options` are for the others."""
+    collective.found(f"{houses[0].address}:{USUAL_PORT}", min_peers=len(houses))
+    peers = [collective.join("organizer", "--temporary", prefix=houses[0].prefix)]
+    for house, invite in zip(houses[1:], collective.invite(len(houses) - 1), strict=True):
+        peers.append(collective.join(house.address, invite, "--temporary", *options, prefix=house.prefix))
+    return [peer.takes_part() for peer in peers]
+
+
+def latest(peer):
+    """The ledger's view, and the work of its last few steps."""
+    with closing(Reader(Home(peer.home))) as reader:
+        blocks = reader.history.blocks(reader.history.height_of(max(1, peer.step - 5)))
+        return reader.view(), [block.work for block in blocks if block.work]
+
+
+def test_a_volunteer_that_asks_has_its_port_opened_confirmed_and_closed_again(collective):
+    with internet([Line(), Line("drop")]) as houses, upnp_router(houses[1]) as router:
+        organizer, volunteer = start(collective, houses)
+        volunteer.leave()
+        assert not router.searches
+
+        for options in ["--open-port"], []:
+            volunteer = collective.join(houses[1].address, "--temporary", *options, prefix=houses[1].prefix)
+            address = f"{houses[1].address}:{USUAL_PORT}"
+            volunteer.takes_part().until(
+                lambda address=address: latest(organizer)[0].state.members[1].address == address
+            )
+            assert list(router.mappings) == [USUAL_PORT]
+            volunteer.leave()
+            assert not router.mappings
+        collective.close()
+
+
+def test_a_port_that_the_router_only_claims_to_forward_is_never_announced(collective):
+    with internet([Line(), Line("drop")]) as houses, upnp_router(houses[1], forwards=False):
+        organizer, volunteer = start(collective, houses, "--open-port")
+        volunteer.until(lambda: volunteer.events("closed"))
+        volunteer.advances()
+        assert latest(organizer)[0].state.members[1].address == ""
+        collective.close()
+
+
+def test_without_upnp_the_volunteer_is_told_and_takes_part_from_behind_nat(collective):
+    with internet([Line(), Line("drop")]) as houses:
+        _, volunteer = start(collective, houses, "--open-port")
+        volunteer.advances()
+        assert "no router with a public address answers to UPnP" in volunteer.output
+        collective.close()
+
+
+@pytest.mark.parametrize("quirk", [{"taken": [USUAL_PORT]}, {"only_permanent": True}])
+def test_a_port_is_opened_despite_a_routers_quirks(quirk):
+    with internet([Line("drop")]) as (house,), upnp_router(house, **quirk) as router, inside(house.machine):
+        with closing(Forwarding()) as forwarding:
+            assert [forwarding.address] == [f"{house.address}:{port}" for port in router.mappings]
+        assert not router.mappings
+
+
+@pytest.mark.parametrize(
+    "quirk", [{"outside": "100.64.0.9"}, {"outside": "nonsense"}, {"taken": range(1 << 16)}]
+)
+def test_a_router_that_cannot_help_is_left_as_it_was(quirk):
+    with ExitStack() as stack:
+        (house,) = stack.enter_context(internet([Line("drop")]))
+        router = stack.enter_context(upnp_router(house, **quirk))
+        with inside(house.machine), pytest.raises(UserError):
+            Forwarding()
+        assert not router.mappings
