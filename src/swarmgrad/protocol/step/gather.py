@@ -60,7 +60,8 @@ class Gather:
         self.awaited = {part for part, usual in self._usual.items() if (usual or 0) <= self._limit}
         """The outstanding parts that are worth waiting for."""
         self._trusted = len(self.awaited - self._suspects)
-        self._others = {part for part in self.outstanding if part.peer != ctx.me}
+        absent = stage.view.state.speeds.laggards | {ctx.me}
+        self._others = {part for part in self.outstanding if part.peer not in absent}
         """Those whose arrival tells the time."""
         stage.scope.after(0, self._review)
 
