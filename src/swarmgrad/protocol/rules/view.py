@@ -313,7 +313,8 @@ class View:
         voters, seed = self.grid.voters, derive("duty", self.state.beacon)
 
         def rank(peer: PeerId) -> tuple[bool, int, bytes]:
-            unable = peer in self.quiet or peer in self.state.unfit or self.effort(peer) < FULL_EFFORT
+            slow = peer in self.state.speeds.laggards or self.effort(peer) < FULL_EFFORT
+            unable = slow or peer in self.quiet or peer in self.state.unfit
             # A lone auditor has no substitute. Leaders choose who is seen, but here none can be hostile.
             unseen = 0 if self.hostile else self.state.height - self.state.seen[peer]
             return unable, unseen, digest(seed + peer.to_bytes(8))

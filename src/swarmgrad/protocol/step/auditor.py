@@ -103,9 +103,8 @@ class Auditor:
         # Beyond a mesh, I have links to all the owners of my own row only.
         reachable = stage.grid.row_members[stage.row] if wide and not stage.view.meshed else stage.grid.place
         peers = set(reachable) - stage.view.benched - stage.view.dues.idle
-        unlikely = stage.ctx.down | (
-            stage.view.on_duty | stage.view.quiet if self.plan.replaces_gradient else set()
-        )
+        unlikely = stage.ctx.down | stage.view.state.speeds.laggards | stage.view.quiet
+        unlikely |= stage.view.on_duty if self.plan.replaces_gradient else set()
         target = self._choose(peers)
         if target is not None and target in unlikely:
             # It must not be safe for that peer to contribute after all, so it is audited if it does.
