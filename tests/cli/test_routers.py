@@ -1,6 +1,8 @@
 """Whole swarms behind the kernel's own NAT. No packet leaves the namespaces that each test makes."""
 
+import subprocess
 from contextlib import ExitStack, closing
+from itertools import combinations
 
 import pytest
 
@@ -8,7 +10,9 @@ from swarmgrad.errors import UserError
 from swarmgrad.lab.internet import Line, inside, internet, is_available
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.net.forwarding import USUAL_PORT, Forwarding
+from swarmgrad.protocol.types import bitmap
 
 from .upnp_router import upnp_router
 
@@ -24,11 +28,41 @@ def start(collective, houses, *options):
     return [peer.takes_part() for peer in peers]
 
 
+def are_linked(one, other):
+    listing = subprocess.check_output([*one.prefix, "ss", "-tnH", "state", "established"], text=True)
+    return f"{other.address}:" in listing
+
+
 def latest(peer):
     """The ledger's view, and the work of its last few steps."""
     with closing(Reader(Home(peer.home))) as reader:
         blocks = reader.history.blocks(reader.history.height_of(max(1, peer.step - 5)))
         return reader.view(), [block.work for block in blocks if block.work]
+
+
+def test_peers_behind_nat_link_to_each_other_and_own_tiles_and_one_that_cannot_still_counts(collective):
+    routers = ["open", "drop", "drop", "renumber", "reset", "random"]
+    with internet([Line(router, delay_ms=10) for router in routers]) as houses:
+        witness, *_ = peers = start(collective, houses)
+        witness.until(lambda: all(are_linked(*pair) for pair in combinations(houses[1:-1], 2)))
+        keys = [member.key for member in latest(witness)[0].state.members]
+        *able, strict = (keys.index(Home(peer.home).identity().key) for peer in peers[1:])
+
+        def settled():
+            view, works = latest(witness)
+            owners = {owner for column in range(view.grid.columns) for owner in view.grid.owners(column)}
+            columns = range(view.grid.columns)
+            counted = all(
+                any(bitmap.contains(w.slices[c].contributors, strict) for w in works[-3:]) for c in columns
+            )
+            return view.state.offering == set(able) and len(owners & set(able)) >= 3 and counted
+
+        witness.until(settled)
+        witness.advances(6)
+        witness.until(settled)
+        assert not any(are_linked(houses[-1], house) for house in houses[1:-1])
+        collective.close()
+    assert all(verify(Home(peer.home)).bans == [] for peer in peers)
 
 
 def test_a_volunteer_that_asks_has_its_port_opened_confirmed_and_closed_again(collective):

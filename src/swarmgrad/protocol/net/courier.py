@@ -9,7 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import count
 
-from swarmgrad.crypto.hashing import Blob
+from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Send, Urgency, expiry
 from swarmgrad.protocol.net.routing import QUOTA_BYTES, Router
@@ -53,6 +53,11 @@ class _Delivery:
         return "parcel" if self.send.blob else "letter"
 
 
+def _seal(blob: Blob | None) -> bytes | None:
+    """Not the blob's own `digest`, since some go by another name."""
+    return digest(blob.data) if blob else None
+
+
 class Courier:
     def __init__(self, ctx: Context, router: Router) -> None:
         self._ctx, self._router = ctx, router
@@ -71,10 +76,12 @@ class Courier:
 
     def send(self, send: Send, then: Callable[[float], None] | None = None) -> None:
         """`then` gets the seconds that a receipt took to come."""
-        ctx, digest = self._ctx, send.blob.digest if send.blob else None
+        ctx = self._ctx
         # A peer that one of us should have dialled is out of reach.
         for peer in (p for p in send.to if min(p, ctx.me) >= 0 and not self._router.is_dialled(p)):
-            letter = Letter(ctx.view.height, peer, next(self._serials), encode(send.message), digest)
+            letter = Letter(
+                ctx.view.height, peer, next(self._serials), encode(send.message), _seal(send.blob)
+            )
             parcel = Parcel(peer, ctx.sign(letter), send.expires)
             self._open[parcel.signed.digest] = delivery = _Delivery(letter.height, parcel, send, then)
             self._try(delivery)
@@ -132,7 +139,7 @@ class Courier:
         if isinstance(content, Receipt):
             self._on_receipt(relay, parcel, content)
             return None
-        require((content.to, content.blob) == (ctx.me, blob.digest if blob else None), "an altered letter")
+        require((content.to, content.blob) == (ctx.me, _seal(blob)), "an altered letter")
         ctx.view.check_signed(signed)
         self._heard_from(signed.signer)
         ctx.send([relay], Parcel(signed.signer, ctx.sign(Receipt(ctx.view.height, signed.digest))))
