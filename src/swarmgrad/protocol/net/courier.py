@@ -11,7 +11,7 @@ from itertools import count
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.effects import Send, Urgency, expiry
+from swarmgrad.protocol.effects import Send, expiry
 from swarmgrad.protocol.net.routing import QUOTA_BYTES, Router
 from swarmgrad.protocol.net.sources import LOYALTY, Sources
 from swarmgrad.protocol.types.blocks import encode, require
@@ -33,8 +33,10 @@ LIFE_BLOCKS = 2
 JITTER_SECONDS = 0.05
 PARCEL_QUOTA = 96
 """Parcels that I pass on for one neighbour in each height or heartbeat."""
-URGENT_SLICES, MOST_GRADIENTS = 2, 4
-"""What I pass on for one neighbour in a height: along with my own step's blobs, and in all."""
+URGENT_SLICES, URGENT_GRADIENTS = 2, 2
+"""What I pass on in a height along with my own step's blobs: for any neighbour, and for all together."""
+MOST_GRADIENTS = 4
+"""What I pass on for one neighbour in a height."""
 
 
 @dataclass(eq=False)
@@ -49,8 +51,8 @@ class _Delivery:
 
     @property
     def kind(self) -> str:
-        """The name of its pace."""
-        return "parcel" if self.send.blob else "letter"
+        """The name of its pace. Blobs go by their size, to within a factor of four."""
+        return f"parcel {self.send.blob.size.bit_length() // 2}" if self.send.blob else "letter"
 
 
 def _seal(blob: Blob | None) -> bytes | None:
@@ -73,6 +75,7 @@ class Courier:
         """The height of each letter that I have received."""
         self._passed: Counter[PeerId] = Counter()
         self._passed_bytes: Counter[PeerId] = Counter()
+        self._urgent_bytes = 0
 
     def send(self, send: Send, then: Callable[[float], None] | None = None) -> None:
         """`then` gets the seconds that a receipt took to come."""
@@ -82,7 +85,7 @@ class Courier:
             letter = Letter(
                 ctx.view.height, peer, next(self._serials), encode(send.message), _seal(send.blob)
             )
-            parcel = Parcel(peer, ctx.sign(letter), send.expires)
+            parcel = Parcel(peer, ctx.sign(letter), send.expires, send.urgency != "background")
             self._open[parcel.signed.digest] = delivery = _Delivery(letter.height, parcel, send, then)
             self._try(delivery)
 
@@ -110,6 +113,9 @@ class Courier:
             return
         delivery.sent_at[relay] = ctx.now
         ctx.send([relay], delivery.parcel, send.blob, send.urgency, send.expires)
+        if not delivery.parcel.urgent:
+            # It may wait for any time behind the steps' blobs, and whoever wants it will ask again.
+            return
         guess = ctx.step_seconds / 2 if send.blob else 0.5
         patience = JITTER_SECONDS + 2 * ctx.pace.typical(delivery.kind, guess)
         ctx.forever.after(patience, lambda: self._give_up_on(relay, name))
@@ -158,14 +164,15 @@ class Courier:
         self._heard_from(peer)
         del self._open[receipt.letter]
         seconds = ctx.now - delivery.sent_at[relay]
-        ctx.pace.record(delivery.kind, seconds)
         # Only now do I know that the receiver was not to blame.
         earlier = [other for other, at in delivery.sent_at.items() if at < delivery.sent_at[relay]]
         self._failures.update(other for other in earlier if other not in delivery.returned)
         self._failures -= Counter([relay])
         self._proven = self._proven.difference(earlier) | {relay}
-        if delivery.send.blob:
-            slowness = (JITTER_SECONDS + seconds) / (JITTER_SECONDS + ctx.pace.typical("parcel", 0))
+        if delivery.parcel.urgent:
+            ctx.pace.record(delivery.kind, seconds)
+        if delivery.parcel.urgent and delivery.send.blob:
+            slowness = (JITTER_SECONDS + seconds) / (JITTER_SECONDS + ctx.pace.typical(delivery.kind, 0))
             self._speeds.record(relay, slowness)
             self._usual[peer] = relay
             if slowness > LOYALTY:
@@ -186,18 +193,21 @@ class Courier:
         self._passed[sender] += 1 + len(parcel.signed.body) // QUOTA_BYTES
         if self._passed[sender] > PARCEL_QUOTA:
             return
-        urgency: Urgency = "control"
-        if blob:
-            before, size = self._passed_bytes[sender], view.codec().size("input")
-            self._passed_bytes[sender] += blob.size
-            urgency = "step" if before < URGENT_SLICES * size else "background"
-        if parcel.to not in ctx.links or (blob and before > MOST_GRADIENTS * view.grid.columns * size):
+        piece = view.codec().size("input")
+        gradient = view.grid.columns * piece
+        if parcel.to not in ctx.links or (blob and self._passed_bytes[sender] > MOST_GRADIENTS * gradient):
             ctx.send([sender], Returned(parcel.signed.digest))
+        elif blob:
+            self._passed_bytes[sender] += blob.size
+            modest = self._passed_bytes[sender] <= URGENT_SLICES * piece
+            urgent = parcel.urgent and (modest or self._urgent_bytes < URGENT_GRADIENTS * gradient)
+            self._urgent_bytes += urgent * blob.size
+            # The sender may be ahead of me.
+            latest = expiry(view.height + LIFE_BLOCKS, planned=True)
+            expires = min(parcel.expires or latest, latest)
+            ctx.send([parcel.to], parcel, blob, "step" if urgent else "background", expires)
         else:
-            # The sender may be a height ahead of me.
-            latest = expiry(view.height + 1, planned=True)
-            expires = min(parcel.expires or latest, latest) if blob else None
-            ctx.send([parcel.to], parcel, blob, urgency, expires)
+            ctx.send([parcel.to], parcel)
 
     def refill(self) -> None:
         self._passed.clear()
@@ -206,5 +216,6 @@ class Courier:
         oldest = self._ctx.view.height - LIFE_BLOCKS
         self._passed.clear()
         self._passed_bytes.clear()
+        self._urgent_bytes = 0
         self._opened = {name: height for name, height in self._opened.items() if height >= oldest}
         self._open = {name: sent for name, sent in self._open.items() if sent.height >= oldest}

@@ -44,6 +44,7 @@ class Parcel(Record, tag="parcel", frozen=True):
     to: PeerId
     signed: Signed
     expires: Count | None = None
+    urgent: bool = True
 
 
 class Returned(Record, tag="returned", frozen=True):
