@@ -61,6 +61,15 @@ def test_a_months_upload_is_counted_across_restarts_and_begins_again(clock, tmp_
     assert not watch.reason(400)
 
 
+def test_a_ledger_that_outgrows_the_disk_limit_ends_the_peers_part(tmp_path):
+    watch = Breaks(Home(tmp_path), Settings(disk_bytes=4 << 30), pruned_bytes=3 << 30)
+    with (tmp_path / "ledger.sqlite").open("wb") as ledger:
+        ledger.truncate(1 << 30)
+        assert not watch.reason()
+        (tmp_path / "events.jsonl").write_text("{}")
+        assert "larger --disk-gb" in watch.reason()
+
+
 def test_it_yields_to_lasting_load_and_returns_after_a_calm(clock, tmp_path):
     watch = Breaks(Home(tmp_path), Settings(yield_percent=25))
 

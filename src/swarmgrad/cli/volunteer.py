@@ -23,6 +23,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.node.net.addresses import run_network, runner, split_address
 from swarmgrad.node.net.gauge import ALLOW_BBR, may_use_bbr
+from swarmgrad.node.setup.capacity import history_needed
 from swarmgrad.terminal import complain, say
 
 T = TypeVar("T")
@@ -49,8 +50,10 @@ def take_part(arguments: Namespace) -> NoReturn:
 
         say(f"The dashboard is at {serve_in_background(home, *dashboard)}")
 
-    breaks = None if arguments.for_good else Breaks(home, home.settings(), returning=arguments.returning)
-    if breaks:
+    breaks = None
+    if not arguments.for_good:
+        kept = history_needed(home.run())
+        breaks = Breaks(home, home.settings(), pruned_bytes=kept, returning=arguments.returning)
         _sit_out(home, breaks)
 
     async def attend() -> bool:

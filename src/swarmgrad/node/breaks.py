@@ -1,4 +1,4 @@
-"""When a volunteer wants the peer to stand aside: paused, out of hours, over its upload, or in the way."""
+"""When a volunteer wants the peer to stand aside: paused, out of hours, over a limit, or in the way."""
 
 import re
 import time
@@ -10,12 +10,16 @@ import msgspec
 import psutil
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.events import ROTATE_BYTES
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.files import write_durably
+from swarmgrad.node.storage.store import file_bytes
 
 DAY_MINUTES = 24 * 60
 SAVE_SECONDS = 30.0
+LEAST_LEDGER_ROOM = 3 * ROTATE_BYTES
+"""However small the disk limit is. The log alone takes up to two-thirds of this."""
 UPLOAD_RESERVE = 0.05
 """This share of a month's upload is left for giving up the seat, and for the headers of packets."""
 BUSY_SECONDS, CALM_SECONDS = 10.0, 120.0
@@ -54,9 +58,15 @@ class _Usage(msgspec.Struct):
 class Breaks:
     """Ask it about once a second."""
 
-    def __init__(self, home: Home, settings: Settings, *, returning: bool = False) -> None:
-        """A peer `returning` from a break takes the machine to be busy until it has seen otherwise."""
+    def __init__(
+        self, home: Home, settings: Settings, *, pruned_bytes: int = 0, returning: bool = False
+    ) -> None:
+        """`pruned_bytes` is the history that pruning must spare.
+
+        A peer `returning` from a break takes the machine to be busy until it has seen otherwise.
+        """
         self._home, self._settings = home, settings
+        self._ledger_room = max(settings.disk_bytes - pruned_bytes, LEAST_LEDGER_ROOM)
         self._usage = _Usage()
         with suppress(OSError, msgspec.DecodeError):
             self._usage = msgspec.json.decode(home.usage_file.read_bytes(), type=_Usage)
@@ -77,6 +87,8 @@ class Breaks:
         limit = settings.monthly_upload_bytes
         if limit and self._usage.uploaded_bytes >= limit * (1 - UPLOAD_RESERVE):
             return f"it has used this month's upload of {limit / 1e9:g} GB"
+        if not settings.archive and _unprunable(self._home) > self._ledger_room:
+            return "the ledger has outgrown its disk limit: stop it, and join with a larger --disk-gb"
         return "other programs are using the machine" if self._is_busy() else ""
 
     def save(self, uploaded_bytes: int) -> None:
@@ -104,6 +116,10 @@ class Breaks:
         if 100 * (loads[-1][1] - loads[0][1]) > percent * seconds * (psutil.cpu_count() or 1):
             self._busy_until = now + CALM_SECONDS
         return now < self._busy_until
+
+
+def _unprunable(home: Home) -> int:
+    return file_bytes(home.path, "*") + file_bytes(home.packs, "evidence*")
 
 
 def others_cpu_seconds() -> float:

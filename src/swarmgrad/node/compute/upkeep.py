@@ -34,12 +34,18 @@ class Keeper:
             self._unsaved = None
 
     def _prune(self, keep_from: int) -> None:
-        """Drop the oldest history first, a checkpoint's worth at a time."""
-        for step, _ in self._store.packs("checkpoint"):
-            if self._disk_bytes is None or step > keep_from or self._store.size() <= self._disk_bytes:
+        """Drop the oldest history first, a checkpoint's worth at a time, until the next writes fit too."""
+        if self._disk_bytes is None:
+            return
+        store, unsaved = self._store, self._unsaved[1] if self._unsaved else ()
+        coming = sum(len(blob.data) for blob in unsaved) + sum(
+            size for _, size in store.packs("aggregate")[-1:]
+        )
+        for step, _ in store.packs("checkpoint"):
+            if step > keep_from or store.size() + coming <= self._disk_bytes:
                 return
-            self._store.delete_packs("checkpoint", step)
-            self._store.delete_packs("aggregate", stripes.first_step(self._run, step) + 1)
+            store.delete_packs("checkpoint", step)
+            store.delete_packs("aggregate", stripes.first_step(self._run, step) + 1)
 
     def restore(self, step: int, manifest: bytes) -> Model | list[bytes]:
         """The model, or the pieces that the store lacks for it: none, if it lacks only aggregates."""

@@ -113,12 +113,8 @@ class Store:
         return [(size, disk_errors()(mend)) for size, mend in self._packs.menders()]
 
     def size(self) -> int:
-        """Bytes on disk."""
-        total = self._packs.size()
-        for path in self._directory.glob(f"{DATABASE}*"):
-            with suppress(FileNotFoundError):
-                total += path.stat().st_size
-        return total
+        """Bytes on disk, with the log beside the store."""
+        return self._packs.size() + file_bytes(self._directory, "*")
 
     def close(self) -> None:
         self._opened.close()
@@ -126,6 +122,14 @@ class Store:
     def _require_writable(self) -> None:
         if self._readonly:
             raise PermissionError(f"{self._directory} was opened for reading only")
+
+
+def file_bytes(directory: Path, pattern: str) -> int:
+    total = 0
+    for path in directory.glob(pattern):
+        with suppress(FileNotFoundError):
+            total += path.stat().st_size * path.is_file()
+    return total
 
 
 def _make_directory(directory: Path) -> None:
