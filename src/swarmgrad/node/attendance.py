@@ -13,7 +13,7 @@ from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import NOBODY, Options
 from swarmgrad.protocol.peer import Memory, Peer
-from swarmgrad.protocol.rules.membership import changes_standing
+from swarmgrad.protocol.rules.membership import NO_ROOM_ON_PROBATION, changes_standing
 from swarmgrad.protocol.sync.chain import SECOND_LEDGER
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import Status, Want
@@ -31,8 +31,9 @@ QUIET_SECONDS = 3.0
 class _Listener(Peer):
     """A peer that notes how far its neighbours have come, and when one last asked for data."""
 
-    def __init__(self, options: Options, memory: Memory) -> None:
+    def __init__(self, options: Options, memory: Memory, on_effect: Callable[[fx.Effect], None]) -> None:
         super().__init__(options, memory)
+        self._on_effect = on_effect
         self.heights: dict[PeerId, int] = {}
         self.asked_at = 0.0
 
@@ -42,7 +43,9 @@ class _Listener(Peer):
                 self.asked_at = now
             elif isinstance(event.message, Status) and event.sender >= 0:
                 self.heights[event.sender] = event.message.height
-        return super().handle(event, now)
+        for effect in (effects := super().handle(event, now)):
+            self._on_effect(effect)
+        return effects
 
 
 class Attendance:
@@ -59,29 +62,26 @@ class Attendance:
         breaks: Breaks | None = None,
     ) -> None:
         """It trains on past `leave_at` until its seat is gone: an idle seat would stall a small swarm."""
-        self.shell = Shell(home, Parts(peer=self._make_peer, observers=[self._observe, *observers]))
+        self.shell = Shell(home, Parts(peer=self._make_peer, observers=observers))
         self._ctx, self._leave_at, self._stay = self._peer.ctx, leave_at, stay
         self._home, self._reported_at = home, time.monotonic()
         self._interrupted = self._for_good = for_good
         self._register: tuple[int, int] | None = None
         self._refusal = ""
         self._breaks, self._asked_at, self._break_reason = breaks, time.monotonic(), ""
-        self._finished = self._departed = self._loss_is_due = False
+        self._finished = self._departed = False
 
     def _make_peer(self, options: Options, memory: Memory) -> Peer:
-        self._peer = _Listener(options, memory)
+        self._peer = _Listener(options, memory, self._on_effect)
         return self._peer
 
-    def _observe(self, event: Event) -> None:
+    def _on_effect(self, effect: fx.Effect) -> None:
         # Room on probation comes with time. Nothing else that the ledger objects to ever changes.
-        if event["event"] == "refused" and "probation" not in event["reason"]:
-            self._refusal = event["reason"]
-        elif event["event"] == "finished":
-            self._finished, self._loss_is_due = True, self.shell.settings.evaluate
-        elif event["event"] == "departed":
-            self._departed = True
-        elif event["event"] == "loss" and event["step"] >= self._ctx.view.state.step:
-            self._loss_is_due = False
+        if isinstance(effect, fx.Refused) and effect.reason != NO_ROOM_ON_PROBATION:
+            self._refusal = effect.reason
+        elif isinstance(effect, fx.Reached):
+            self._finished |= effect.milestone is fx.Milestone.FINISHED
+            self._departed |= effect.milestone is fx.Milestone.DEPARTED
 
     @property
     def left_for_a_break(self) -> bool:
@@ -194,7 +194,8 @@ class Attendance:
 
         def unwanted() -> bool:
             quiet = time.monotonic() - max(start, self._peer.asked_at) > QUIET_SECONDS
-            return self._interrupted or (quiet and not self._loss_is_due)
+            measured = self.shell.evaluator.step >= self._ctx.view.state.step
+            return self._interrupted or (quiet and (measured or not self.shell.settings.evaluate))
 
         await self._neighbours_reach(self._ctx.view.height, LINGER_SECONDS, lambda: self._interrupted)
         await self._until(unwanted, start + LINGER_SECONDS - time.monotonic())

@@ -110,7 +110,7 @@ class Shell:
         upload = settings.upload_mbit * 125_000 if settings.upload_mbit else None
         self.transport = Transport(identity, run_id, self, upload, parts.shaper, self._met_twin)
         self._workers = Workers(self._perform, self._done, self._disk_failed, self._crashed)
-        self._evaluator = Evaluator(self.engine, self._workers, partial(self.note, "loss"))
+        self.evaluator = Evaluator(self.engine, self._workers, partial(self.note, "loss"))
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         whole = Codec(run.calibration.floats, 1, run.precision)
         self._max_blob = CHUNK_BYTES + max(3 * whole.size("input"), whole.size("tile"), whole.size("slice"))
@@ -157,6 +157,8 @@ class Shell:
                 self._carry_out(effect)
         except Exception as error:
             return self._crashed(error)
+        if len(self.peer.ctx.view.state.members) > self._known:
+            self._loop.call_soon(self._learn_members)
         deadline = self.peer.deadline
         if deadline is not None and (self._timer is None or deadline < self._timer[0]):
             if self._timer:
@@ -181,6 +183,8 @@ class Shell:
                 self._workers.submit(effect)
             case fx.Note():
                 self._on_note(effect.event, effect.fields)
+            case fx.Reached():
+                self._on_milestone(effect)
             case fx.Expire():
                 self.transport.expire(effect.below)
             case fx.Connect():
@@ -206,14 +210,7 @@ class Shell:
             observer(event)
 
     def _on_note(self, name: str, fields: dict[str, Any]) -> None:
-        if name == "joined":
-            self._loop.call_soon(self._learn_members)
-        elif name == "resumed":
-            threading.Thread(target=self._scrubber.patrol, args=(self._repaired,), daemon=True).start()
-        elif name == "applied":
-            self._sample_load()
-            if self.settings.evaluate:
-                self._evaluator.applied(fields["step"])
+        if name == "applied":
             name = "applied" if fields["step"] > self._logged_step else "replayed"
             fields |= {
                 "cpu_seconds": time.process_time(),
@@ -224,10 +221,16 @@ class Shell:
                 "peak_memory_bytes": peak_resident_bytes(),
                 "links": self.transport.links,
             }
-        # After my own gradient, which would otherwise have to queue behind the evaluation.
-        if name in ("resumed", "computed", "finished") and self.settings.evaluate:
-            self._evaluator.request(always=name != "computed")
         self.note(name, **fields)
+
+    def _on_milestone(self, reached: fx.Reached) -> None:
+        match reached.milestone:
+            case fx.Milestone.RESUMED:
+                threading.Thread(target=self._scrubber.patrol, args=(self._repaired,), daemon=True).start()
+            case fx.Milestone.APPLIED:
+                self._sample_load()
+        if self.settings.evaluate:
+            self.evaluator.consider(reached)
 
     def _sample_load(self) -> None:
         """Over whole steps, and over long enough for the system's ticks to tell."""
@@ -238,7 +241,7 @@ class Shell:
     def _perform(self, job: Job[Any]) -> Any:
         if job.queue is Queue.DATA:
             return self._shelf.perform(job)
-        return self._evaluator.measure() if isinstance(job, Evaluate) else self.engine.perform(job)
+        return self.evaluator.measure() if isinstance(job, Evaluate) else self.engine.perform(job)
 
     def _done(self, request: fx.Perform, result: Any) -> None:
         self.feed(fx.Done(request, result))

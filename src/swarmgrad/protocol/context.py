@@ -11,7 +11,17 @@ from typing import Any, TypeVar
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.protocol.effects import Effect, Issued, Note, Perform, Send, Urgency
+from swarmgrad.protocol.effects import (
+    Effect,
+    Issued,
+    Milestone,
+    Note,
+    Perform,
+    Reached,
+    Refused,
+    Send,
+    Urgency,
+)
 from swarmgrad.protocol.jobs import Job
 from swarmgrad.protocol.rules.clock import Stopwatch
 from swarmgrad.protocol.rules.detector import FailureDetector
@@ -227,6 +237,15 @@ class Context:
         """It has lately failed me more than once, or the ledger shows that it fails others."""
         known = peer in self.view.state.speeds.laggards or peer in self.view.quiet
         return peer != self.me and (known or self.detector.failures(peer) > 1)
+
+    def reach(self, milestone: Milestone, step: int, **fields: Any) -> None:
+        """Tell the host and the log."""
+        self.note(milestone.name.lower(), step=step, **fields)
+        self.effects.append(Reached(milestone, step))
+
+    def refused(self, reason: str) -> None:
+        self.note("refused", reason=reason)
+        self.effects.append(Refused(reason))
 
     def note(self, event: str, **fields: Any) -> None:
         self.effects.append(Note(event, fields))

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from enum import Enum, auto
 from typing import Any, Literal
 
 from swarmgrad.crypto.hashing import Blob
@@ -84,10 +85,36 @@ class Perform:
 
 @dataclass(slots=True)
 class Note:
-    """A line for the log."""
+    """A line for the log. Nothing but monitoring acts on it."""
 
     event: str
     fields: dict[str, Any]
+
+
+class Milestone(Enum):
+    RESUMED = auto()
+    """I have caught up, and take part."""
+    COMPUTED = auto()
+    """My own gradient is done."""
+    APPLIED = auto()
+    FINISHED = auto()
+    DEPARTED = auto()
+    """The others can do without me."""
+
+
+@dataclass(slots=True)
+class Reached:
+    """Something that the host may act on."""
+
+    milestone: Milestone
+    step: int
+
+
+@dataclass(slots=True)
+class Refused:
+    """The run does not admit me."""
+
+    reason: str
 
 
 @dataclass(slots=True)
@@ -97,7 +124,20 @@ class Obtained:
     blob: Blob
 
 
-Effect = Send | Expire | Connect | Probe | OpenPort | Punch | Disconnect | Perform | Note | Obtained
+Effect = (
+    Send
+    | Expire
+    | Connect
+    | Probe
+    | OpenPort
+    | Punch
+    | Disconnect
+    | Perform
+    | Note
+    | Obtained
+    | Reached
+    | Refused
+)
 
 
 @dataclass(slots=True)

@@ -486,7 +486,7 @@ class Peer:
                 self._census.adopt_pace()
             # Waits are a share of the time since the last commit, which for all I have seen is now.
             ctx.committed_at = ctx.now
-            ctx.note("resumed", step=model.step, height=ctx.view.state.height)
+            ctx.reach(fx.Milestone.RESUMED, model.step, height=ctx.view.state.height)
             if not was_blank:
                 self._sync.say("tell", sorted(ctx.links))
         self._begun = ctx.view.height
@@ -520,7 +520,7 @@ class Peer:
             if self._petitions.holds_proof and ctx.now < ctx.committed_at + LAST_WORD_SECONDS:
                 return
             self._finished = True
-            ctx.note("finished", step=model.step)
+            ctx.reach(fx.Milestone.FINISHED, model.step)
 
     def _knock(self) -> None:
         if not self.ctx.seated:

@@ -7,7 +7,7 @@ from math import inf, nan
 from swarmgrad.node.compute.divergence import Watch, is_finite
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.workers import Workers
-from swarmgrad.protocol.effects import Perform
+from swarmgrad.protocol.effects import Milestone, Perform, Reached
 from swarmgrad.protocol.jobs import Job, Queue
 
 TIME_SHARE = 0.05
@@ -32,16 +32,23 @@ class Evaluator:
         """`report` gets `step`, `loss` and any `metrics` by name, on the event loop."""
         self._engine, self._workers, self._report = engine, workers, report
         self._due_at = 0.0
+        self.step = -1
+        """The last that was measured."""
         self._watch = Watch(engine.run)
 
-    def request(self, *, always: bool) -> None:
-        if always or time.monotonic() >= self._due_at:
+    def consider(self, reached: Reached) -> None:
+        """Between the set times it follows my own gradient, which would otherwise queue behind it."""
+        interval, milestone = self._engine.run.task.validation_steps, reached.milestone
+        if milestone is Milestone.APPLIED and interval and reached.step % interval == 0:
+            self._submit(Validate())
+        elif milestone in (Milestone.RESUMED, Milestone.FINISHED) or (
+            milestone is Milestone.COMPUTED and time.monotonic() >= self._due_at
+        ):
             self._due_at = inf
-            self._workers.submit(Perform(Evaluate(), self._measured, lambda: True))
+            self._submit(Evaluate())
 
-    def applied(self, step: int) -> None:
-        if (interval := self._engine.run.task.validation_steps) and step % interval == 0:
-            self._workers.submit(Perform(Validate(), self._measured, lambda: True))
+    def _submit(self, job: Evaluate) -> None:
+        self._workers.submit(Perform(job, self._measured, lambda: True))
 
     def measure(self) -> Measurement | None:
         """Runs on the model's thread. Raises `Diverged` once the run has."""
@@ -53,5 +60,5 @@ class Evaluator:
 
     def _measured(self, result: Measurement | None) -> None:
         if result:
-            step, others = result[0], dict(result[1])
-            self._report(step=step, loss=others.pop("loss"), **({"metrics": others} if others else {}))
+            self.step, others = result[0], dict(result[1])
+            self._report(step=self.step, loss=others.pop("loss"), **({"metrics": others} if others else {}))

@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import ledger, membership
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
@@ -106,7 +107,7 @@ class Departures:
             self._give_notice()
             if not self._departed and self._is_free(paused=paused):
                 self._departed = True
-                ctx.note("departed")
+                ctx.reach(Milestone.DEPARTED, ctx.view.state.step)
 
     def _give_notice(self) -> None:
         ctx = self._ctx

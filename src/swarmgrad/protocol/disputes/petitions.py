@@ -105,7 +105,7 @@ class Petitions:
         for entry in self._own():
             refusal = self._objection(entry)
             if refusal and refusal != self._refusal and ctx.me == NOBODY:
-                ctx.note("refused", reason=refusal)
+                ctx.refused(refusal)
             self._refusal = refusal
             if ready and not refusal:
                 self._knocked = ctx.view.height, ctx.now

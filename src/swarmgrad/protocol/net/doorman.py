@@ -93,4 +93,4 @@ class Doorman:
             and reason != self._told
         ):
             self._told = reason
-            ctx.note("refused", reason=reason)
+            ctx.refused(reason)

@@ -30,6 +30,7 @@ HANDOVER_BLOCKS = 48
 """The most blocks without a step that one handover takes. That is room for two tries."""
 GATHERING_SECONDS = 600
 PROBATION_AUDITS = 3
+NO_ROOM_ON_PROBATION = "too many peers are on probation: try later"
 
 
 def _active(state: State) -> list[PeerId]:
@@ -39,9 +40,7 @@ def _active(state: State) -> list[PeerId]:
 
 def check_room_on_probation(state: State) -> None:
     waiting = state.probation.keys() - state.away - state.banned
-    require(
-        len(waiting) < max(1, len(state.layout.seats) // 10), "too many peers are on probation: try later"
-    )
+    require(len(waiting) < max(1, len(state.layout.seats) // 10), NO_ROOM_ON_PROBATION)
 
 
 def announce(view: View, state: State, signed: Signed, presence: Presence) -> list[News]:

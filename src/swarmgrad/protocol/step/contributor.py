@@ -8,6 +8,7 @@ from math import inf
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.jobs import Contribute, Contribution, Unfinished
 from swarmgrad.protocol.rules import efforts, gradients
 from swarmgrad.protocol.rules.claims import Failure
@@ -111,7 +112,7 @@ class Contributor:
                 return self._fit_round()
             if result and result.seconds:
                 ctx.pace.record("gradient", stage.elapsed / result.spec.effort)
-                ctx.note("computed", step=stage.step, effort=result.spec.effort, seconds=result.seconds)
+                ctx.reach(Milestone.COMPUTED, stage.step, effort=result.spec.effort, seconds=result.seconds)
             if result is None and tentative and stage.scope.open:
                 # A trial's replay has taken the previewed parameters' memory.
                 stage.once_confirmed(partial(compute, tentative=False))

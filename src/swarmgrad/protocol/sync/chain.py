@@ -49,7 +49,7 @@ class Chain:
             except Invalid:
                 break
             if (anchor := ctx.options.anchor) and anchor[0] == block.height and anchor[1] != view.state.tip:
-                ctx.note("refused", reason=SECOND_LEDGER)
+                ctx.refused(SECOND_LEDGER)
                 break
             ctx.view = view
             accepted.append(commit)

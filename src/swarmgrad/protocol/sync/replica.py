@@ -5,6 +5,7 @@ from functools import partial
 from itertools import islice
 
 from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.jobs import Apply, ModelState, Restore, Tidy
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
@@ -200,7 +201,9 @@ class Replica:
         self.model = model
         used = sum(bitmap.count(result.contributors) for result in work.slices) / len(work.slices)
         share, name = work.share_of(ctx.me) if ctx.seated else None, model.state_hash.hex()
-        ctx.note("applied", step=step, state_hash=name, gradients=used, share=share, radius=max(work.radii))
+        ctx.reach(
+            Milestone.APPLIED, step, state_hash=name, gradients=used, share=share, radius=max(work.radii)
+        )
         self._vault.forget(lambda old, _: old <= step)
         self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
         if stripes.due(ctx.view.run, step):
