@@ -30,6 +30,7 @@ from swarmgrad.lab.attacks import Scene, parts_for
 from swarmgrad.lab.attacks.colluders import Bide
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules.grid import most_hostile
 from swarmgrad.protocol.rules.rounds import Standard
 from swarmgrad.tasks import Task, Vector
@@ -147,7 +148,15 @@ def train(text: Path, given: str) -> dict[str, object]:
             patches.enter_context(patch.object(Standard, "certain", case.checkers))
             patches.enter_context(patch.object(Checker, "_check_rounds", lambda *_: None))
         options = sizes | {"local_steps": case.local_steps, "validation_batches": 64}
-        swarm = Simulation(profiles, case.seed, steps=case.steps, task="text", options=options, data=[text])
+        swarm = Simulation(
+            profiles,
+            case.seed,
+            steps=case.steps,
+            task="text",
+            options=options,
+            data=[text],
+            precision=Precision(),
+        )
         remember_rounds(swarm.task)
         PLOTS[:] = [plot := Plot(swarm, TextOptions(**sizes), text, hostile)]
         ledger = Checker(swarm, frozenset(hostile))

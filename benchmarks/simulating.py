@@ -22,6 +22,7 @@ from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.node.compute.history import commits
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol import peer
 from swarmgrad.protocol.context import Pace
 from swarmgrad.protocol.effects import Effect, Note
 from swarmgrad.protocol.rules import ledger
@@ -77,6 +78,10 @@ def _as_at_full_size(full: Codec, scale: float) -> Iterator[None]:
     modules = [module for name, module in sys.modules.items() if name.startswith("swarmgrad.protocol.")]
     with ExitStack() as patches:
         patches.enter_context(patch.object(Pace, "typical", at_full_size))
+        # Where a step takes many minutes, heartbeats would be nearly all of the simulator's work.
+        patches.enter_context(
+            patch.object(peer, "HEARTBEAT_SECONDS", max(peer.HEARTBEAT_SECONDS, full.floats / 5e7))
+        )
         for module in modules:
             for name in vars(module).keys() & BLOB_THRESHOLDS:
                 patches.enter_context(patch.object(module, name, getattr(module, name) / scale))

@@ -31,6 +31,9 @@ def test_the_checks_that_a_calm_step_needs_are_spread_evenly(peers, trainers):
         line = list(drawn.line(trainer))
         assert sorted(line) == [peer for peer in range(peers) if peer != trainer]
         work.update(line[: drawn.standard.needed()])
+    spare = [peer for peer in range(peers) if drawn.has_least_work(peer)]
+    assert spare
+    work.update(() if drawn.is_certain else spare)
     assert len(drawn.trainers) == trainers and max(work.values()) == rounds_per_peer(peers, 32, 100)
 
 

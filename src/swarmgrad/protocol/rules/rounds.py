@@ -81,10 +81,11 @@ def _needed(standard: Standard, missing: int) -> int:
 
 
 def rounds_per_peer(peers: int, trainers: int, steps: int) -> int:
-    """How many rounds the busiest member of a calm swarm computes in a step, its own included."""
+    """How many rounds the busiest member of a calm swarm computes in a step, with its own and an audit."""
     training = trainer_count(peers, trainers)
-    copies = 1 + Standard.of(peers, most_hostile(peers), training, steps).needed()
-    return -(-training * copies // peers)
+    standard = Standard.of(peers, most_hostile(peers), training, steps)
+    least, rest = divmod(training * (1 + standard.needed()), peers)
+    return least + (rest > 0 or standard.needed() < standard.certain)
 
 
 def _ring(layout: Layout, trainers: int, draw: bytes) -> list[PeerId]:
@@ -161,6 +162,12 @@ class Lineup:
         trainers = self.trainers - {peer} if peer in self.checkers else ()
         distances = ((self._place[peer] - self._place[trainer]) % len(self._ring) for trainer in trainers)
         return sorted(zip(map(self._ranks.__getitem__, distances), trainers, strict=True))
+
+    def has_least_work(self, peer: PeerId) -> bool:
+        """Whether a member is among those with the fewest rounds to compute in a calm step."""
+        needed = self.standard.needed()
+        rounds = (peer in self.trainers) + sum(rank < needed for rank, _ in self.duties(peer))
+        return rounds <= self.size * (1 + needed) // len(self._ring)
 
     def confirms(self, trainer: PeerId, signers: Collection[PeerId]) -> bool:
         return self.standard.is_met(trainer, self.line(trainer), signers)

@@ -66,8 +66,9 @@ class AuditPlan:
 def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     if view.lineup:
         # Every round is checked by its line. Where a line could be captured, secret audits make that a risk.
-        audits = not view.lineup.is_certain and me.lot < view.run.rules.audit_rate
-        return AuditPlan(audits, may_retarget=True, all_columns=True, tile_chance=1.0)
+        drawn = not view.lineup.is_certain and me.lot < view.run.rules.audit_rate
+        audits = drawn and view.lineup.has_least_work(me.peer)
+        return AuditPlan(audits, starts_early=True, all_columns=True, tile_chance=1.0)
     voters, on_duty = view.grid.voters, me.peer in view.on_duty
     slow = view.effort(me.peer) < FULL_EFFORT
 
