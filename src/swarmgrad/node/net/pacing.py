@@ -13,7 +13,8 @@ TIMER_S = 0.001
 """The event loop's resolution. A shorter wait would spin."""
 
 _BYTES_PER_ITERATION = 4 * 2**20
-_TURN_S = 0.005
+_TURN_S = 0.02
+"""An urgent message waits for up to one turn, but each turn wakes the processes at both ends."""
 _CATCH_UP_S = 0.1
 
 
@@ -36,7 +37,7 @@ class Pace:
 
 
 def turn_bytes(bytes_per_s: float | None) -> int:
-    """A few milliseconds' worth. A power of two, because BLAKE3 is fastest on aligned pieces."""
+    """One turn's worth. A power of two, because BLAKE3 is fastest on aligned pieces."""
     if bytes_per_s is None:
         return MAX_PIECE_BYTES
     return min(MAX_PIECE_BYTES, 1 << max(12, int(bytes_per_s * _TURN_S).bit_length() - 1))
