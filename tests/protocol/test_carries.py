@@ -2,13 +2,14 @@
 
 import numpy as np
 
+from swarmgrad.lab.attacks import Attack, statement_in
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import carries
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Inspect, WantTile
-from swarmgrad.protocol.types.statements import Tile
+from swarmgrad.protocol.types.statements import Plan, Proposal, Tile
 from swarmgrad.tasks import synthetic
 
 OWNER = 3
@@ -55,6 +56,22 @@ def test_a_swarm_that_loses_every_residue_goes_on_and_needs_a_redraw_only_the_se
         swarm.restart(swarm.hosts)
         swarm.advance(3, swarm.hosts)
         assert sum(block.redraw for block in swarm.checker.blocks) == redraws
+
+
+class NeverLeads(Attack):
+    def sends(self, send):
+        return [] if isinstance(statement_in(send.message), Plan | Proposal) else [send]
+
+
+def test_a_failed_leader_costs_no_residue_so_a_general_crash_after_it_needs_no_redraw():
+    swarm = WatchedSwarm(12, hostile=[11], attack=f"{__name__}:NeverLeads", rules={"layout_blocks": 1000})
+    assert swarm.run_until(lambda: any(block.round for block in swarm.checker.blocks[1:]), 15)
+    assert swarm.checker.view.state.carries.may_lose(carries.COLUMNS)
+    swarm.advance(2, swarm.hosts[:11])
+    swarm.restart(swarm.hosts)
+    swarm.advance(3, swarm.hosts[:11])
+    assert not any(block.redraw for block in swarm.checker.blocks)
+    assert swarm.checker.view.state.carries.losses[carries.COLUMNS].count == 1
 
 
 def test_a_thin_step_gives_its_inputs_no_more_weight():

@@ -240,7 +240,10 @@ class Column:
             self._refresh_report()
 
     def _refresh_report(self) -> None:
-        self._stage.tell_leader(Holdings(self._stage.height, self.index, self._holdings), self.index)
+        stage = self._stage
+        carry = stage.view.state.carries.of_slice(self.index)
+        lacking = bool(carry and not stage.ctx.held(carry))
+        stage.tell_leader(Holdings(stage.height, self.index, self._holdings, lacking), self.index)
         self._compute()
 
     @property

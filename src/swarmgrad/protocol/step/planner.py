@@ -22,6 +22,8 @@ class Planner:
         """By member and column."""
         self._holders: list[Counter[tuple[int, bytes]]] = [Counter() for _ in columns]
         self._reports = [0 for _ in columns]
+        self._lacking: defaultdict[int, set[PeerId]] = defaultdict(set)
+        """By column, the members that have reported that they lack its residue."""
         self._reported_at: dict[int, float] = {}
         """When a majority of each column had reported, earliest first."""
         self._claims: dict[tuple[PeerId, int], tuple[Signed, Claim]] = {}
@@ -44,6 +46,8 @@ class Planner:
         stage.verify(signed, holdings)
         self._holdings[peer, column] = tiles
         self._reports[column] += known is None
+        if holdings.lacks_residue:
+            self._lacking[column].add(peer)
         if self._reports[column] >= self._needed(column):
             self._reported_at.setdefault(column, stage.elapsed)
         self._holders[column].subtract(known or ())
@@ -78,10 +82,9 @@ class Planner:
 
     @property
     def doubts_residues(self) -> bool:
-        """A column may have lost its residue in a general crash: I cannot get mine, or a plan has failed."""
-        stage, carries = self._stage, self._stage.view.state.carries
-        carry = carries.of_slice(stage.column)
-        return bool(carry and carries.may_lose(COLUMNS) and (stage.setbacks or not stage.ctx.held(carry)))
+        """Half of some column's reports lack its residue, as after a general crash."""
+        lost = any(2 * len(peers) >= self._reports[column] for column, peers in self._lacking.items())
+        return lost and self._stage.view.state.carries.may_lose(COLUMNS)
 
     def _viable(self, column: int) -> bool:
         grid = self._stage.grid

@@ -154,6 +154,8 @@ class Holdings(Statement, frozen=True):
 
     column: Count
     tiles: TileList
+    lacks_residue: bool = False
+    """Nobody has given me the residue of the column's last slice."""
 
 
 class Complaint(Statement, frozen=True):
