@@ -8,12 +8,14 @@ from collections.abc import Collection, Iterable, Sequence
 from statistics import median_low
 from typing import NamedTuple
 
+import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from swarmgrad.protocol.rules.debts import Dues
 from swarmgrad.protocol.rules.grid import USUAL_SPEED
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Work
+from swarmgrad.protocol.types.blocks import SliceResult, Work
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Tile
 
@@ -25,7 +27,7 @@ QUICK_UPLOAD = TICKS // 32
 """Added to each upload's time, so that uplinks far quicker than a step needs count as alike."""
 TIMED_INPUTS = 2048
 """A larger swarm's columns take turns to report, which keeps blocks small."""
-FIRST_PERIOD, PERIOD_STEPS = 2, 16
+PERIOD_STEPS = 16
 """Tiles change hands only as a period ends, which takes new links. Early periods are short, and double."""
 
 
@@ -48,10 +50,6 @@ def pack(timings: Iterable[Timing]) -> bytes:
     return bytes(tick for pair in timings for tick in pair)
 
 
-def _unpack(packed: bytes) -> list[Timing]:
-    return list(map(Timing, packed[::2], packed[1::2]))
-
-
 def usual_arrival(tiles: Iterable[Tile]) -> float:
     """In steps, that of the middle input."""
     return median_low(b"".join(tile.timings[::2] for tile in tiles)) / TICKS
@@ -63,58 +61,61 @@ def is_timed(step: int, column: int, columns: int, members: int) -> bool:
 
 def report(tiles: Sequence[Tile]) -> bytes:
     """A `SliceResult.timings`."""
-    senders = (given.signer for tile in tiles for given in tile.inputs)
-    timings = _unpack(b"".join(tile.timings for tile in tiles))
-    return pack(found for _, found in sorted(zip(senders, timings, strict=True)))
-
-
-class Record(NamedTuple):
-    """Of one member in one period. A *lag* is how long an input came after its column's middle one."""
-
-    came: int = 0
-    missed: int = 0
-    lags: int = 0
-    uploads: int = 0
-
-    def mean_lag(self, spare: int) -> float:
-        """`spare` inputs may be missed, as for one step's audit."""
-        return (self.lags + MISSING_LAG * max(self.missed - spare, 0)) / (self.came + self.missed)
+    senders = [given.signer for tile in tiles for given in tile.inputs]
+    timings = np.frombuffer(b"".join(tile.timings for tile in tiles), np.uint16)
+    return timings[np.argsort(senders)].tobytes()
 
 
 class Speeds(Struct, frozen=True):
     known: dict[PeerId, int] = {}
     """Each uplink's speed, as the last period found it."""
     laggards: frozenset[PeerId] = frozenset()
-    """Those whose inputs then came far behind the others', or not at all. At most a third of the members."""
-    records: dict[PeerId, Record] = {}
+    """Those whose inputs come far behind the others', or not at all. At most a third of the members."""
+    sums: bytes = b""
+    """For each member in this period: its inputs that came, those that did not, their lags and uploads.
+
+    A *lag* is how long an input came after its column's middle one.
+    """
 
     def of(self, peer: PeerId) -> int:
         return 0 if peer in self.laggards else self.known.get(peer, USUAL_SPEED)
 
     def after(self, step: int, taken: int, dues: Dues, work: Work, excused: Collection[PeerId]) -> "Speeds":
         """`step` is the last of the `taken` steps of this run. The `excused` need not have sent anything."""
-        records = self.records.copy()
-        for column, result in enumerate(work.slices):
-            if len(result.timings) < 2 or not is_timed(step, column, len(work.slices), len(dues.members)):
-                continue
-            came = dict(zip(bitmap.unpack(result.contributors), _unpack(result.timings), strict=False))
-            usual = middle(came.values()).arrival
-            for peer in (peer for row in bitmap.unpack(result.rows) for peer in dues.senders(row, column)):
-                came_in, missed, lags, uploads = records.get(peer) or Record()
-                if found := came.get(peer):
-                    lag = min(max(found.arrival - usual, 0), MISSING_LAG)
-                    records[peer] = Record(came_in + 1, missed, lags + lag, uploads + found.upload)
-                elif peer not in excused:
-                    records[peer] = Record(came_in, missed + 1, lags, uploads)
-        early = FIRST_PERIOD <= taken < PERIOD_STEPS and taken.bit_count() == 1
-        if taken % PERIOD_STEPS and not early:
-            return Speeds(self.known, self.laggards, records)
-        return self._conclude(records, dues.members, sum(bool(result.timings) for result in work.slices))
+        earlier, members = np.frombuffer(self.sums, np.int32).reshape(-1, 4), len(dues.members)
+        sums = np.zeros((max(max(dues.members) + 1, len(earlier)), 4), np.int32)
+        sums[: len(earlier)] = earlier
+        timed = [c for c in range(len(work.slices)) if is_timed(step, c, len(work.slices), members)]
+        for column in timed:
+            result = work.slices[column]
+            due = set[PeerId]().union(*(dues.senders(row, column) for row in bitmap.unpack(result.rows)))
+            _add(sums, result, due.difference(excused))
+        came, missed, lags, uploads = sums.T
+        # One step's inputs may be missed, as for an audit, and one late step proves nothing.
+        lags = lags + MISSING_LAG * np.maximum(missed - len(timed), 0)
+        mean = lags / np.maximum(came + missed, 2 * len(timed))
+        late = sorted(map(PeerId, np.flatnonzero(mean > LAGGING).tolist()), key=lambda peer: -mean[peer])
+        ends = taken.bit_count() == 1 or taken % PERIOD_STEPS == 0
+        # A member becomes a laggard at once, and stays one until it has done better for a period.
+        ranked = dict.fromkeys([*(() if ends else sorted(self.laggards)), *late])
+        laggards = frozenset(list(ranked)[: members // 3])
+        if not ends:
+            return Speeds(self.known, laggards, sums.tobytes())
+        measured = np.flatnonzero(came)
+        ticks = (QUICK_UPLOAD + uploads[measured] / came[measured]).tolist()
+        usual = USUAL_SPEED * median_low(ticks or [0])
+        known = {peer: speed for peer, speed in self.known.items() if peer in dues.members}
+        known.update(
+            zip(map(PeerId, measured.tolist()), (round(usual / took) for took in ticks), strict=True)
+        )
+        return Speeds(known, laggards)
 
-    def _conclude(self, records: dict[PeerId, Record], members: Collection[PeerId], spare: int) -> "Speeds":
-        uploads = {peer: QUICK_UPLOAD + r.uploads / r.came for peer, r in records.items() if r.came}
-        usual = median_low(uploads.values() or [0])
-        known = {peer: speed for peer, speed in self.known.items() if peer in members}
-        known |= {peer: round(USUAL_SPEED * usual / ticks) for peer, ticks in uploads.items()}
-        late = sorted((-lag, peer) for peer, r in records.items() if (lag := r.mean_lag(spare)) > LAGGING)
-        return Speeds(known, frozenset(peer for _, peer in late[: len(members) // 3]))
+
+def _add(sums: NDArray[np.int32], result: SliceResult, due: set[PeerId]) -> None:
+    senders = bitmap.unpack(result.contributors)
+    if len(result.timings) != 2 * len(senders) or senders[-1] >= len(sums):
+        return  # Only a captured committee signs that.
+    arrivals, uploads = np.frombuffer(result.timings, np.uint8).reshape(-1, 2).astype(np.int32).T
+    lags = np.clip(arrivals - np.sort(arrivals)[len(senders) // 2], 0, MISSING_LAG)
+    sums[senders] += np.stack([np.ones_like(lags), np.zeros_like(lags), lags, uploads], axis=1)
+    sums[list(due.difference(senders)), 1] += 1

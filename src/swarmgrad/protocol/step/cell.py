@@ -16,7 +16,7 @@ from swarmgrad.protocol.step.checker import Checker
 from swarmgrad.protocol.step.column import Column, tile_duties
 from swarmgrad.protocol.step.complaints import Complainant
 from swarmgrad.protocol.step.contributor import Contributor
-from swarmgrad.protocol.step.gather import Gather
+from swarmgrad.protocol.step.gather import HALF_OF_THE_TILES, Gather
 from swarmgrad.protocol.step.slices import Slices
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types.blocks import Signed, Work
@@ -59,7 +59,7 @@ class Cell:
         self._owned = {tile: TileOwner(stage, *tile, fetcher, refuted) for tile in tiles}
         self.auditor = Auditor(stage, self.columns, contributor, court, fetcher)
         self._hurried: set[tuple[int, int]] = set()
-        self._timed = self._sampled = False
+        self._timed = self._sampled = self._halfway = False
 
     def _doubtful_tiles(self) -> set[Duty]:
         """Those whose possible attesters are all suspects."""
@@ -220,6 +220,9 @@ class Cell:
         if not self._timed and self._tiles.closed:
             self._timed = True
             stage.ctx.pace.record("tiles", min(stage.elapsed, stage.ctx.step_seconds))
+        if not self._halfway and all(column.moving_on for column in columns):
+            self._halfway = True
+            stage.ctx.pace.record(HALF_OF_THE_TILES, stage.elapsed)
         if self.reported:
             stage.mark("tiles")
         if not self._sampled and 4 * sum(len(c.ready) for c in columns) > len(columns) * stage.grid.rows:

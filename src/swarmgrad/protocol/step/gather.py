@@ -9,10 +9,14 @@ from swarmgrad.protocol.rules.detector import Duty
 
 T = TypeVar("T")
 JITTER_SECONDS = 0.04
+HALF_OF_THE_TILES = "half of the tiles"
 MOST = 0.8
 SLOW_FACTOR = 2.5
 PATIENCE, SUSPECTS_PATIENCE = 1 / 8, 1 / 32
 """In steps. A trusted part may overrun the limit by the first, and a suspect its habit by the second."""
+FIRST_STEP_FACTOR = 3
+WORTH = 1.25
+"""Parts that are later than ever are waited for this many times their share of a step."""
 SMALL_SWARM_STEPS = 3
 """Divided among the members, it gives a longer limit to so few that each is a large part of the work."""
 
@@ -56,14 +60,28 @@ class Gather:
         self.outstanding = {part for part in parts if part.peer not in ctx.down}
         self._suspects = {part for part in self.outstanding if ctx.suspects(part.peer) or part in doubtful}
         self._usual = {part: ctx.detector.usual(part) for part in self.outstanding}
-        self._limit = ctx.step_seconds * max(limit, SMALL_SWARM_STEPS / len(stage.grid.place))
+        self._known_step = min(ctx.step_seconds, 2 * ctx.pace.typical(HALF_OF_THE_TILES, inf))
+        """A step's seconds, without its waits for those who fail. Those would lengthen each other."""
+        self._limit_steps = max(limit, SMALL_SWARM_STEPS / len(stage.grid.place))
         self.awaited = {part for part, usual in self._usual.items() if (usual or 0) <= self._limit}
         """The outstanding parts that are worth waiting for."""
+        self._count = len(self.outstanding)
         self._trusted = len(self.awaited - self._suspects)
         absent = stage.view.state.speeds.laggards | {ctx.me}
         self._others = {part for part in self.outstanding if part.peer not in absent}
         """Those whose arrival tells the time."""
         stage.scope.after(0, self._review)
+
+    @property
+    def _step(self) -> float:
+        """Until a step has been timed, it goes by how long the first half took."""
+        if self._middle is None or self._ctx.pace.typical(HALF_OF_THE_TILES, 0):
+            return self._known_step
+        return FIRST_STEP_FACTOR * (self._middle - self._start)
+
+    @property
+    def _limit(self) -> float:
+        return self._limit_steps * self._step
 
     @property
     def hopeless(self) -> bool:
@@ -104,12 +122,12 @@ class Gather:
 
     def _span(self, until: float) -> float:
         """A peer that began the height late has seen little time pass, however slow the links are."""
-        return max(until - self._start, self._ctx.step_seconds / 8)
+        return max(until - self._start, self._step / 8)
 
     @property
     def _allowance(self) -> float:
-        """How late a trusted part may be."""
-        return JITTER_SECONDS + self._limit + PATIENCE * self._ctx.step_seconds
+        """The latest that a trusted part may be."""
+        return JITTER_SECONDS + self._limit + PATIENCE * self._step
 
     def _review(self) -> None:
         ctx = self._ctx
@@ -130,14 +148,14 @@ class Gather:
     def _deadline(self) -> float:
         if self._middle is None:
             return inf
-        trusted, grace = self.awaited - self._suspects, SUSPECTS_PATIENCE * self._ctx.step_seconds
+        trusted, grace = self.awaited - self._suspects, SUSPECTS_PATIENCE * self._step
         allowances = [
             min(self._ctx.detector.worst(part), self._limit) + grace for part in self.awaited - trusted
         ]
         if trusted:
-            # Until steps have been timed, a share of one is only a guess.
-            timed = self._ctx.pace.typical("step", 0)
-            allowances.append(self._allowance if timed else JITTER_SECONDS + self._span(self._middle))
+            worth = max(WORTH * len(trusted) / self._count, 2 * SUSPECTS_PATIENCE) * self._step
+            habit = max(map(self._ctx.detector.worst, trusted))
+            allowances.append(min(JITTER_SECONDS + habit + worth, self._allowance))
         if len(trusted) > (1 - MOST) * self._trusted:
             # So many do not fail at once. They may take as long again as the first half.
             allowances.append(JITTER_SECONDS + self._span(self._middle))
