@@ -22,8 +22,8 @@ from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Confirmed, Signed, req
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import Accusation, Charge, Checked, Confirmations, RoundResult
 
-SPARE_CHECKERS = 2
-"""So many more than a line needs are expected to step in, and give the leader time while they work."""
+USUALLY_MISSING = 4
+"""With 15% silent, the unluckiest of a step's lines lacks about so many. The leader gets time for that."""
 
 
 class Checker:
@@ -32,7 +32,8 @@ class Checker:
     def __init__(self, stage: Stage, lineup: Lineup, court: Court, on_change: Callable[[], None]) -> None:
         self._stage, self._lineup, self._court, self._on_change = stage, lineup, court, on_change
         self._duties = lineup.duties(stage.ctx.me)
-        self._expected = lineup.standard.needed() + SPARE_CHECKERS
+        missing = min(lineup.standard.hostile + 1, USUALLY_MISSING)
+        self._expected = lineup.standard.needed(missing) + missing
         self._horizon = 0
         """Ranks from here on are not worth the electricity yet."""
         self._results: dict[PeerId, RoundResult] = {}
