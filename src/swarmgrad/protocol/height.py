@@ -126,8 +126,7 @@ class Height:
             case _ if signed.signer not in stage.grid.voters:
                 return
             case Holdings():
-                planner.on_holdings(signed, statement)
-                self.dirty = True
+                self.dirty |= planner.on_holdings(signed, statement)
             case Complaint():
                 self._leader.on_complaint(signed, statement)
                 self.dirty = True
@@ -138,8 +137,7 @@ class Height:
                 self.dirty = True
             case Claim():
                 self._cell.on_statement(sender, signed, statement, None)
-                planner.on_claim(signed, statement)
-                self.dirty = True
+                self.dirty |= planner.on_claim(signed, statement)
             case Vote():
                 if statement.phase is Phase.WISH and (statement.round, signed.signer) == (
                     stage.round,

@@ -35,14 +35,15 @@ class Planner:
     def _needed(self, column: int) -> int:
         return majority(len(self._stage.grid.column_voters[column]))
 
-    def on_holdings(self, signed: Signed, holdings: Holdings) -> None:
+    def on_holdings(self, signed: Signed, holdings: Holdings) -> bool:
+        """Whether the leader should look again. It gets each report of the swarm, most of them twice."""
         stage, peer, column = self._stage, signed.signer, holdings.column
         tiles = frozenset(holdings.tiles)
         known = self._holdings.get((peer, column))
         if column not in stage.grid.columns_of(peer) or len(tiles) > stage.grid.rows:
-            return
+            return False
         if known is not None and len(tiles) <= len(known):
-            return
+            return False
         stage.verify(signed, holdings)
         self._holdings[peer, column] = tiles
         self._reports[column] += known is None
@@ -52,6 +53,11 @@ class Planner:
             self._reported_at.setdefault(column, stage.elapsed)
         self._holders[column].subtract(known or ())
         self._holders[column].update(tiles)
+        return self._has_quorum or self.has_heard_each_column or self._has_heard_all(column)
+
+    @property
+    def _has_quorum(self) -> bool:
+        return len(self._holdings) >= self._stage.view.quorum * len(self._stage.columns)
 
     @property
     def has_heard_each_column(self) -> bool:
@@ -71,8 +77,8 @@ class Planner:
 
     def plan(self) -> tuple[TileList, ...] | None:
         """Each member reports only after its own wait for stragglers, so the leader adds none."""
-        stage, grid = self._stage, self._stage.grid
-        if len(self._holdings) < stage.view.quorum * len(stage.columns) or not self._viable(self._stuck):
+        grid = self._stage.grid
+        if not self._has_quorum or not self._viable(self._stuck):
             return None
         for column in range(grid.columns):
             if not self._viable(column):
@@ -94,11 +100,14 @@ class Planner:
         enough_rows = 3 * covered > grid.rows if failed else covered >= MIN_ROW_SHARE * grid.rows
         return enough_rows and self._reports[column] >= self._needed(column)
 
-    def on_claim(self, signed: Signed, claim: Claim) -> None:
+    def on_claim(self, signed: Signed, claim: Claim) -> bool:
+        """Whether it settles a slice. A claim that agrees with a settled one is not even checked."""
         stage, peer, column = self._stage, signed.signer, claim.column
         known = self._claims.get((peer, column))
         if column not in stage.grid.columns_of(peer) or (known and known[1] == claim):
-            return
+            return False
+        if self._settled[column].get(claim.plan) == claim.result:
+            return False
         stage.verify(signed, claim)
         backers = self._backers[column]
         if known and known[1] in backers:
@@ -107,10 +116,11 @@ class Planner:
                 del backers[known[1]]
         self._claims[peer, column] = signed, claim
         backers[claim].add(peer)
-        if len(backers[claim]) >= self._needed(column):
+        if settles := len(backers[claim]) >= self._needed(column):
             self._settled[column][claim.plan] = claim.result
         if len(backers) > 1 and (agreed := self._settled[column].get(claim.plan)):
             self._refer_dissent(column, Claim(claim.height, column, claim.plan, agreed))
+        return settles
 
     def _refer_dissent(self, column: int, agreed: Claim) -> None:
         """I lack the column's tiles, so a member that holds them gets the chance to accuse."""
