@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.types import bitmap
@@ -102,3 +103,18 @@ def test_a_swarm_that_loses_most_of_its_dialable_peers_trains_again_without_them
     swarm.advance(3, seconds=60)
     swarm.run_until(lambda: len(swarm.noted("evicted", swarm.hosts[0])) == 2, start + 60 - swarm.now)
     assert {news["peer"] for news in swarm.noted("evicted")} == {1, 2}
+
+
+@pytest.mark.parametrize(
+    ("peers", "mesh_peers", "dialable"), [(8, 100, True), (64, 100, False), (64, 16, True)]
+)
+def test_a_newcomer_counts_within_three_steps_of_having_the_model(peers, mesh_peers, dialable):
+    swarm = WatchedSwarm(peers, delay=0.05, rules={"mesh_peers": mesh_peers})
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 1
+    swarm.advance(3)
+    newcomer = swarm.join(Profile(gradient_seconds=1, delay_seconds=0.05, dialable=dialable))
+    assert swarm.run_until(lambda: swarm.step_of(newcomer) == swarm.step, 60)
+    swarm.advance(3)
+    assert swarm.contributed(newcomer)
+    assert swarm.run_until(lambda: newcomer.peer.ctx.me in swarm.checker.view.grid.voters, 60)

@@ -369,8 +369,8 @@ class Peer:
         ctx, view, state, work = self.ctx, candidate.after, candidate.after.state, candidate.block.work
         steady = state.layout_since == ctx.view.state.layout_since and ctx.me in view.grid.place
         trains = state.step < ctx.options.stop_at and not (view.handing_over or state.halted_at)
-        # Where a step has time for one gradient only, a juror or a checker must know its duty as it begins.
-        free = not view.lineup and not (state.cases and self._contributor.compute_bound)
+        # A round takes far longer than the votes, also for a checker, which has timed none of its own.
+        free = not view.lineup
         unpromised = self._promises is None or self._promises.height < view.height
         if work and steady and trains and free and unpromised and self._contributor.gains_by_head_start:
             self._foreseen = work.digests, model.state_hash
@@ -456,7 +456,7 @@ class Peer:
             self._court.void(self._foreseen[1])
         self._height = self._foreseen = ctx.ahead = None
         self._recovery.end()
-        if ctx.view.awaits_seat(ctx.me):
+        if ctx.me not in ctx.view.grid.voters:
             # Once newcomers are most of the voters, the median would be their own default.
             self._census.adopt_pace()
         self._court.exhibits.record(ctx.view.news, self._arrears.attempted)

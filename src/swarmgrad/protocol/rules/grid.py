@@ -81,7 +81,7 @@ class Layout(Struct, frozen=True, cache_hash=True):
 
     seats: tuple[PeerId, ...]
     probationers: tuple[PeerId, ...]
-    """They contribute gradients, but neither vote nor own tiles."""
+    """They contribute gradients, but neither vote nor own tiles. Some have only come since the deal."""
     committees: int
     dialable: int
     """How many of the first seats were dealt as likely owners."""

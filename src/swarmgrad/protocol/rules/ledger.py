@@ -263,7 +263,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     if state.halted_at:
         fitness.review(view.run.rules, state)
     batches.deal(view.run, state)
-    if block.redraw or state.layout is not view.state.layout:
+    if state.layout_since == state.height:
         state.carries = Carries() if block.redraw else state.carries.for_new_layout()
     after = View(view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.proven)
     view.successors[tip] = after

@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from swarmgrad.protocol.rules import clock, roll
 from swarmgrad.protocol.rules.grid import (
     Layout,
@@ -38,9 +40,14 @@ def _active(state: State) -> list[PeerId]:
     return [PeerId(peer) for peer in range(len(state.members)) if peer not in gone]
 
 
+def _room_without_votes(state: State) -> int:
+    """So few contributors besides the voters that a slice's bounds hold even if all are hostile."""
+    return max(1, len(state.layout.seats) // 10)
+
+
 def check_room_on_probation(state: State) -> None:
     waiting = state.probation.keys() - state.away - state.banned
-    require(len(waiting) < max(1, len(state.layout.seats) // 10), NO_ROOM_ON_PROBATION)
+    require(len(waiting) < _room_without_votes(state), NO_ROOM_ON_PROBATION)
 
 
 def announce(view: View, state: State, signed: Signed, presence: Presence) -> list[News]:
@@ -126,6 +133,9 @@ def reseat(view: View, state: State, block: Block) -> list[News]:
         state.layout = narrowed(state, _draw(state, _seated(state), state.redraws))
         state.layout_since = state.height
         state.redraws += 1
+    # In a run of rounds, one more place would redraw the trainers and their checkers.
+    if block.work and not view.lineup:
+        _add_contributors(state)
     if state.next_layout is None:
         _prepare_layout(view, state, block)
     if block.handover:
@@ -133,6 +143,16 @@ def reseat(view: View, state: State, block: Block) -> list[News]:
     if state.height < state.handover_until and not sheds_seats(rules, state):
         state.handover_until = state.height
     return [*news, *(News("evicted", peer) for peer in absent)]
+
+
+def _add_contributors(state: State) -> None:
+    """A member's gradients count at once. Only its vote must wait for a layout that nobody could steer."""
+    layout = state.layout
+    room = _room_without_votes(state) - len(layout.probationers)
+    if room > 0 and len(state.members) > len(layout.seats):
+        placed = {*layout.seats, *layout.probationers}
+        if new := [peer for peer in _active(state) if peer not in placed][:room]:
+            state.layout = replace(layout, probationers=(*layout.probationers, *new))
 
 
 def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[PeerId]:

@@ -101,7 +101,7 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
 
     # Whether it audits.
     duty_is_safe = len(view.on_duty) >= SAFE_DUTY
-    volunteers = idle and me.lot < _volunteer_share(view)
+    volunteers = idle and me.peer in voters and me.lot < _volunteer_share(view)
     reinforces = may_overrun and is_drawn(me.failed_rounds) and bool(
         not duty_is_safe or view.alert or me.failed_rounds
     )  # fmt: skip

@@ -117,7 +117,7 @@ class Auditor:
         stage, me = self._stage, self._stage.ctx.me
         choices = sorted(peers if stage.view.allows_self_audit and peers == {me} else peers - {me})
         secret = derive("target", self._secret, len(self._audits))
-        newcomers = [peer for peer in choices if peer not in stage.grid.voters]
+        newcomers = [peer for peer in choices if peer in stage.view.state.probation]
         if newcomers and draws.below(2, derive("newcomer", secret)):
             choices = newcomers
         return choices[draws.below(len(choices), secret)] if choices else None

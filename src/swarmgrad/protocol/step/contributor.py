@@ -25,6 +25,7 @@ DOMINANCE = 4
 MIN_DOMINANT_SECONDS = 0.5
 """Shorter steps jitter by as much as an audit takes, and are not worth giving up gradients for."""
 HEAD_START_FACTOR = 10
+"""A gradient of up to so many times the voting is begun on the proposal."""
 MAX_MISSES = 6
 """An audit or a trial can make any peer miss a few steps. Shrinking for that would hurry all the others."""
 TIMELY_SHARE = 0.5
@@ -67,7 +68,11 @@ class Contributor:
     @property
     def gains_by_head_start(self) -> bool:
         """The votes take a fair part of my gradient's time. Their block cannot be applied during it."""
-        return 0 < self._seconds <= HEAD_START_FACTOR * self._ctx.pace.typical("agreement", 0)
+        pace = self._ctx.pace
+        # A newcomer has heard how long a step takes, and the votes are rarely under a twelfth of that.
+        return (
+            0 < self._seconds <= HEAD_START_FACTOR * pace.typical("agreement", pace.typical("step", 0) / 12)
+        )
 
     def begin(self, stage: Stage, auditing: bool, then: Callable[[], None], *, fit: bool = True) -> None:
         """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
