@@ -174,6 +174,11 @@ class Context:
         return self.pace.typical("step", 3 + self.view.run.calibration.floats / 1e6 + computing)
 
     @property
+    def round_trip_seconds(self) -> float:
+        """To a leader and back, as my precommits have lately taken. It is 0 until I have timed one."""
+        return self.pace.typical("commit", 0)
+
+    @property
     def gradient_seconds(self) -> float:
         """A whole gradient's usual time here, or the last one's if that was longer."""
         return FULL_EFFORT * max(self.pace.typical("gradient", 0), self.pace.last("gradient"))

@@ -270,7 +270,7 @@ class Height:
             return AUDITS if self.auditor.may_overrun else "proposal"
         # Until I have timed a commit, I may have started after the leader had spoken.
         unheard = self._announced_round < stage.round and stage.leader != stage.ctx.me
-        if unheard and stage.ctx.pace.typical(COMMIT, 0) and not stage.settled:
+        if unheard and stage.ctx.round_trip_seconds and not stage.settled:
             return ANNOUNCEMENT
         if not stage.training:
             return None if stage.settled and not stage.round else "idle proposal"

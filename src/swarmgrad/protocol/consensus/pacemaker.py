@@ -85,7 +85,7 @@ class Pacemaker:
         """Ample for a word with the leader, however long the step's work takes."""
         ctx = self._stage.ctx
         jitter = min(ctx.step_seconds / 8, MAX_JITTER_SECONDS)
-        return max(MIN_PATIENCE_SECONDS, 2 * ctx.pace.typical(COMMIT, MAX_JITTER_SECONDS), jitter)
+        return max(MIN_PATIENCE_SECONDS, 2 * (ctx.round_trip_seconds or MAX_JITTER_SECONDS), jitter)
 
     def _patience_for(self, what: str, worked: float) -> float:
         ctx = self._stage.ctx

@@ -1,6 +1,7 @@
 """The work of my place in the grid during one height: a gradient, tiles, a slice and audits."""
 
 from collections.abc import Callable
+from functools import partial
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.pacemaker import backoff
@@ -102,11 +103,11 @@ class Cell:
         juror.work()
         if stage.tentative:
             # The last block may call me to a jury, of which the court learns only at its commit.
-            stage.once_confirmed(self._judge)
+            stage.once_confirmed(partial(self._judge, one_gradient_fits=one_gradient_fits and not judging))
         self.auditor.judging = one_gradient_fits and juror.busy and not auditing
 
-    def _judge(self) -> None:
-        self._juror.plan(one_gradient_fits=False, auditing=False)
+    def _judge(self, *, one_gradient_fits: bool) -> None:
+        self._juror.plan(one_gradient_fits=one_gradient_fits, auditing=True)
         self._juror.work()
 
     def _contributed(self) -> None:
