@@ -33,7 +33,7 @@ ENDLESS = 1_000_000
 """A run that ended would mix its closing blocks into the last step's figures."""
 ROUNDS_IN_A_RUN = 230
 LONGEST_SECONDS = 7 * 86_400
-BLOB_THRESHOLDS = ("SMALL_TILE_BYTES", "SMALL_BLOB_BYTES", "ROUND_TRIP_BYTES")
+BLOB_THRESHOLDS = ("SMALL_TILE_BYTES", "SMALL_SLICE_BYTES", "ROUND_TRIP_BYTES")
 """The protocol's constants that it compares with a blob's size, so that they must shrink with the blobs."""
 
 

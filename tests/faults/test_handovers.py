@@ -9,7 +9,7 @@ from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.net.routes import routes_of
-from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules import ledger, membership
 from swarmgrad.protocol.types.blocks import Application, Certificate, Phase
 from swarmgrad.protocol.types.messages import Status
 from swarmgrad.protocol.types.statements import Certified, Presence
@@ -118,7 +118,8 @@ def test_newcomers_behind_nat_are_heard_when_all_lose_the_handover_with_their_po
     swarm.advance(3, swarm.hosts)
 
 
-def test_a_member_without_a_seat_links_to_the_relays_through_which_voters_poll_it():
+def test_a_member_without_a_seat_links_to_the_relays_through_which_voters_poll_it(monkeypatch):
+    monkeypatch.setattr(membership, "_room_without_votes", lambda _: 0)
     swarm = WatchedSwarm(40, rules={"mesh_peers": 4})
     swarm.advance(1)
     admit(swarm, 1, dialable=False)

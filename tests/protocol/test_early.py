@@ -8,7 +8,7 @@ from swarmgrad.protocol.types.messages import Push
 def stuff(early, view, senders, height, *, near):
     blob = Blob.of(bytes(blob_room(view) // 4))
     for sender in list(senders) * 20:
-        early.keep(view, sender, height, Push(height, b""), blob, near=near)
+        early.keep(view, sender, height, Push(height, 0), blob, near=near)
 
 
 def test_each_neighbour_has_room_for_its_blobs_and_all_others_share_some(large_court):

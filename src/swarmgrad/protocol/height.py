@@ -87,8 +87,7 @@ class Height:
         """`block` is the one that was committed."""
         if block and self._pacemaker.waiting == COMMIT:
             self._pacemaker.expect(None, 0)
-        if block and block.work:
-            self._slices.rate_sources(block.work.digests)
+        self._slices.close(block.work.digests if block and block.work else ())
         self.stage.close()
         self._cell.close()
 
@@ -186,17 +185,15 @@ class Height:
             case Locked():
                 self.agreement.on_block(message.block)
                 self.dirty = True
-            case Ask() if sender in stage.grid.place:
-                stage.sharing.on_ask(sender, message)
+            case Ask():
+                self._slices.on_ask(sender, message)
             case Offer():
-                stage.sharing.on_offer(sender, message)
                 self._slices.on_offer(sender, message)
             case Push() if blob:
                 self._slices.on_push(sender, message, blob)
-                stage.sharing.on_push(sender, blob)
                 if self.agreement.candidate:
                     self._foresight.consider(self.agreement.candidate)
-            case Ask() | Push():
+            case Push():
                 return
             case _:
                 self._cell.on_message(sender, message, blob)

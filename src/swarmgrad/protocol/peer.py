@@ -386,7 +386,7 @@ class Peer:
         self._ahead = self.ctx.ahead = None
 
     def _new_height(self, model: ModelState) -> Height:
-        stage = Stage(self.ctx, self._router, self.fetcher, model, self._petitions.submit)
+        stage = Stage(self.ctx, self._router, model, self._petitions.submit)
         return Height(stage, self._services, self._promises)
 
     def _replay(self, kept: Early) -> None:

@@ -8,9 +8,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Expire, expiry
 from swarmgrad.protocol.jobs import ModelState
-from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.routing import Router
-from swarmgrad.protocol.net.sharing import Sharing
 from swarmgrad.protocol.rules import gradients
 from swarmgrad.protocol.types.blocks import Block, Entry, Equivocation, Signed, encode
 from swarmgrad.protocol.types.messages import Message
@@ -27,7 +25,6 @@ class Stage:
         self,
         ctx: Context,
         router: Router,
-        fetcher: Fetcher,
         model: ModelState,
         submit: Callable[[Entry], None],
     ) -> None:
@@ -43,7 +40,6 @@ class Stage:
         self.codec = view.codec()
         self.expiry = expiry(self.height, planned=True)
         self.scope = ctx.forever.child()
-        self.sharing = Sharing(ctx, fetcher, self.scope, self.height)
         self.started = ctx.now
         self.marks: dict[str, float] = {}
         """When each part of the step ended, in seconds from the start.
@@ -189,6 +185,5 @@ class Stage:
 
     def close(self) -> None:
         self.scope.close()
-        self.sharing.close()
         self._outbox.clear()
         self._signed.clear()

@@ -132,11 +132,11 @@ class Fetcher:
                     pull.givers.add(sender)
                 pull.then(blob)
 
-    def hurry(self, digest: bytes, delay: float) -> None:
-        """Shorten the delay before a blob is first asked for."""
+    def hurry(self, digest: bytes) -> None:
+        """Ask now for a blob whose delay has not run out."""
         for pull in self._pulls.get(digest, ()):
-            if not (pull.tried or pull.sweeps) and self._ctx.now + delay < pull.due:
-                self._retry(pull, delay)
+            if not (pull.tried or pull.sweeps):
+                self._retry(pull, 0)
 
     def refused(self, sender: PeerId, digest: bytes | None = None) -> None:
         """Without a digest, everything that was asked of the sender: its link is gone."""

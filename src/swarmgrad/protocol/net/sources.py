@@ -1,27 +1,27 @@
-"""Which peers to take blobs from."""
+"""Which peers to take blobs from: each in proportion to what its uplink can spare."""
 
 from collections.abc import Iterable
 
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.types.run import PeerId
 
-LOYALTY = 1.4
-"""I leave a blob's usual source only for one that has been this many times as quick."""
+SKEW = 2
+"""Work goes by this power of speed, since a slow uplink is nearly full with its own gradient."""
+DISTRUST = 2
 MEMORY, RECOVERY = 0.5, 0.98
 """The weight of a source's past in its slowness, and what is left of that slowness a height later."""
+LOYALTY = 1.0
 
 
 class Sources:
-    """How slowly each peer has sent me blobs, as a multiple of the usual time. The time includes its queue.
-
-    Each peer goes by what it has measured itself, so nobody's word is taken and no crowd moves at once.
-    """
+    """The ledger has each uplink's speed. What a peer does with it, I know only from the blobs that I get."""
 
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._slowness: dict[PeerId, tuple[float, int]] = {}
 
     def slowness(self, peer: PeerId) -> float:
+        """How long its blobs have taken, as a multiple of the usual time."""
         measured, height = self._slowness.get(peer, (1.0, 0))
         return float(measured ** (RECOVERY ** (self._ctx.view.height - height)))
 
@@ -29,21 +29,29 @@ class Sources:
         blended = self.slowness(peer) ** MEMORY * slowness ** (1 - MEMORY)
         self._slowness[peer] = blended, self._ctx.view.height
 
-    def ranked(self, peers: Iterable[PeerId], usual: PeerId | None = None) -> list[PeerId]:
-        """The linked among these, quickest first. Equals come in a random order."""
+    def _weight(self, peer: PeerId) -> float:
         ctx = self._ctx
-
-        def cost(peer: PeerId) -> tuple[bool, float, float]:
-            slowness = self.slowness(peer) / (LOYALTY if peer == usual else 1)
-            return peer in ctx.view.quiet, slowness, ctx.random.random()
-
-        return sorted((peer for peer in peers if peer in ctx.links), key=cost)
+        speed = 1 if ctx.suspects(peer) else max(1, ctx.view.state.speeds.of(peer))
+        return float(speed**SKEW / max(1, self.slowness(peer)) ** DISTRUST)
 
     def sample(self, peers: Iterable[PeerId], count: int) -> list[PeerId]:
-        """A draw that favours the quick. If all took the quickest, those would be slow at the next step."""
+        """A draw among the linked of these. If all took the quickest, those would be the slowest."""
         ctx = self._ctx
 
         def lot(peer: PeerId) -> tuple[bool, float]:
-            return not ctx.is_lively(peer), ctx.random.expovariate(1) * self.slowness(peer) ** 3
+            return not ctx.is_lively(peer), ctx.random.expovariate(self._weight(peer))
 
         return sorted((peer for peer in peers if peer in ctx.links), key=lot)[:count]
+
+    def choose(self, peers: Iterable[PeerId], usual: PeerId | None) -> PeerId | None:
+        """The same shares as a draw, with the fewest peers leaving their `usual` source."""
+        ctx = self._ctx
+        weights = {peer: self._weight(peer) for peer in peers if peer in ctx.links}
+        if not weights:
+            return usual
+        mean = sum(weights.values()) / len(weights)
+        if usual in weights and ctx.random.random() * mean <= LOYALTY * weights[usual]:
+            return usual
+        floor = mean if usual in weights else 0
+        spare = [max(weight - floor, 1e-9) for weight in weights.values()]
+        return ctx.random.choices(list(weights), spare)[0]

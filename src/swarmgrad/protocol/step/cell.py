@@ -42,7 +42,7 @@ class Cell:
     ) -> None:
         self._stage, self._contributor, self._juror, self._server = stage, contributor, court.juror, server
         self._health = court.health
-        self.slices = Slices(stage)
+        self.slices = Slices(stage, fetcher)
         parts = [duty for index in stage.columns for duty in tile_duties(stage.grid, index)]
         self._tiles = Gather(
             stage, parts if stage.training else (), TILE_LIMIT, on_change, doubtful=self._doubtful_tiles()

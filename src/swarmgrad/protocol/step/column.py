@@ -86,7 +86,7 @@ class Column:
     ) -> None:
         self._stage, self._court, self._server, self._on_change = stage, court, server, on_change
         self.index, self._gather, self._publish = index, gather, publish
-        grid = stage.grid
+        self._sources, grid = fetcher.sources, stage.grid
         self.tiles: dict[bytes, HeldTile] = {}
         self._attesters = cache(lambda row: Attesters(stage.view, row, index))
         self._attestations: dict[tuple[int, bytes], dict[PeerId, Signed]] = {}
@@ -278,7 +278,7 @@ class Column:
         coming = {digest[:FINGERPRINT_BYTES] for _, digest in self._attestations}
         for row, fingerprint in lacking:
             if peers and (attempt or fingerprint not in coming):
-                source = stage.sharing.sources.sample(peers, 1)
+                source = self._sources.sample(peers, 1)
                 ctx.send(source, WantTile(stage.height, row, self.index, fingerprint))
         stage.scope.after(JITTER_SECONDS + stage.exchanging / 4, lambda: self._pull(plan, attempt + 1))
 
@@ -291,7 +291,7 @@ class Column:
         members = {peer for peer in members if not ctx.suspects(peer)} or members
         for row in sorted(set(unlinked) - self._lost):
             # The dialable have enough to do for those who can reach nobody else.
-            for helper in stage.sharing.sources.sample(sorted(members - stage.view.dialable or members), 1):
+            for helper in self._sources.sample(sorted(members - stage.view.dialable or members), 1):
                 self._helpers[row] = Duty(helper, ("passing on", row, self.index))
                 stage.post([helper], WantTile(stage.height, row, self.index))
 

@@ -1,104 +1,159 @@
-"""Exchanging the columns' slices. Every member of a column computes its slice, so each can be a source."""
+"""Exchanging the columns' slices. Every member of a committee computes them, so each can be a source.
+
+On a home link a slice takes about as long as a round trip, so announcing it and then asking for it would
+triple its time. A request is therefore made as the height begins, and waits at its source. That is only the
+first attempt: whatever is late is fetched from any holder, like every other missing blob.
+"""
 
 from collections import Counter
+from dataclasses import dataclass, field
+from functools import partial
 from statistics import median
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.net.sharing import JITTER_SECONDS, PATIENCE
-from swarmgrad.protocol.types.messages import Offer, Push
+from swarmgrad.protocol.effects import expiry
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.step.gather import JITTER_SECONDS
+from swarmgrad.protocol.types.messages import Ask, Offer, Push
 from swarmgrad.protocol.types.run import PeerId
 
+SMALL_SLICE_BYTES = 32 << 10
+"""A smaller slice arrives as soon as an offer of it would."""
+PATIENCE = 2.5
+"""A slice that has been offered is overdue after this many times what slices usually take."""
 VERSIONS = 3
 """How many different slices I keep for one column, since each plan makes another."""
+OTHER_SOURCES = 4
 
 
-def _name(column: int) -> bytes:
-    return b"slice %d" % column
+@dataclass
+class _Outgoing:
+    audience: dict[PeerId, None]
+    """In the order of sending."""
+    blob: Blob | None = None
+    served: set[PeerId] = field(default_factory=set)
 
 
 class Slices:
-    """A slice comes from the member of my row in its column, unless I have found a quicker one and say so."""
+    """A slice comes from my *mate*, the member of my row in its column, unless I ask another in its place."""
 
-    def __init__(self, stage: Stage) -> None:
-        self._stage, self._sharing = stage, stage.sharing
+    def __init__(self, stage: Stage, fetcher: Fetcher) -> None:
+        self._stage, self._fetcher, self._ranking, grid = stage, fetcher, fetcher.sources, stage.grid
+        row = grid.row_members[stage.row]
+        mates = {grid.place[peer][1]: peer for peer in reversed(row)}
+        self._sources = {column: mate for column, mate in mates.items() if column not in stage.columns}
+        others = [peer for peer in row if stage.column not in grid.columns_of(peer)]
+        self._outgoing = {
+            column: _Outgoing(dict.fromkeys(others if mates.get(column) == stage.ctx.me else ()))
+            for column in stage.columns
+        }
         self.offers: dict[int, bytes] = {}
         """For each column, the digest of the slice that its source has sent or is sending."""
         self._pushes: Counter[int] = Counter()
-        self._mates = {
-            stage.grid.place[peer][1]: peer for peer in reversed(stage.grid.row_members[stage.row])
-        }
-        self._sources = {column: mate for column, mate in self._mates.items() if column not in stage.columns}
-        self._columns = {_name(column): column for column in range(stage.grid.columns)}
         self._began: float | None = None
         """When I first learnt of a finished slice."""
         self._seconds: dict[bytes, float] = {}
         """How long after that each slice came from its source, by digest."""
 
     def subscribe(self) -> None:
-        stage, sharing = self._stage, self._sharing
+        stage = self._stage
         for column, voters in enumerate(stage.grid.column_voters):
             mate = self._sources.get(column)
-            others = sharing.sources.ranked(voters, mate) if column not in stage.columns else []
-            if others and others[0] != mate:
-                self._sources[column] = others[0]
-                sharing.ask(others[0], _name(column))
-                if mate is not None:
-                    sharing.ask(mate, _name(column), wanted=False)
+            source = mate if column in stage.columns else self._ranking.choose(voters, mate)
+            if source is not None and source != mate:
+                self._decline(column)
+                self._sources[column] = source
+                stage.ctx.send([source], Ask(stage.height, column))
+
+    def _decline(self, column: int) -> None:
+        if column in self._sources and column not in self.offers:
+            self._stage.ctx.send([self._sources[column]], Ask(self._stage.height, column, wanted=False))
+
+    def on_ask(self, sender: PeerId, ask: Ask) -> None:
+        if (outgoing := self._outgoing.get(ask.column)) and sender in self._stage.grid.place:
+            if ask.wanted:
+                outgoing.audience[sender] = None
+                self._serve(ask.column)
+            else:
+                outgoing.audience.pop(sender, None)
 
     def publish(self, column: int, blob: Blob) -> None:
         """Send out the slice of one of my columns."""
-        stage, grid = self._stage, self._stage.grid
         self._begin()
-        row = grid.row_members[stage.row] if self._mates.get(column) == stage.ctx.me else ()
-        audience = [peer for peer in row if column not in grid.columns_of(peer)]
-        fair_share = max(3 * grid.columns, len(stage.ctx.links) // 3)
-        self._sharing.publish(_name(column), blob, audience, fair_share)
+        outgoing = self._outgoing[column]
+        outgoing.blob, outgoing.served = blob, set()
+        self._serve(column)
+
+    def _serve(self, column: int) -> None:
+        """Copies beyond a fair share wait for my other uploads, so that no crowd can make me late."""
+        stage, ctx, outgoing = self._stage, self._stage.ctx, self._outgoing[column]
+        if (blob := outgoing.blob) is None:
+            return
+        peers = [peer for peer in outgoing.audience if peer in ctx.links and peer not in outgoing.served]
+        room = max(0, max(3 * stage.grid.columns, len(ctx.links) // 3) - len(outgoing.served))
+        outgoing.served.update(peers)
+        if blob.size > SMALL_SLICE_BYTES:
+            ctx.send(peers, Offer(stage.height, column, blob.digest))
+        # It is still needed after its commit, by those who have yet to apply it.
+        push, expires = Push(stage.height, column), expiry(stage.height + 1, planned=False)
+        ctx.send(peers[:room], push, blob, "step", expires)
+        ctx.send(peers[room:], push, blob, "background", expires)
 
     def _begin(self) -> float:
         if self._began is None:
             self._began = self._stage.ctx.now
         return self._began
 
-    def _column_from(self, sender: PeerId, name: bytes) -> int | None:
-        """The column whose slice has this name, if I look to the sender for it."""
-        column = self._columns.get(name, -1)
-        return column if self._sources.get(column) == sender else None
-
     def on_offer(self, sender: PeerId, offer: Offer) -> None:
-        if (column := self._column_from(sender, offer.name)) is not None:
+        if self._sources.get(offer.column) == sender:
             self._begin()
-            self.offers[column] = offer.digest
+            self.offers[offer.column] = offer.digest
 
     def on_push(self, sender: PeerId, push: Push, blob: Blob) -> None:
-        stage, column = self._stage, self._column_from(sender, push.name)
-        if column is not None and blob.size == stage.codec.size("slice"):
+        stage, column = self._stage, push.column
+        if self._sources.get(column) == sender and blob.size == stage.codec.size("slice"):
             self._pushes[column] += 1
             if self._pushes[column] <= VERSIONS:
                 stage.ctx.hold(blob, stage.height)
+                # It may have come before its height, when nothing waited for it.
+                self._fetcher.arrived(sender, blob)
                 self._seconds[blob.digest] = stage.ctx.now - self._begin()
                 self.offers[column] = blob.digest
 
     def hint(self, column: int, digest: bytes) -> tuple[list[PeerId], float]:
         """Who else may have a slice that a proposal names, and how long its source deserves."""
-        stage, ctx, grid, sources = self._stage, self._stage.ctx, self._stage.grid, self._sharing.sources
-        makers = [peer for peer in grid.column_members[column] if peer != self._sources.get(column)]
-        # Without links into that column, my own column is next best: each member has it from another row.
-        others = [*sources.sample(makers, 4), *sources.sample(grid.column_members[stage.column], 4)]
+        stage, ctx, grid, source = self._stage, self._stage.ctx, self._stage.grid, self._sources.get(column)
+        makers = [peer for peer in grid.column_members[column] if peer != source]
+        # Without links into that column, my own committee is next best: each member has it from another row.
+        others = self._ranking.sample(makers, OTHER_SOURCES)
+        if len(others) < OTHER_SOURCES:
+            others += self._ranking.sample(grid.column_members[stage.column], OTHER_SOURCES)
         if column in stage.columns:
             return others, JITTER_SECONDS + stage.exchanging / 2
-        if self._sources.get(column) not in ctx.links or self.offers.get(column, digest) != digest:
+        if source not in ctx.links or self.offers.get(column, digest) != digest:
             return others, 0
         usual = ctx.pace.typical("slices come", stage.exchanging / 4)
-        due = self._begin() + JITTER_SECONDS + usual * (PATIENCE if column in self.offers else 1)
-        return others, max(0, due - ctx.now)
+        overdue = max(0, self._begin() + JITTER_SECONDS + PATIENCE * usual - ctx.now)
+        if column in self.offers:
+            return others, overdue
+        # Its source may have had the plan no sooner than I had the proposal.
+        soon = JITTER_SECONDS + (ctx.round_trip_seconds or usual)
+        stage.scope.after(soon, partial(self._give_up_on, column, digest))
+        return others, max(soon, overdue)
 
-    def rate_sources(self, digests: tuple[bytes, ...]) -> None:
-        """Rate my sources by the slices that were committed."""
+    def _give_up_on(self, column: int, digest: bytes) -> None:
+        if self.offers.get(column) != digest:
+            self._decline(column)
+            self._fetcher.hurry(digest)
+
+    def close(self, digests: tuple[bytes, ...]) -> None:
+        """Rate my sources by the slices that were committed, if any were."""
         ctx, came = self._stage.ctx, [self._seconds[digest] for digest in digests if digest in self._seconds]
+        self._outgoing.clear()
         if came:
             ctx.pace.record("slices come", median(came))
-            usual = ctx.pace.typical("slices come", 0) or JITTER_SECONDS
-            never = PATIENCE**2 * (JITTER_SECONDS + usual)
+            usual = JITTER_SECONDS + ctx.pace.typical("slices come", 0)
             for column, source in self._sources.items():
-                self._sharing.rate(source, self._seconds.get(digests[column], never), usual)
+                seconds = self._seconds.get(digests[column], PATIENCE**2 * usual)
+                self._ranking.record(source, (JITTER_SECONDS + seconds) / usual)

@@ -25,9 +25,6 @@ MAX_MESSAGE_BYTES = 2 * MAX_BLOCK_BYTES + (1 << 16)
 MAX_COMMITS = 64
 MAX_REASON = 200
 MAX_ENDPOINTS = 3
-MAX_SEEDS = 16
-Name = Annotated[bytes, Meta(max_length=32)]
-"""Of a blob within a height: its digest, or its place."""
 
 
 class Routed(Record, tag="routed", frozen=True):
@@ -88,14 +85,6 @@ class Inspect(Record, tag="inspect", frozen=True):
     tile: Signed
 
 
-class Ask(Record, tag="ask", frozen=True):
-    """Send me the blob of this name as soon as you have it, or else do not send it unasked."""
-
-    height: Count
-    name: Name
-    wanted: bool = True
-
-
 class Part(Record, tag="part", frozen=True):
     """The blob is an input or the carry of a tile that I will ask you to attest."""
 
@@ -104,20 +93,27 @@ class Part(Record, tag="part", frozen=True):
     column: Count
 
 
-class Offer(Record, tag="offer", frozen=True):
-    """The blob of this name is on its way: to you, or to these seeds, one of which you should ask."""
+class Ask(Record, tag="ask", frozen=True):
+    """Send me this column's slice as soon as you have it, or else do not send it."""
 
     height: Count
-    name: Name
+    column: Count
+    wanted: bool = True
+
+
+class Offer(Record, tag="offer", frozen=True):
+    """The column's slice is on its way."""
+
+    height: Count
+    column: Count
     digest: Digest
-    seeds: Annotated[tuple[PeerId, ...], Meta(max_length=MAX_SEEDS)] = ()
 
 
 class Push(Record, tag="push", frozen=True):
-    """The blob is the one of this name."""
+    """The blob is the column's slice."""
 
     height: Count
-    name: Name
+    column: Count
 
 
 class WantTile(Record, tag="want-tile", frozen=True):
