@@ -1,6 +1,6 @@
 """How far can 15% of colluders drag the model with a small bias, and how many lies does each get committed?
 
-    python benchmarks/drift.py curves --seeds 4 --plot docs/drift.png
+    python benchmarks/drift.py curves --seeds 4 --plot journal/drift.png
     python benchmarks/drift.py lies --peers 100 --starts together alone sacrifice --trials 40
 
 Both run the real protocol and arithmetic in the simulator, on an exact task. backdoor.py attacks one that is

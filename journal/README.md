@@ -32,6 +32,7 @@ scripts are too.
 | [Model checking](model-checking.md) | Do the locking and membership rules hold? |
 | [Recovery](recovery.md) | When may a peer that lost its disk vote again? |
 | [Steering by choice](steering.md) | How far can attackers move the model without a lie, and what stops them? |
+| [Robustness, measured](robustness-figures.md) | How far did liars move a slice and the model, and how many lies got through? |
 | [Hostile peers](hostile-peers.md) | What did the attackers find? |
 | [Protocol review](protocol-review.md) | What did a second reading find? |
 | [Second protocol review](second-protocol-review.md) | What did the later mechanisms break? |

@@ -243,7 +243,7 @@ where processors are idle. Liars that wait out each watch of 8,192 blocks get th
 ## What the counts hide
 
 - A gap under three times the ban threshold is not gross, so it brings no veto, alert or watch, and a suspension ends. On
-  a transformer a small bias therefore gets several times as many lies as on an exact task. docs/robustness.md has the
+  a transformer a small bias therefore gets several times as many lies as on an exact task. robustness-figures.md has the
   figures.
 - Beyond 100 peers, a liar in one slice lasted about 2.5 times as long as one in all (commit 223ce17).
 - A calm swarm with idle processors and a model over 2M floats mostly checks one slice for each audit, to save memory.

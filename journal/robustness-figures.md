@@ -2,10 +2,9 @@
 
 All figures come from one shared 32-core AMD EPYC machine under other load. `TEXT` is
 Tiny Shakespeare (public domain, from karpathy/char-rnn). 15% of peers collude, rounded down.
-[The threat model](threat-model.md) explains the mechanisms.
+[The threat model](../docs/threat-model.md) explains the mechanisms.
 
-Runs of real peers are of commit 1826220, and simulated ones of aeb2a5d. Today's source differs from those only in a download's first
-timeouts, in how `verify` reads a running peer's folder, and in ways that keep its behaviour.
+Runs of real peers are of commit 1826220, and simulated ones of aeb2a5d.
 
 ## Learning
 
@@ -56,12 +55,12 @@ length lies mostly in a few values, each of which one rounding changes by about 
 holds 18 attackers among 120 peers to 0.2.
 
 Where noise outweighs signal, a radius is typically 2 times its honest inputs' root mean square distance from their mean, over
-[the steps that it follows](arithmetic.md#the-radius), and up to 2.8 times if they have heavy tails. Where the gradient is longer than its noise, the radius
+[the steps that it follows](radius.md), and up to 2.8 times if they have heavy tails. Where the gradient is longer than its noise, the radius
 must leave room for it, and is wider.
 
 ## Drift
 
-`python benchmarks/drift.py curves --seeds 4 --plot docs/drift.png` simulates 20 peers for 5,000 steps, with the calm audit share
+`python benchmarks/drift.py curves --seeds 4 --plot journal/drift.png` simulates 20 peers for 5,000 steps, with the calm audit share
 held at a large swarm's. Three peers add a constant bias from step 6 on, in a bowl so flat that nothing pulls back.
 
 ![Distance along the attackers' direction, with and without audits](drift.png)
@@ -112,7 +111,7 @@ model, since a liar that spaces its lies escapes any bounded undoing.
 
 Drift is proportional to lies. So 15 liars leave under a tenth of a fixed 1/16 rate's drift if they start together, or
 in turn among idle processors, and otherwise up to a fifth. A lone liar leaves up to a half.
-[The journal](../journal/audit-policy.md) compares rival policies and ways to undo lies.
+[The journal](audit-policy.md) compares rival policies and ways to undo lies.
 
 ## What audits cost a compute-bound swarm
 
