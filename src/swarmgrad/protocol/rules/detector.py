@@ -47,6 +47,12 @@ class FailureDetector:
         """How often a peer has lately failed, in any duty."""
         return len(self._failures.get(peer, ()))
 
+    def count(self, duty: Duty, since: int) -> int:
+        """At how many heights from this one on it has failed."""
+        return sum(
+            height >= since and what == duty.what for height, what in self._failures.get(duty.peer, ())
+        )
+
     def usual(self, duty: Duty) -> float | None:
         """How late it is when it comes, apart from its worst time. Infinite if it has stopped coming."""
         samples = list(self._lateness.get(duty, {}).values())

@@ -7,6 +7,7 @@ from functools import partial
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.rules import resting
+from swarmgrad.protocol.rules.detector import Duty
 from swarmgrad.protocol.step.column import Column
 from swarmgrad.protocol.step.gather import MOST, stragglers
 from swarmgrad.protocol.types import bitmap
@@ -14,9 +15,8 @@ from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Lapse, Signed
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Complaint, Plan
 
-DELIVERY = "delivery"
-SLOW_STEPS = 5
-"""How many more slow steps than timely ones draw a complaint. Hostile leaders can feign only a few."""
+SHORT_STEPS, SLOW_STEPS = (2, 4), (5, 7)
+"""So many failures in so many heights draw a complaint. Hostile leaders can feign only a few slow steps."""
 
 
 class Deliveries:
@@ -39,14 +39,26 @@ class Deliveries:
         """How many of the column's tiles are in `_inputs`."""
         self._took: dict[PeerId, float] = {}
         """When each owner's latest tile came."""
-        self._struck: set[PeerId] | None = None
         self._failing: set[PeerId] = set()
-        self._slow: set[PeerId] | None = None
+        # The proposal follows the plan too closely for a complaint, so I go by earlier heights.
+        self._slow = {
+            owner for owner in self._owners if self._scarce and self._keeps(self._speed(owner), SLOW_STEPS)
+        }
         self._round = -1
 
     @property
     def failing(self) -> set[PeerId]:
-        return self._failing.union(self._slow or ())
+        return self._failing | self._slow
+
+    def _delivery(self, owner: PeerId) -> Duty:
+        return Duty(owner, ("delivery", self._column.index))
+
+    def _speed(self, owner: PeerId) -> Duty:
+        """One that has to serve on after a lapse starts a new count."""
+        return Duty(owner, ("speed", self._stage.view.state.lapses.get(owner)))
+
+    def _keeps(self, failing: Duty, often: tuple[int, int]) -> bool:
+        return self._stage.ctx.detector.count(failing, self._stage.height - often[1]) >= often[0]
 
     def review(self) -> None:
         column = self._column
@@ -68,38 +80,32 @@ class Deliveries:
         stage, ctx, view, grid = self._stage, self._stage.ctx, self._stage.view, self._stage.grid
         viable = self._inputs.total() >= view.min_contributors
         short = self._falling_short(view.benched.union(view.quiet, ctx.down) if viable else view.benched)
-        if self._struck is None:
-            self._struck = set(short)
-            for owner in self._owners:
-                (ctx.strike if owner in short else ctx.forgive)(DELIVERY, owner)
-        for owner in self._struck - short:
-            ctx.forgive(DELIVERY, owner, struck=True)
-        self._struck &= short
+        for owner in self._owners:
+            (ctx.detector.blame if owner in short else ctx.detector.clear)(
+                self._delivery(owner), stage.height
+            )
         if not viable:
             # Thin tiles can make me report before the last of the others has had its time.
             hasty = len(self._column.ready) >= MOST * grid.rows
             return short & self._took.keys() if hasty else short
         many = self._scarce or 3 * sum(owner in short for owner in self._by_row) > grid.rows
-        return {owner for owner in short if many and (stage.setbacks or ctx.is_tardy(DELIVERY, owner))}
+        return {
+            owner
+            for owner in short
+            if many and (stage.setbacks or self._keeps(self._delivery(owner), SHORT_STEPS))
+        }
 
     def on_plan(self, plan: Plan) -> None:
         stage, ctx = self._stage, self._stage.ctx
-        if self._slow is not None or not self._scarce:
+        if not self._scarce:
             return
         # A thin tile is quickly made, and my own does not travel.
         timed = self._took.keys() - self._falling_short(stage.view.benched) - {ctx.me}
         late = set(stragglers({owner: self._took[owner] for owner in timed}))
         if not late and bitmap.contains(plan.slow, self._column.index):
             late = timed
-        self._slow = set()
-        for owner in self._owners:
-            # One that has to serve on after a lapse starts a new count.
-            account = f"speed after {stage.view.state.lapses.get(owner)}", owner
-            ctx.strikes[account] = min(
-                max(ctx.strikes[account] + (1 if owner in late else -1), 0), SLOW_STEPS
-            )
-            if ctx.strikes[account] == SLOW_STEPS:
-                self._slow.add(owner)
+        for owner in late:
+            ctx.detector.blame(self._speed(owner), stage.height)
 
 
 class Complainant:
