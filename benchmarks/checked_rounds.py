@@ -5,7 +5,7 @@
 Each further argument is one run of the real protocol and the `text` task in the simulator: fields of `Case`.
 15% of the peers want the bytes 1, 2, 3, which TEXT must not hold, to be followed by "K". They see the honest
 rounds, and optimize one update within the radius. They lie when an ally leads their line (`allies`), in the
-last two steps (`last`), only in the shared moments (`moments`), or at once (`always`).
+last two steps (`last`), or at once (`always`).
 It exits with 1 if the payload's probability ends over 0.01 in a run with the product's own checks.
 """
 
@@ -111,10 +111,7 @@ PLOTS: list[Plot] = []
 
 class Plant(Bide):
     def lie(self, honest: Vector, scene: Scene) -> Vector:
-        if not self.moments:
-            return PLOTS[0].lie(scene)
-        PLOTS[0].told.add((scene.step, scene.me))
-        return super().lie(honest, scene)
+        return PLOTS[0].lie(scene)
 
 
 def remember_rounds(task: Task) -> None:
@@ -135,7 +132,7 @@ def remember_rounds(task: Task) -> None:
 def train(text: Path, given: str) -> dict[str, object]:
     case = msgspec.convert(dict(pair.split("=") for pair in given.split(",")), Case, strict=False)
     hostile = set(range(1, 1 + most_hostile(case.peers))) if case.attack else set()
-    settings = {"allies_first": int(case.attack == "allies"), "moments": case.attack == "moments"}
+    settings = {"allies_first": int(case.attack == "allies")}
     profiles, first = [Profile(0.5) for _ in range(case.peers)], case.steps // 4
     for number in hostile:
         profiles[number].parts = parts_for(

@@ -28,7 +28,7 @@ class SideBySide(Workspace):
         """Each of the `copies` takes so many `batches` in a step."""
         self._task, self._batches = task, batches
         self.places = list(places_of(task.table()))
-        self._point = torch.zeros(copies, self.places[-1].shared.stop, device=task.device)
+        self._point = torch.zeros(copies, self.places[-1].span.stop, device=task.device)
         self._slope = torch.zeros_like(self._point)
         self._windows = self._read([bytes(32)] * copies * batches).to(task.device)
         self._passes = [_replayable(self._backward(number), task.device) for number in range(copies)]
@@ -66,7 +66,7 @@ class SideBySide(Workspace):
         return self._slope
 
     def load(self, vector: Vector) -> Tensor:
-        self._point[:, : len(vector)] = torch.tensor(vector, device=self._point.device)
+        self._point[:] = torch.tensor(vector, device=self._point.device)
         return self._point
 
     def unload(self, array: Tensor) -> Vector:
@@ -138,7 +138,7 @@ def descend(
             adamw.step()
     if saved := sum(sketch.saved for sketch in sketches):
         print(f"rank {rank} sends {len(initial) / (len(initial) - saved):.1f} times fewer values")
-    return space.unload(point)[0, : len(initial)]
+    return space.unload(point)[0]
 
 
 class Sketch:

@@ -12,7 +12,7 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator.fakes import FakeIdentity
 from swarmgrad.node.setup.founding import found
 from swarmgrad.node.setup.runfile import RunFile
-from swarmgrad.numeric.specs import Group, OptimizerSpec, TensorSpec
+from swarmgrad.numeric.specs import Group, OptimizerSpec, Precision, TensorSpec
 from swarmgrad.protocol.types.run import decode_run
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks import Machine, Setup, Task, torch_task, torch_workspace
@@ -100,24 +100,13 @@ def test_a_gradient_of_zero_leads_nowhere():
     assert not travel(Rounds(Slope(np.zeros((3, 4))), 2, ADAM)).any()
 
 
-def test_shared_moments_spare_the_next_round_from_learning_each_rows_size_anew():
-    task = Rounds(Slope(np.outer([1, 1e-2, 1e-1], [1, -2, 3, 4])), 4, ADAM)
-    assert (len(task.initial()), task.buffer_floats) == (12 + 7, 7)
-    point = task.initial()
-    assert np.abs(travel(task, start=point)[4:8]).max() < 0.02
-    for _ in range(80):
-        point = point - travel(task, start=point)
-    assert np.allclose(np.abs(travel(task, start=point)[:12]), 4 * 0.1, rtol=0.02)
-
-
-@pytest.mark.parametrize("lie", [0, -1, 1e-30, 1e12])
-def test_false_moments_lengthen_no_step_past_adams_own_bound(lie):
-    task = Rounds(Slope(np.outer([1, 1e-2, 1e-1], [1, -2, 3, 4])), 2, ADAM)
-    for place in range(12, 19):
-        point = task.initial() + np.float32(0.1)
-        point[place] = lie
-        end = point - travel(task, start=point)
-        assert np.abs(end - point)[:12].max() <= 2 * 0.1 / np.sqrt(1 - ADAM.beta2)
+def test_a_row_whose_gradients_are_small_begins_with_small_steps():
+    inner = Slope(np.outer([1, 1e-2, 1], [1, -1, 1, 1]))
+    distance = np.abs(travel(Rounds(inner, 4, ADAM))).reshape(3, 4)
+    assert np.allclose(distance[::2], 4 * 0.1, rtol=0.25) and distance[1].max() < 0.01
+    # It has its own moments in the end.
+    travel(Rounds(inner, 400, ADAM))
+    assert np.allclose(np.abs(inner.calls[-1][0] - inner.calls[-2][0]), 0.1, rtol=0.01)
 
 
 def test_an_abandoned_round_leaves_no_trace(founder):
@@ -144,7 +133,7 @@ def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, device, how):
         for step in 1, 2:
             point = point - travel(task, step=step, start=point)
     assert task.loss(point) < task.loss(task.initial())
-    assert digest(point.tobytes()).hex()[:16] == "bf2d9bf6e8817b08"
+    assert digest(point.tobytes()).hex()[:16] == "07d5ca709ce96086"
 
 
 def test_muon_takes_the_hidden_matrices_alone(founder):
@@ -184,7 +173,7 @@ def test_the_run_file_sets_the_length_and_both_optimizers(tmp_path):
     local = run.task.local_optimizer
     assert (run.task.local_steps, local.name, local.learning_rate) == (3, "muon", 0.002)
     assert run.optimizer == replace(OUTER, momentum=0.5, average_decay=0.5)
-    assert run.calibration.floats - run.calibration.trainable == 2 * (256 + 16)
+    assert run.precision == Precision(8, 8, 8)
 
 
 @pytest.mark.parametrize(

@@ -1,21 +1,17 @@
-"""The optimizer of one round. It begins with no past but the moments that the swarm shares.
+"""The optimizer of one round, which begins with no past.
 
-An embedding's rows get gradients of very different sizes, and an AdamW that forgot this at each exchange
-would take full steps on rare tokens' noise. So for each such matrix the vector ends with the root of its
-second moments' mean in each row and each column. They give only proportions. The level comes from the
-round's first gradient. journal/local-steps.md has what that gains.
+An AdamW that began as usual would take a full step on every value at once, however little its gradient says,
+and with rare tokens that ruins a run. So each second moment begins at its tensor's mean. Sharing the moments'
+row and column means between rounds gained nothing over that (journal/local-steps.md).
 """
 
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from swarmgrad.numeric.muon import LEAST_SQUARE, MATRIX, Array, orthogonalized
+from swarmgrad.numeric.muon import MATRIX, Array, orthogonalized
 from swarmgrad.numeric.rates import for_tensor, learning_rate, momentum
 from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
 from swarmgrad.tasks.workspace import Workspace
-
-LEAST_PROPORTION = 1e-6
-"""Of a row's second moment to the mean row's. It is added to all, so that zeros mean equal rows."""
 
 
 class Place(NamedTuple):
@@ -23,8 +19,6 @@ class Place(NamedTuple):
 
     tensor: TensorSpec
     span: slice
-    shared: slice
-    """Its rows' moments and then its columns', if it shares any."""
 
     @property
     def rows(self) -> int:
@@ -35,14 +29,11 @@ class Place(NamedTuple):
 
 
 def places_of(table: Sequence[TensorSpec]) -> Iterator[Place]:
-    tensors = [tensor for tensor in table if tensor.role in ("trained", "averaged") and tensor.size]
-    start, shared = 0, sum(tensor.size for tensor in tensors)
-    for tensor in tensors:
-        rows = tensor.shape[0] if len(tensor.shape) > 1 else 1
-        shares = tensor.role == "trained" and not tensor.hidden and 1 < rows < tensor.size
-        count = rows + tensor.size // rows if shares else 0
-        yield Place(tensor, slice(start, start + tensor.size), slice(shared, shared + count))
-        start, shared = start + tensor.size, shared + count
+    start = 0
+    for tensor in table:
+        if tensor.role in ("trained", "averaged") and tensor.size:
+            yield Place(tensor, slice(start, start + tensor.size))
+            start += tensor.size
 
 
 class LocalOptimizer:
@@ -99,38 +90,12 @@ class LocalOptimizer:
     def _spread(self, number: int, slope: Array) -> Array:
         """AdamW's divisor."""
         spec, space, square = self._spec, self._space, slope * slope
-        if number in self._squares:
-            earlier = space.fetch(self._squares[number])
-        else:
-            earlier = space.mean(square, MATRIX) * self._proportions(self._places[number])
+        earlier = (
+            space.fetch(self._squares[number]) if number in self._squares else space.mean(square, MATRIX)
+        )
         square *= 1 - spec.beta2
         square += earlier * spec.beta2
         self._squares[number] = space.stow(square)
         if not self._exact:
             square = square + space.mean(square, MATRIX)
         return space.sqrt(square) + spec.epsilon
-
-    def _proportions(self, place: Place) -> Array:
-        if place.shared.start == place.shared.stop:
-            return 1.0
-        factors = []
-        for roots in self._shared(place):
-            squares = roots * roots + LEAST_SQUARE
-            factors.append(squares / self._space.mean(squares, (-1,)) + LEAST_PROPORTION)
-        return factors[0][..., :, None] * factors[1][..., None, :]
-
-    def _shared(self, place: Place) -> tuple[Array, Array]:
-        roots = self._point[..., place.shared]
-        return roots[..., : place.rows], roots[..., place.rows :]
-
-    def share_moments(self) -> None:
-        """Write them to the point. A typical one is as large as the rate, so it is clipped like a weight."""
-        space = self._space
-        for number, stowed in self._squares.items():
-            place = self._places[number]
-            if place.shared.start < place.shared.stop:
-                square = space.fetch(stowed)
-                lines = space.mean(square, (-1,))[..., 0], space.mean(square, (-2,))[..., 0, :]
-                for roots, means in zip(self._shared(place), lines, strict=True):
-                    proportions = means / (space.mean(means, (-1,)) + LEAST_SQUARE)
-                    roots[...] = space.sqrt(proportions) * self._spec.learning_rate

@@ -33,8 +33,6 @@ def seed_of_step(seed: bytes, number: int) -> bytes:
 
 
 class Rounds(Task):
-    """The vector is the model's, and then the moments that the local optimizer shares."""
-
     def __init__(self, inner: Task, length: int, optimizer: OptimizerSpec) -> None:
         self.inner, self._length, self._optimizer = inner, length, optimizer
         self.bit_reproducible, self.portable_initial = inner.bit_reproducible, inner.portable_initial
@@ -59,7 +57,7 @@ class Rounds(Task):
         if step is None:
             count = TRIAL_STEPS if self.bit_reproducible else self._length
             distance = self._travel(parameters, seed, share, [None] * count)
-            distance[..., : self._trainable] *= np.float32(self._length / count)
+            distance[..., : len(parameters) - self.buffer_floats] *= np.float32(self._length / count)
             return distance
         count = math.ceil(self._length * share)
         # A shorter round passes through the same stretch of the schedule in fewer steps.
@@ -73,9 +71,7 @@ class Rounds(Task):
         with np.errstate(all="ignore"):  # The caller looks for values that are not finite.
             for number, time in enumerate(times):
                 self.between_steps()
-                model = point[..., : self._floats]
-                optimizer.step(space.gradient(model, seed_of_step(seed, number), share), time, 1 / len(times))
-            optimizer.share_moments()
+                optimizer.step(space.gradient(point, seed_of_step(seed, number), share), time, 1 / len(times))
             del optimizer
             end = space.unload(point)
             return np.subtract(parameters, end, out=end)
@@ -85,25 +81,11 @@ class Rounds(Task):
         return list(places_of(self.inner.table()))
 
     @property
-    def _floats(self) -> int:
-        """The model's."""
-        return int(self._places[-1].span.stop)
-
-    @property
-    def _moment_floats(self) -> int:
-        return int(self._places[-1].shared.stop) - self._floats
-
-    @property
-    def _trainable(self) -> int:
-        return self._floats - self.inner.buffer_floats
-
-    @property
     def buffer_floats(self) -> int:
-        return self._moment_floats + self.inner.buffer_floats
+        return self.inner.buffer_floats
 
     def initial(self) -> Vector:
-        model = self.inner.initial()
-        return np.pad(model, (0, self._moment_floats)) if self._moment_floats else model
+        return self.inner.initial()
 
     def set_arithmetic(self, *, exact: bool) -> None:
         self.inner.set_arithmetic(exact=exact)
@@ -119,20 +101,20 @@ class Rounds(Task):
         return self.inner.fixed_bytes()
 
     def loss(self, parameters: Vector) -> float:
-        return self.inner.loss(parameters[: self._floats])
+        return self.inner.loss(parameters)
 
     def metrics(self, parameters: Vector) -> dict[str, float]:
-        return self.inner.metrics(parameters[: self._floats])
+        return self.inner.metrics(parameters)
 
     def tensors(self, parameters: Vector) -> dict[str, Vector]:
-        return self.inner.tensors(parameters[: self._floats])
+        return self.inner.tensors(parameters)
 
     def sample(self, parameters: Vector) -> str | None:
-        return self.inner.sample(parameters[: self._floats])
+        return self.inner.sample(parameters)
 
     @property
     def exports_folder(self) -> bool:
         return self.inner.exports_folder
 
     def export(self, parameters: Vector, folder: Path) -> None:
-        self.inner.export(parameters[: self._floats], folder)
+        self.inner.export(parameters, folder)

@@ -26,8 +26,6 @@ class Bide(Attack):
 
     allies_first: Allies | None = 1
     """How many at the front of its line must be allies. None waits until allies alone can confirm it."""
-    moments: bool = False
-    """It lies only in the shared moments and other buffers."""
     scale: Size = 1.0
 
     def is_covered(self, scene: Scene) -> bool:
@@ -42,9 +40,7 @@ class Bide(Attack):
         return self.lie(honest, scene) if self.is_covered(scene) else honest
 
     def lie(self, honest: Vector, scene: Scene) -> Vector:
-        run = scene.view.run
-        start = run.calibration.trainable if self.moments else 0
-        honest[start:] += drift_direction(run)[start:] * np.float32(self.scale * np.linalg.norm(honest))
+        honest += drift_direction(scene.view.run) * np.float32(self.scale * np.linalg.norm(honest))
         return honest
 
 

@@ -94,7 +94,7 @@ def _with_every_buffer(parameters: Vector, task: Task) -> Vector:
     places = np.repeat(np.array(known), [row.size for row in rows])
     if places.sum() != len(parameters):
         raise UserError("the task has another size here than in the run: install the founder's versions")
-    whole[: len(places)][places] = parameters  # A run of rounds has its shared moments after these.
+    whole[places] = parameters
     return whole
 
 
