@@ -192,10 +192,13 @@ class Fetcher:
     def _choose_distant(self, pull: _Pull) -> PeerId | None:
         """As a last resort, each sweep ends with one holder that only a relay can reach."""
         ctx = self._ctx
-        patient = pull.sweeps < DIRECT_SWEEPS and not ctx.links.isdisjoint(pull.preferred)
-        if not pull.exclusive or patient or not pull.tried <= ctx.links:
+        stranded = pull.exclusive and ctx.links.isdisjoint(pull.preferred)
+        patient = pull.sweeps < DIRECT_SWEEPS and not stranded
+        if patient or not pull.tried <= ctx.links:
             return None
         distant = sorted(set(pull.preferred) - ctx.links - ctx.down - {ctx.me})
+        if not pull.exclusive:
+            distant = [peer for peer in distant if ctx.view.dialable.isdisjoint((ctx.me, peer))]
         return ctx.random.choice(distant) if distant else None
 
     def _is_responsive(self, peer: PeerId) -> bool:
