@@ -55,7 +55,10 @@ def test_no_order_of_jobs_gives_a_wrong_version(past, seed):
         elif job == "pin":
             versions.pin(old)
         elif job == "recall":
-            assert versions.recall(step + 1) is None
+            # A preview may be stray, so whoever recalls the next step compares its hash.
+            ahead = versions.recall(step + 1)
+            assert ahead is None or digest(ahead.parameters.tobytes()) == ahead.state_hash
+            assert versions.recall(step + 2) is None
             assert versions.recall(old).state_hash == past.at(old).state_hash()
         else:
             versions.preview(*aggregate(step + 1 if job == "preview" else 1000))
