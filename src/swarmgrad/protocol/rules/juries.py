@@ -142,29 +142,27 @@ def start_challenges(state: State, voters: list[PeerId]) -> None:
 
 
 def start_trials(state: State, voters: list[PeerId], *, idle: bool) -> None:
-    """Start the oldest cases of each line. Those that examiners uphold never wait behind the others."""
+    """Cases wait in one queue: an urgent one, then those that examiners have upheld, and then by age."""
     trials = {key: case for key, case in state.cases.items() if case.charge is not Charge.WITHHOLDING}
-    waiting = {key: case for key, case in trials.items() if not case.panels}
     sitting = [case for case in trials.values() if case.panels and not is_hung(state, case)]
+    waiting = [key for key, case in trials.items() if not case.panels]
+    allowance, seats = (max(1, len(voters) // each) for each in (VOTERS_PER_JUROR, VOTERS_PER_TRIAL))
+    state.juror_debt = max(0, state.juror_debt - allowance)
 
-    def start(key: bytes) -> None:
+    def jumps(case: Case) -> bool:
+        """One urgent case at a time is tried at once, however many juries sit."""
+        tried = (other for other in state.cases.values() if other.panels)
+        return is_urgent(state, case) and not any(is_urgent(state, other) for other in tried)
+
+    for key in sorted(waiting, key=lambda key: (not jumps(trials[key]), not trials[key].upheld)):
+        case = trials[key]
+        affordable = case.upheld or idle or (state.juror_debt < allowance and not _needs_hearing(state, case))
         # A conviction closes the other cases against the same peer, so they wait for it.
-        if all(case.accused[0] != waiting[key].accused[0] for case in sitting):
-            case = state.cases[key] = with_new_panel(state, waiting.pop(key), voters)
+        free = all(other.accused[0] != case.accused[0] for other in sitting)
+        if free and (jumps(case) or (affordable and len(sitting) < seats)):
+            case = state.cases[key] = with_new_panel(state, case, voters)
             sitting.append(case)
             state.juror_debt += case.sitting
-
-    allowance = max(1, len(voters) // VOTERS_PER_JUROR)
-    state.juror_debt = max(0, state.juror_debt - allowance)
-    for key in [key for key, case in waiting.items() if is_urgent(state, case)]:
-        if not any(case.panels and is_urgent(state, case) for case in state.cases.values()):
-            start(key)
-    for key in sorted(waiting, key=lambda key: not waiting[key].upheld):
-        if len(sitting) >= max(1, len(voters) // VOTERS_PER_TRIAL):
-            break
-        case = waiting[key]
-        if case.upheld or idle or (state.juror_debt < allowance and not _needs_hearing(state, case)):
-            start(key)
 
 
 def call_examiners(state: State, voters: list[PeerId]) -> None:
