@@ -22,7 +22,7 @@ from swarmgrad.protocol.effects import (
     Send,
     Urgency,
 )
-from swarmgrad.protocol.jobs import Job
+from swarmgrad.protocol.jobs import Job, Queue
 from swarmgrad.protocol.rules.clock import Stopwatch
 from swarmgrad.protocol.rules.detector import FailureDetector
 from swarmgrad.protocol.rules.view import View
@@ -83,6 +83,8 @@ class Context:
         self.ahead: View | None = None
         """The view after a proposed block, while I work on the next height ahead of its commit."""
         self.committed_at = 0.0
+        self.checked_at = 0.0
+        """When I last finished recomputing another peer's gradient."""
         self.height_began = 0.0
         """When my latest height began, or could have, had I been quick to apply the block before it."""
         self.effects: list[Effect] = []
@@ -307,6 +309,8 @@ class Scope:
         """A job that has not begun is dropped with the scope. `even_if_closed` still reports one that has."""
 
         def finish(result: R) -> None:
+            if job.deferrable and job.queue is Queue.MODEL:
+                self._ctx.checked_at = self._ctx.now
             if then and (self.open or even_if_closed):
                 then(result)
 

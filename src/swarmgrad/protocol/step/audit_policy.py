@@ -34,6 +34,8 @@ class Circumstances:
     """Its gradient is nearly all of a step."""
     fetches_batches: bool = False
     """It does not hold all the data, so whoever it asks for a batch learns its target."""
+    overran: bool = False
+    """An audit or a trial of the last height has kept it from beginning this one in time."""
     failed_rounds: int = 0
     judging: bool = False
     """A trial has taken the time that it had for an audit."""
@@ -97,7 +99,9 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
         and (counted_on or unannounced)
         and len(voters) > (3 if view.meshed else 3 * MIN_EXPECTED_AUDITS)
     )
-    replaces_gradient = costs_gradient and starts_early
+    # A late gradient would make its peer late for the next few as well.
+    too_late = me.overran and keeps_to_one and not view.redoing and len(voters) > 3 * MIN_EXPECTED_AUDITS
+    replaces_gradient = (costs_gradient and starts_early) or too_late
 
     # Whether it audits.
     duty_is_safe = len(view.on_duty) >= SAFE_DUTY

@@ -18,6 +18,9 @@ from swarmgrad.protocol.types.messages import WantHeader
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, AuditNote, Plan, Tile
 
+OVERRUN_SHARE = 0.25
+"""Of a gradient's time. A peer that begins its own so much later would keep the others waiting."""
+
 
 def _senders(tiles: Iterable[HeldTile]) -> set[PeerId]:
     return {given.signer for held in tiles for given in held.tile.inputs}
@@ -57,6 +60,7 @@ class Auditor:
             contributor.compute_bound,
             contributor.dominant,
             fetches_batches=ctx.data_share < 1,
+            overran=ctx.checked_at > ctx.committed_at + OVERRUN_SHARE * ctx.gradient_seconds,
         )
         self._plan = audit_plan(view, self._me)
 
@@ -103,7 +107,9 @@ class Auditor:
         # Beyond a mesh, I have links to all the owners of my own row only.
         reachable = stage.grid.row_members[stage.row] if wide and not stage.view.meshed else stage.grid.place
         peers = set(reachable) - stage.view.benched - stage.view.dues.idle
-        unlikely = stage.ctx.down | stage.view.state.speeds.laggards | stage.view.quiet
+        unlikely = stage.ctx.down | stage.view.quiet
+        # A laggard is usually in time after all, and its audit would then be a second gradient.
+        unlikely |= stage.view.state.speeds.laggards if self.may_overrun else set()
         unlikely |= stage.view.on_duty if self.plan.replaces_gradient else set()
         target = self._choose(peers)
         if target is not None and target in unlikely:

@@ -6,7 +6,7 @@ from functools import partial
 
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
-from swarmgrad.protocol.rules import resting
+from swarmgrad.protocol.rules import juries, resting
 from swarmgrad.protocol.rules.detector import Duty
 from swarmgrad.protocol.step.column import Column
 from swarmgrad.protocol.step.gather import MOST, stragglers
@@ -79,7 +79,10 @@ class Deliveries:
     def _judge_deliveries(self) -> set[PeerId]:
         stage, ctx, view, grid = self._stage, self._stage.ctx, self._stage.view, self._stage.grid
         viable = self._inputs.total() >= view.min_contributors
-        short = self._falling_short(view.benched.union(view.quiet, ctx.down) if viable else view.benched)
+        # Judges may give up their gradients, and then with the auditors are most of some rows.
+        judges = {peer for case in view.state.cases.values() for peer in juries.called(case)}
+        excused = view.benched.union(view.quiet, ctx.down, judges, view.on_duty if judges else ())
+        short = self._falling_short(excused if viable else view.benched)
         for owner in self._owners:
             (ctx.detector.blame if owner in short else ctx.detector.clear)(
                 self._delivery(owner), stage.height
