@@ -1,7 +1,7 @@
 """Delivering a message, and its blob, to a member that I have no link to, through one relay at a time.
 
 The sender signs a *letter* and the receiver a receipt, so a relay can only drop or delay. Most relays may be
-hostile, so a sender keeps to those that have delivered, and turns to another when a receipt is overdue.
+hostile, so a sender keeps to those that have delivered, and tries another when a receipt is overdue.
 """
 
 from collections import Counter
@@ -26,11 +26,11 @@ from swarmgrad.protocol.types.messages import (
 )
 from swarmgrad.protocol.types.run import PeerId
 
-MAX_COPIES, BLOB_COPIES = 4, 2
+MAX_COPIES = 4
 """Of one letter. A receiver that sends no receipts can cost its sender no more."""
 LIFE_BLOCKS = 2
 """A letter from further back or ahead is ignored, which bounds what a receiver must remember."""
-JITTER_SECONDS, FIRST_LETTER_SECONDS = 0.05, 0.5
+JITTER_SECONDS = 0.05
 PARCEL_QUOTA = 96
 """Parcels that I pass on for one neighbour in each height or heartbeat."""
 URGENT_SLICES, URGENT_GRADIENTS = 2, 2
@@ -43,8 +43,7 @@ MOST_GRADIENTS = 4
 class _Delivery:
     height: int
     parcel: Parcel
-    blob: Blob | None
-    scouting: bool
+    send: Send
     then: Callable[[float], None] | None
     sent_at: dict[PeerId, float] = field(default_factory=dict)
     """By relay, in the order tried."""
@@ -53,7 +52,7 @@ class _Delivery:
     @property
     def kind(self) -> str:
         """The name of its pace. Blobs go by their size, to within a factor of four."""
-        return f"parcel {self.blob.size.bit_length() // 2}" if self.blob else "letter"
+        return f"parcel {self.send.blob.size.bit_length() // 2}" if self.send.blob else "letter"
 
 
 def _seal(blob: Blob | None) -> bytes | None:
@@ -68,9 +67,6 @@ class Courier:
         self._open: dict[bytes, _Delivery] = {}
         self._usual: dict[PeerId, PeerId] = {}
         """For each receiver, the relay that last delivered in good time."""
-        self._overdue: dict[PeerId, set[PeerId]] = {}
-        """For each receiver, the relays whose blobs have drawn no receipt."""
-        self._scouted: set[PeerId] = set()
         self._speeds = Sources(ctx)
         self._proven: set[PeerId] = set()
         self._failures: Counter[PeerId] = Counter()
@@ -83,73 +79,58 @@ class Courier:
 
     def send(self, send: Send, then: Callable[[float], None] | None = None) -> None:
         """`then` gets the seconds that a receipt took to come."""
+        ctx = self._ctx
         # A peer that one of us should have dialled is out of reach.
-        for peer in (p for p in send.to if min(p, self._ctx.me) >= 0 and not self._router.is_dialled(p)):
-            self._post(peer, encode(send.message), send, then)
-            if send.blob and self._usual.get(peer) not in self._ctx.view.state.offering:
-                self._scout(peer)
-
-    def _post(
-        self, peer: PeerId, message: bytes, send: Send | None, then: Callable[[float], None] | None = None
-    ) -> None:
-        ctx, blob = self._ctx, send.blob if send else None
-        signed = ctx.sign(Letter(ctx.view.height, peer, next(self._serials), message, _seal(blob)))
-        parcel = (
-            Parcel(peer, signed, send.expires, send.urgency != "background") if send else Parcel(peer, signed)
-        )
-        self._open[signed.digest] = delivery = _Delivery(ctx.view.height, parcel, blob, not message, then)
-        self._try(delivery)
-
-    def _scout(self, peer: PeerId) -> None:
-        """An empty letter finds a relay behind NAT. The dialable are few, and the others need them."""
-        if peer not in self._scouted and self._router.punched_relays(peer):
-            self._scouted.add(peer)
-            self._post(peer, b"", None)
+        for peer in (p for p in send.to if min(p, ctx.me) >= 0 and not self._router.is_dialled(p)):
+            letter = Letter(
+                ctx.view.height, peer, next(self._serials), encode(send.message), _seal(send.blob)
+            )
+            parcel = Parcel(peer, ctx.sign(letter), send.expires, send.urgency != "background")
+            self._open[parcel.signed.digest] = delivery = _Delivery(letter.height, parcel, send, then)
+            self._try(delivery)
 
     def _choose(self, delivery: _Delivery) -> PeerId | None:
         """Small letters cost little to lose, so they try out the relays that blobs will take."""
-        peer, tried, router = delivery.parcel.to, delivery.sent_at, self._router
-        if (usual := self._usual.get(peer)) in self._ctx.links and not (tried or delivery.scouting):
+        peer, tried, bulky = delivery.parcel.to, delivery.sent_at, delivery.send.blob is not None
+        if (usual := self._usual.get(peer)) in self._ctx.links and not tried:
             return usual
-        cautious, overdue = bool(delivery.blob or tried), self._overdue.get(peer, ())
+        # The dialable are few, and must serve all who cannot punch. They have every link, though.
+        punched = self._router.punched_relays(peer) if bulky and len(tried) < MAX_COPIES // 2 else []
 
-        def doubts(relay: PeerId) -> tuple[bool, int, bool]:
-            return relay in overdue, self._failures[relay], cautious and relay not in self._proven
+        def doubts(relay: PeerId) -> tuple[int, bool, bool]:
+            return (
+                self._failures[relay],
+                relay not in punched,
+                (bulky or bool(tried)) and relay not in self._proven,
+            )
 
-        relays = (
-            set(router.punched_relays(peer) if delivery.scouting else router.all_relays(peer)) - tried.keys()
-        )
+        relays = {*punched, *self._router.all_relays(peer)}.difference(tried)
         return min(self._speeds.sample(relays, len(relays)), key=doubts, default=None)
 
     def _try(self, delivery: _Delivery) -> None:
-        ctx, parcel, blob = self._ctx, delivery.parcel, delivery.blob
-        spent = len(delivery.sent_at) == (BLOB_COPIES if blob else MAX_COPIES)
-        if spent or (relay := self._choose(delivery)) is None:
+        ctx, send, name = self._ctx, delivery.send, delivery.parcel.signed.digest
+        if len(delivery.sent_at) == MAX_COPIES or (relay := self._choose(delivery)) is None:
             return
-        delivery.sent_at[relay], name = ctx.now, parcel.signed.digest
-        ctx.send([relay], parcel, blob, None if parcel.urgent else "background", parcel.expires)
-        if parcel.urgent:
-            usual = ctx.pace.typical(delivery.kind, ctx.step_seconds / 2 if blob else FIRST_LETTER_SECONDS)
-            ctx.forever.after(
-                JITTER_SECONDS + 2 * usual, lambda: self._give_up_on(relay, name, returned=False)
-            )
+        delivery.sent_at[relay] = ctx.now
+        ctx.send([relay], delivery.parcel, send.blob, send.urgency, send.expires)
+        if not delivery.parcel.urgent:
+            # It may wait for any time behind the steps' blobs, and whoever wants it will ask again.
+            return
+        guess = ctx.step_seconds / 2 if send.blob else 0.5
+        patience = JITTER_SECONDS + 2 * ctx.pace.typical(delivery.kind, guess)
+        ctx.forever.after(patience, lambda: self._give_up_on(relay, name))
 
-    def _give_up_on(self, relay: PeerId, name: bytes, *, returned: bool) -> None:
-        """A late blob may be in my own queue, which a copy would lengthen. The next takes another way."""
+    def _give_up_on(self, relay: PeerId, name: bytes) -> None:
         if (delivery := self._open.get(name)) and relay == next(reversed(delivery.sent_at), None):
-            peer = delivery.parcel.to
-            if self._usual.get(peer) == relay:
-                del self._usual[peer]
-            if returned:
-                delivery.returned.add(relay)
-            if delivery.blob and not returned:
-                self._overdue.setdefault(peer, set()).add(relay)
-            else:
-                self._try(delivery)
+            if self._usual.get(delivery.parcel.to) == relay:
+                del self._usual[delivery.parcel.to]
+            self._try(delivery)
 
     def on_returned(self, relay: PeerId, returned: Returned) -> None:
-        """That is no failure, since a punched link may be missing."""
-        self._give_up_on(relay, returned.letter, returned=True)
+        """That is no failure, since a punched link may be missing. A liar gains only a turn."""
+        if (delivery := self._open.get(returned.letter)) and relay in delivery.sent_at:
+            delivery.returned.add(relay)
+            self._give_up_on(relay, returned.letter)
 
     def on_parcel(self, relay: PeerId, parcel: Parcel, blob: Blob | None) -> Message | None:
         """Returns the message inside, if it is for me and new."""
@@ -168,7 +149,7 @@ class Courier:
         ctx.view.check_signed(signed)
         self._heard_from(signed.signer)
         ctx.send([relay], Parcel(signed.signer, ctx.sign(Receipt(ctx.view.height, signed.digest))))
-        if signed.digest in self._opened or not content.message:
+        if signed.digest in self._opened:
             return None
         self._opened[signed.digest] = content.height
         message = decode_message(content.message)
@@ -184,32 +165,20 @@ class Courier:
         del self._open[receipt.letter]
         seconds = ctx.now - delivery.sent_at[relay]
         # Only now do I know that the receiver was not to blame.
-        failed = {other for other, at in delivery.sent_at.items() if at < delivery.sent_at[relay]}
-        failed |= self._overdue.pop(peer, set()) if delivery.blob else set()
-        self._failures.update(failed - delivery.returned)
+        earlier = [other for other, at in delivery.sent_at.items() if at < delivery.sent_at[relay]]
+        self._failures.update(other for other in earlier if other not in delivery.returned)
         self._failures -= Counter([relay])
-        self._proven = self._proven - failed | {relay}
+        self._proven = self._proven.difference(earlier) | {relay}
         if delivery.parcel.urgent:
             ctx.pace.record(delivery.kind, seconds)
-        if delivery.scouting:
+        if delivery.parcel.urgent and delivery.send.blob:
+            slowness = (JITTER_SECONDS + seconds) / (JITTER_SECONDS + ctx.pace.typical(delivery.kind, 0))
+            self._speeds.record(relay, slowness)
             self._usual[peer] = relay
-        elif delivery.blob and delivery.parcel.urgent:
-            self._rate(
-                peer,
-                relay,
-                (JITTER_SECONDS + seconds) / (JITTER_SECONDS + ctx.pace.typical(delivery.kind, 0)),
-            )
+            if slowness > LOYALTY:
+                del self._usual[peer]
         if delivery.then:
             delivery.then(seconds)
-
-    def _rate(self, peer: PeerId, relay: PeerId, slowness: float) -> None:
-        self._speeds.record(relay, slowness)
-        if slowness <= LOYALTY:
-            self._usual.setdefault(peer, relay)
-        elif relay in self._ctx.view.state.offering:
-            self._scout(peer)
-        elif self._usual.get(peer) == relay:
-            del self._usual[peer]
 
     def _heard_from(self, peer: PeerId) -> None:
         """A punched link may fail for good while both ends run."""
@@ -248,6 +217,5 @@ class Courier:
         self._passed.clear()
         self._passed_bytes.clear()
         self._urgent_bytes = 0
-        self._scouted.clear()
         self._opened = {name: height for name, height in self._opened.items() if height >= oldest}
         self._open = {name: sent for name, sent in self._open.items() if sent.height >= oldest}
