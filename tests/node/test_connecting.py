@@ -115,13 +115,16 @@ def test_a_peer_raises_its_limit_on_open_files():
     assert int(subprocess.check_output([sys.executable, "-c", script])) >= min(hard, 10240)
 
 
-def dials(monkeypatch, seconds, address_of, longest_s=float("inf"), answering=()):
+def dials(monkeypatch, seconds, address_of, searching=False, answering=(), once_true=()):
     """The times of the failed dials, on a clock that jumps over each wait."""
     clock, waits, times = SimpleNamespace(now=0.0), backoff.Backoff(), []
     monkeypatch.setattr(backoff, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    for true in once_true:
+        waits.answered(b"key", true)
     while clock.now < seconds:
+        waits.search(searching)
         address = address_of(len(times))
-        clock.now += max(0, waits.wait_s(b"key", address, longest_s))
+        clock.now += max(0, waits.wait_s(b"key", address))
         waits.failed(b"key", address)
         times.append(clock.now)
         for true in answering:
@@ -130,13 +133,14 @@ def dials(monkeypatch, seconds, address_of, longest_s=float("inf"), answering=()
 
 
 @pytest.mark.parametrize("address_of", [lambda _: "victim:25", lambda n: f"victim:{n}"])
-def test_a_false_address_is_dialled_ever_less_whatever_its_owner_does(monkeypatch, address_of):
-    times = dials(monkeypatch, 365 * DAY, address_of, answering=["true:1"])
+@pytest.mark.parametrize("searching", [False, True])
+def test_a_false_address_is_dialled_ever_less_whatever_its_owner_does(monkeypatch, address_of, searching):
+    times = dials(monkeypatch, 365 * DAY, address_of, searching, answering=["true:1"])
     assert sum(time < DAY for time in times) < 250 and len(times) < 400
 
 
 def test_a_paused_peer_keeps_looking_for_the_others(monkeypatch):
-    times = dials(monkeypatch, DAY, lambda _: "asleep:1", longest_s=30)
+    times = dials(monkeypatch, DAY, lambda _: "asleep:1", searching=True, once_true=["asleep:1"])
     assert times[-1] - times[-2] <= 30
 
 

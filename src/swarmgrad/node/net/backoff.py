@@ -3,9 +3,11 @@
 import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from math import inf
 from random import SystemRandom
 
 FIRST_S, STEADY_S = 0.05, 2.0
+SEARCHING_S = 30.0
 STEADY_FAILURES = 40
 PATIENCE = 0.06
 """After so many failures, each wait is longer than the last by this share, and so is about this share of
@@ -33,6 +35,21 @@ class Backoff:
 
     def __init__(self) -> None:
         self._members: defaultdict[bytes, _History] = defaultdict(_History)
+        self._searching_since: float | None = None
+
+    def search(self, searching: bool) -> None:
+        """While the swarm cannot go on without new links, waits start afresh from `SEARCHING_S`.
+
+        They stay there for an address at which its member has answered, and grow again for any other.
+        """
+        if not searching or self._searching_since is None:
+            self._searching_since = time.monotonic() if searching else None
+
+    def _longest_s(self, history: _History, address: str) -> float:
+        if self._searching_since is None:
+            return inf
+        searched_s = 0 if address in history.true else history.last - self._searching_since
+        return max(SEARCHING_S, PATIENCE * searched_s)
 
     def failed(self, key: bytes, address: str) -> None:
         history = self._members[key]
@@ -46,12 +63,13 @@ class Backoff:
         self._members[key].true.add(address)
         self._members[key].failures.pop(address, None)
 
-    def wait_s(self, key: bytes, address: str, longest_s: float) -> float:
+    def wait_s(self, key: bytes, address: str) -> float:
         """What is left of the wait."""
         history = self._members[key]
         counted = [address] if address in history.true else history.failures.keys() - history.true
         if not (failures := sum(history.failures[name] for name in counted)):
             return 0.0
         grown = short_wait_s(failures) * (1 + PATIENCE) ** min(max(0, failures - STEADY_FAILURES), 1000)
+        longest_s = self._longest_s(history, address)
         wait_s = min(grown, longest_s, max(STEADY_S, PATIENCE * (history.last - history.first)))
         return history.last + history.jitter * wait_s - time.monotonic()

@@ -4,17 +4,15 @@ import asyncio
 import secrets
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from math import inf
 
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.node.net.backoff import STEADY_S, Backoff, jitter, short_wait_s
+from swarmgrad.node.net.backoff import SEARCHING_S, STEADY_S, Backoff, jitter, short_wait_s
 from swarmgrad.node.net.failures import Cause, LinkError, from_socket
 from swarmgrad.node.net.frames import Farewell
 from swarmgrad.node.net.greeting import Credentials
 from swarmgrad.node.net.link import Hub, Link
 
 _CONNECT_TIMEOUT_S = 6.0
-_SEARCHING_WAIT_S = 30.0
 
 
 @dataclass(slots=True)
@@ -38,8 +36,9 @@ class Dialer:
         self._dials: dict[bytes, _Dial] = {}
         self._call_backs: dict[bytes, asyncio.Task[None]] = {}
         self._backoff = Backoff()
-        self.searching = False
-        """The swarm cannot go on without new links, so waits stay short however long that lasts."""
+
+    def search(self, searching: bool) -> None:
+        self._backoff.search(searching)
 
     def start(self, key: bytes, address: str, delay_s: float) -> None:
         self.stop(key)
@@ -79,7 +78,7 @@ class Dialer:
 
     def call_back(self, key: bytes, address: str, account: bytes) -> None:
         """Greet a peer once and hang up."""
-        if key not in self._call_backs and self._backoff.wait_s(account, address, inf) <= 0:
+        if key not in self._call_backs and self._backoff.wait_s(account, address) <= 0:
             self._backoff.failed(account, address)
             task = asyncio.get_running_loop().create_task(self._greet(key, address, account))
             task.add_done_callback(lambda _: self._call_backs.pop(key))
@@ -103,18 +102,15 @@ class Dialer:
         if not link.greeting.needs:
             self._backoff.answered(account, address)
 
-    def _wait_s(self, key: bytes, address: str) -> float:
-        return self._backoff.wait_s(key, address, _SEARCHING_WAIT_S if self.searching else inf)
-
     async def _persist(self, key: bytes, address: str, delay_s: float) -> None:
         """Success cancels the task."""
         dial, refusals = self._dials[key], 0
         await asyncio.sleep(delay_s)
-        if self._wait_s(key, address) > STEADY_S:
+        if self._backoff.wait_s(key, address) > STEADY_S:
             self._report(key, LinkError(Cause.NO_ANSWER))
         while True:
-            while (wait_s := self._wait_s(key, address)) > 0:
-                await asyncio.sleep(min(wait_s + 0.001, _SEARCHING_WAIT_S))
+            while (wait_s := self._backoff.wait_s(key, address)) > 0:
+                await asyncio.sleep(min(wait_s + 0.001, SEARCHING_S))
             dial.link = link = Link(self._hub, key)
             dial.ended = ended = asyncio.get_running_loop().create_future()
             await self._connect(link, address)

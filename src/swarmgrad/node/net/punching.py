@@ -194,7 +194,7 @@ class Puncher:
             self._spawn(self._punch(key, port, endpoint))
 
     def _may_dial(self, key: bytes, ip: str) -> bool:
-        if self._backoff.wait_s(key, ip, inf) > 0:
+        if self._backoff.wait_s(key, ip) > 0:
             return False
         if IPv4Address(ip).is_global:
             pace = self._destinations.setdefault(ip, Pace(DIALS_PER_S))

@@ -139,7 +139,7 @@ class Transport:
 
     def want(self, peers: Mapping[bytes, str], *, searching: bool = False) -> None:
         """Keep links to `peers`, and dial those that have a `host:port`. Replaces the last set."""
-        self._dialer.searching = searching
+        self._dialer.search(searching)
         if peers == self._wanted or self._closing:
             return
         self._keep_ticking()
