@@ -27,20 +27,27 @@ class Plugins:
 
     def digest(self, name: str) -> bytes:
         """Of the installed source of a marked function: its module, or the whole package around it."""
-        module, _, function = name.partition(":")
-        if not all(part.isidentifier() for part in (*module.split("."), function)):
-            raise UserError(f"there is no {self.noun.split()[0]} {name!r}: use {self.choices}")
-        sources = _sources_on_the_way_to(module, self.noun)
-        if not _is_marked(sources[-1], function, self.markers):
-            raise UserError(
-                f"{name} is not a {self.noun}: it must be a top-level def marked @{self.markers[0]}"
-            )
-        outermost = sources[0]
+        outermost = self._locate(name)[0]
         files = outermost.parent.rglob("*.py") if outermost.name == "__init__.py" else [outermost]
         named = sorted((path.relative_to(outermost.parent).as_posix(), path) for path in files)
         # A checkout on Windows changes line ends, and not what the code does.
         parts = [(label.encode(), path.read_bytes().replace(b"\r\n", b"\n")) for label, path in named]
         return derive("task code", *(part for pair in parts for part in pair))
+
+    def marker(self, name: str) -> str:
+        return self._locate(name)[1]
+
+    def _locate(self, name: str) -> tuple[Path, str]:
+        """The first file that importing the function would run, and the function's marker."""
+        module, _, function = name.partition(":")
+        if not all(part.isidentifier() for part in (*module.split("."), function)):
+            raise UserError(f"there is no {self.noun.split()[0]} {name!r}: use {self.choices}")
+        sources = _sources_on_the_way_to(module, self.noun)
+        if not (marker := _marker(sources[-1], function, self.markers)):
+            raise UserError(
+                f"{name} is not a {self.noun}: it must be a top-level def marked @{self.markers[0]}"
+            )
+        return sources[0], marker
 
     def check(self, name: str, expected_digest: bytes) -> None:
         if self.digest(name) != expected_digest:
@@ -80,14 +87,15 @@ def _source(spec: ModuleSpec) -> Path | None:
     return Path(spec.origin) if spec.origin and spec.origin.endswith(".py") else None
 
 
-def _is_marked(source: Path, function: str, markers: Sequence[str]) -> bool:
+def _marker(source: Path, function: str, markers: Sequence[str]) -> str | None:
     try:
         tree = ast.parse(source.read_bytes())
     except SyntaxError as error:
         raise UserError(f"fix line {error.lineno} of {source}: {error.msg}") from error
-    return any(
-        ast.unparse(decorator).rpartition(".")[2] in markers
+    found = (
+        ast.unparse(decorator).rpartition(".")[2]
         for node in tree.body
         if isinstance(node, ast.FunctionDef) and node.name == function
         for decorator in node.decorator_list
     )
+    return next((name for name in found if name in markers), None)

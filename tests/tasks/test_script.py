@@ -1,5 +1,7 @@
 """An ordinary training script as a task: its optimizer, its loaders and its files."""
 
+import textwrap
+
 import numpy as np
 import pytest
 
@@ -90,6 +92,19 @@ def test_the_script_gives_the_runs_optimizer_length_and_metrics(founder, prepare
     assert [row.name for row in task.table() if row.role == "trained"] == ["weight"]
     found, bias = task.metrics(np.float32([2])), task.tensors(task.initial())["bias"][0]
     assert found == pytest.approx({"loss": 7 + bias, "slope": 2})
+
+
+def test_a_script_may_build_everything_at_its_top_level(founder, install, prepare, tmp_path):
+    inside, body = founder.load(prepare()), SCRIPT.replace("LOADER", "batch_size=2, shuffle=True")
+    head, rest = body.replace("FOLDER", 'setup.folder / "numbers"').split(
+        "@training_script\ndef main(setup):\n"
+    )
+    build, last = rest.split("    return ScriptTask")
+    top = "from swarmgrad.tasks import script_setup\nsetup = script_setup()\n" + textwrap.dedent(build)
+    install("flat.py", f"{head}{top}@training_script\ndef main(setup):\n    return ScriptTask{last}")
+    spec = founder.prepare("flat:main", tmp_path / "numbers")
+    for task in founder.load(spec), founder.load(spec):
+        assert means(task, 5) == means(inside, 5) and task.initial() == inside.initial()
 
 
 def test_a_damaged_or_missing_file_is_unpacked_again_before_it_is_read(founder, prepare, tmp_path):

@@ -25,7 +25,7 @@ from swarmgrad.node.succession.swap import exclusive
 from swarmgrad.numeric import aggregation
 from swarmgrad.protocol.types.run import MAX_NAME, Run, decode_run
 from swarmgrad.tasks import hf
-from swarmgrad.tasks.custom import check_code, import_factory
+from swarmgrad.tasks.custom import check_code, import_factory, is_script
 from swarmgrad.tasks.extras import NUMERIC_LIBRARIES, installed_version, require
 from swarmgrad.tasks.registry import BUILT_IN
 from swarmgrad.terminal import confirm, say
@@ -195,5 +195,7 @@ def _check_installation(run: Run, device: str) -> None:
             from swarmgrad.tasks.torch_task import open_device
 
             open_device(device)
+    elif is_script(run.task.name):
+        check_code(run.task.name, run.task.code_digest)
     else:
         import_factory(run.task.name, run.task.code_digest)

@@ -1,6 +1,7 @@
 """How a task is built from a run file."""
 
 from collections.abc import Callable, Iterable, Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -55,8 +56,8 @@ class Setup:
 class TaskFactory:
     """A function that a run file may name, and the way its data is cut into shards."""
 
-    def __init__(self, build: Callable[[Setup], Task], *, is_script: bool = False) -> None:
-        self._build, self.is_script = build, is_script
+    def __init__(self, build: Callable[[Setup], Task]) -> None:
+        self._build = build
         self.cut: Sharder = whole_files
 
     def __call__(self, setup: Setup) -> Task:
@@ -88,7 +89,15 @@ def task_factory(build: Callable[[Setup], Task]) -> TaskFactory:
 
 def training_script(build: Callable[[Setup], Task]) -> TaskFactory:
     """The same for a function that finds its data in `setup.folder`, and may choose the run's optimizer."""
-    return TaskFactory(build, is_script=True)
+    return TaskFactory(build)
+
+
+BUILDING: ContextVar[Setup] = ContextVar("the setup of the training script that is being imported")
+
+
+def script_setup() -> Setup:
+    """The `Setup`, for a training script's top level. Outside a swarm its folder is the current one."""
+    return BUILDING.get(Setup({}, 0, (), Machine(lambda digest: Path(digest.hex()))))
 
 
 def read_options(options: dict[str, Any], kind: type[Options]) -> Options:

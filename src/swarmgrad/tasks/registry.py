@@ -17,8 +17,8 @@ from swarmgrad.numeric.rates import in_rounds, stretched
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import MAX_LOCAL_STEPS, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
-from swarmgrad.tasks.custom import code_digest, import_factory
-from swarmgrad.tasks.factory import Setup, TaskFactory
+from swarmgrad.tasks.custom import code_digest, import_factory, is_script, run_script
+from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.folder import Folder, pack, room_unpacked
 from swarmgrad.tasks.generators import seeded_generators
 from swarmgrad.tasks.guard import guard
@@ -67,8 +67,9 @@ def prepare_task(
             options = msgspec.json.decode(msgspec.json.encode(checked))
         else:
             code = code_digest(name)
-            factory = import_factory(name, code)
-            contents = pack(source) if (script := factory.is_script) else factory.cut(source.files)
+            contents = (
+                pack(source) if (script := is_script(name)) else import_factory(name, code).cut(source.files)
+            )
         shard_dir.mkdir(parents=True, exist_ok=True)
         # The bar shows only on a terminal, and only once the work has taken a while.
         with tqdm(total=source.size, unit="B", unit_scale=True, delay=2, leave=False, disable=None) as bar:
@@ -89,9 +90,13 @@ def prepare_task(
 
 def load_task(spec: TaskSpec, machine: Machine) -> Task:
     setup = Setup(_own_options(spec), _seed(spec), spec.data_shards, machine, spec.dataset, spec.local_steps)
-    load = BUILT_IN[spec.name].load if spec.name in BUILT_IN else import_factory(spec.name, spec.code_digest)
     custom, folder = spec.name not in BUILT_IN, None
-    if isinstance(load, TaskFactory) and load.is_script:
+    if not custom:
+        load = BUILT_IN[spec.name].load
+    elif not is_script(spec.name):
+        load = import_factory(spec.name, spec.code_digest)
+    else:
+        load = partial(run_script, spec.name, spec.code_digest)
         folder = Folder(lambda: map(machine.read, spec.data_shards), machine.files)
         setup = dataclasses.replace(setup, folder=folder.path)
     with seeded_generators(derive("factory", setup.seed)) if custom and not spec.lenient else nullcontext():
