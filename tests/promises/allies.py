@@ -1,6 +1,7 @@
 """An attack that only a second audit can catch."""
 
 from dataclasses import replace
+from itertools import filterfalse
 
 from swarmgrad.lab.attacks.roles import BadTile
 from swarmgrad.protocol.jobs import ClipTile
@@ -15,7 +16,7 @@ class FriendlyTile(BadTile):
     """
 
     def start(self):
-        self.hidden, self.owed = set(), []
+        self.hidden, self.owed = {}, []
 
     def _has_ally(self, view, row, column):
         return not self.allies.isdisjoint(view.grid.tile_auditors(row, column, view.state.beacon))
@@ -26,21 +27,25 @@ class FriendlyTile(BadTile):
 
     def hears(self, received):
         if isinstance(received.message, Inspect) and received.message.tile.signer in self.allies:
-            self.hidden.add(received.blob.digest)
+            tile = read_as(received.message.tile, Tile)
+            self.hidden[tile.bundle] = tile.height
         return True
 
     def sends(self, send):
         if isinstance(send.message, Inspect):
             tile = read_as(send.message.tile, Tile)
-            if self._has_ally(self.ctx.view, tile.row, tile.column):
-                self.hidden.add(tile.bundle)
+            if self._has_ally(self.view_at(tile.height), tile.row, tile.column):
+                self.hidden[tile.bundle] = tile.height
                 return [replace(send, to=[peer for peer in send.to if peer in self.allies])]
-        if isinstance(send.message, Give) and send.blob and send.blob.digest in self.hidden:
+        if isinstance(send.message, Give) and send.blob and self._hides(send):
             self.owed.append(send)
             return []
         return [send]
 
     def on_height(self):
-        for send in self.owed:
+        owed, self.owed = self.owed, list(filter(self._hides, self.owed))
+        for send in filterfalse(self._hides, owed):
             self.send(send.to, send.message, send.blob)
-        self.start()
+
+    def _hides(self, send):
+        return self.hidden.get(send.blob.digest, 0) >= self.ctx.view.height

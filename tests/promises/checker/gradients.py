@@ -44,9 +44,13 @@ class Notes:
         for note in reversed(self.all):
             self._by_batch[note["seed"], note["parameters"]].append(note)
 
+    def on_published(self, seed: str, step: int) -> list[Event]:
+        """Those of a batch on the parameters that were published for a step, the latest first."""
+        return self._by_batch[seed, self.hashes.get(step - 1, "")]
+
     def computers(self, seed: str, step: int, effort: int | None = None) -> dict[int, float]:
-        """When each peer first computed a batch on the parameters that were published for a step."""
-        notes = self._by_batch[seed, self.hashes.get(step - 1, "")]
+        """When each peer first computed it."""
+        notes = self.on_published(seed, step)
         return {n["peer"]: n["time"] for n in notes if effort is None or n["share"] == effort / FULL_EFFORT}
 
 
@@ -103,8 +107,16 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
                 )
         deadline = applied.get(step, inf) + history.skew
         due = (gradients.due(view, peer, b"").batch_seed.hex() for peer in view.grid.place)
+        fresh = any(sum(time < deadline for time in notes.computers(seed, step).values()) > 1 for seed in due)
+        # An auditor may meet a slice that was sent again. An audit from the time that it was new does not do.
+        since = applied.get(step - 2, 0) - history.skew
+        resent = any(
+            since < note["time"] < deadline and note["peer"] != folders[view.state.members[spec.peer].key]
+            for spec in _used(view, work)
+            for note in notes.on_published(spec.batch_seed.hex(), spec.step)
+        )
         audited.expect(
-            any(sum(time < deadline for time in notes.computers(seed, step).values()) > 1 for seed in due),
+            fresh or resent,
             f"step {step} was applied before any peer had recomputed another's gradient",
         )
     return [trained, _only_ahead(history, notes), audited]

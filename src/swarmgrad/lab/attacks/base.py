@@ -120,6 +120,11 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True):
         """What to send in place of an honest message."""
         return [send]
 
+    def view_at(self, height: int) -> View:
+        """The view that my work at a height rests on, which may be that of a mere proposal."""
+        ahead = self.ctx.ahead
+        return ahead if ahead and ahead.height == height else self.ctx.view
+
     def on_height(self) -> None:
         """Called as the peer begins work on each block."""
 

@@ -100,7 +100,9 @@ class Hoard(_OwnTileLiar):
         )
 
     def sends(self, send: Send) -> Iterable[Send]:
-        if isinstance(send.message, Inspect) and self._has_friendly_attester(self.ctx.view):
+        if isinstance(send.message, Inspect) and self._has_friendly_attester(
+            self.view_at(send.message.height)
+        ):
             return [replace(send, to=[peer for peer in send.to if peer in self.allies])]
         return [] if isinstance(send.message, Give) else [send]
 
