@@ -67,3 +67,12 @@ def test_committees_are_limited_by_dialable_peers_and_by_squeezing():
     assert len(grid(40, hidden=range(38)).committees) == 2
     assert len(grid(40, squeeze=1).committees) == len(grid(40).committees) // 2
     assert len(grid(40, squeeze=9).committees) == 1
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_committee_gets_its_share_of_the_dialable_and_of_the_willing(seed):
+    layout = draw_layout(range(100), range(80), (), bytes([seed]), 0, dialable=range(10))
+    committees = Grid(layout, frozenset(), frozenset()).committees
+    for group in set(range(10)), set(range(80)):
+        shares = [len(group.intersection(committee)) for committee in committees]
+        assert len(shares) > 1 and max(shares) - min(shares) <= 1

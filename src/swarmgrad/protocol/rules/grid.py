@@ -83,10 +83,12 @@ class Layout(Struct, frozen=True, cache_hash=True):
     probationers: tuple[PeerId, ...]
     """They contribute gradients, but neither vote nor own tiles. Some have only come since the deal."""
     committees: int
-    dialable: int
+    willing: int
     """How many of the first seats were dealt as likely owners."""
     hostile: int
     """The most hostile members on the roll at that time. All of them may be seated here."""
+    dialable: int = 0
+    """How many of the very first seats were dealt as likely relays."""
 
     @property
     def columns(self) -> int:
@@ -95,21 +97,24 @@ class Layout(Struct, frozen=True, cache_hash=True):
 
 def draw_layout(
     voters: Sequence[PeerId],
-    dialable: Collection[PeerId],
+    willing: Collection[PeerId],
     probationers: Sequence[PeerId],
     seed: bytes,
     squeeze: int,
     hostile: int | None = None,
+    dialable: Collection[PeerId] = (),
 ) -> Layout:
-    """Deal the dialable voters first, so that each committee gets its share of possible owners.
+    """Deal the willing voters first, so that each committee gets its share of possible owners.
 
+    The `dialable` among them go first of all, since only they can serve members that cannot punch links.
     Each level of `squeeze` halves the committees: larger ones are likelier to keep a live majority.
     """
-    order = sorted(draws.shuffled(voters, derive("layout", seed)), key=lambda peer: peer not in dialable)
+    order = draws.shuffled(voters, derive("layout", seed))
+    order = sorted(order, key=lambda peer: (peer not in willing, peer not in dialable))
     hostile = most_hostile(len(voters)) if hostile is None else hostile
-    limit = min(len(dialable), committee_count(len(voters), len(voters), hostile) >> squeeze)
+    limit = min(len(willing), committee_count(len(voters), len(voters), hostile) >> squeeze)
     committees = committee_count(len(voters), limit, hostile)
-    return Layout(tuple(order), tuple(probationers), committees, len(dialable), hostile)
+    return Layout(tuple(order), tuple(probationers), committees, len(willing), hostile, len(dialable))
 
 
 def apportion(tiles: int, speeds: Mapping[PeerId, int], skew: float) -> Counter[PeerId]:

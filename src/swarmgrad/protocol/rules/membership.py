@@ -268,20 +268,24 @@ def _seating(rules: Rules, state: State) -> tuple[list[PeerId], list[PeerId]]:
 
 def _roster(rules: Rules, state: State) -> Roster:
     (voters, probationers), hostile = _seating(rules, state), roll.hostile(rules, state)
-    dialable = preferred_owners(state, voters)
+    willing = preferred_owners(state, voters)
+    dialable = tuple(peer for peer in willing if state.members[peer].address)
     capturable = capture_odds(len(voters), committee_count(len(voters), len(voters), hostile), hostile) > 0
     wait = min(ROSTER_BLOCKS, len(voters) // 16) if capturable else 0
-    return Roster(tuple(voters), dialable, tuple(probationers), hostile, state.height + wait)
+    return Roster(tuple(voters), willing, dialable, tuple(probationers), hostile, state.height + wait)
 
 
 def _seated(state: State) -> Roster:
     layout = state.layout
     # Not today's addresses: a leader's allies could hide theirs to steer the deal.
-    dialable = layout.seats[: layout.dialable]
-    return Roster(tuple(sorted(layout.seats)), dialable, layout.probationers, layout.hostile, state.height)
+    willing, dialable = layout.seats[: layout.willing], layout.seats[: layout.dialable]
+    return Roster(
+        tuple(sorted(layout.seats)), willing, dialable, layout.probationers, layout.hostile, state.height
+    )
 
 
 def _draw(state: State, roster: Roster, squeeze: int) -> Layout:
+    willing, dialable = set(roster.willing), set(roster.dialable)
     return draw_layout(
-        roster.voters, set(roster.dialable), roster.probationers, state.beacon, squeeze, roster.hostile
+        roster.voters, willing, roster.probationers, state.beacon, squeeze, roster.hostile, dialable
     )

@@ -90,6 +90,7 @@ class Roster(Struct, frozen=True):
     """Who will sit in the next layout, fixed before the beacon that deals them is known."""
 
     voters: tuple[PeerId, ...]
+    willing: tuple[PeerId, ...]
     dialable: tuple[PeerId, ...]
     probationers: tuple[PeerId, ...]
     hostile: int
