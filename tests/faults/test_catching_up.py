@@ -49,13 +49,14 @@ def test_a_newcomer_whose_download_spans_many_steps_catches_up(seconds_per_piece
 @pytest.mark.usefixtures("small_chunks")
 def test_a_download_that_outlasts_many_checkpoints_wastes_no_piece_and_no_disk():
     swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8})
-    swarm.advance(42)
+    swarm.advance(2)
+    step_seconds = swarm.advance(40) / 40
     newcomer, feed, saved = swarm.join(Profile()), swarm.feed, []
 
     def slow_pieces(host, event):
         if isinstance(event, fx.Done) and getattr(event.request.job, "kind", "") == "checkpoint":
             saved.append(event.request.job.number)
-            return swarm.at(5, lambda: feed(host, event))
+            return swarm.at(35 * step_seconds, lambda: feed(host, event))
         return feed(host, event)
 
     swarm.feed = slow_pieces

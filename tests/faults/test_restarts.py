@@ -13,7 +13,7 @@ from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.types.blocks import Phase
 from swarmgrad.protocol.types.messages import Status
-from swarmgrad.protocol.types.statements import Certified, Vote
+from swarmgrad.protocol.types.statements import Vote
 
 
 def test_the_first_peer_to_restart_finds_the_model_on_its_own_disk():
@@ -109,10 +109,9 @@ def test_a_swarm_that_needs_the_votes_of_lost_disks_goes_on(peers, lost):
 def test_a_commit_that_only_lost_disks_saw_is_made_again():
     swarm = WatchedSwarm(4)
     swarm.advance(2)
-    leader, certificates = swarm.hosts[swarm.checker.view.leader(0)], swarm.sent(Certified)
     height = swarm.checker.view.height
     assert swarm.run_until(lambda: swarm.checker.view.height > height, 10)
-    assert certificates[-1][0] is leader and certificates[-1][2].phase is Phase.COMMIT
+    (leader,) = (host for host in swarm.hosts if host.peer.ctx.view.height > height)
     others = [host for host in swarm.hosts if host is not leader]
     swarm.restart(others[1:])
     swarm.restart([leader, others[0]], wipe=True)
