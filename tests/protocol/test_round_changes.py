@@ -2,7 +2,11 @@
 
 import pytest
 
+from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.statements import Proposal
 
 GRADIENT_SECONDS = 30
 
@@ -17,24 +21,43 @@ def test_dead_leaders_are_replaced_while_the_gradients_are_made(mesh_peers):
     swarm = WatchedSwarm(21, delay=0.05, rules={"mesh_peers": mesh_peers})
     slow_down(swarm, GRADIENT_SECONDS)
     swarm.advance(3, seconds=1000)
-    view = swarm.checker.view
-    # Each hangs as soon as its turn is known, and before it has said a word of that.
     hung = []
 
     def hang(host, _):
-        ahead = host.peer._height and host.peer._height.agreement.candidate
-        if ahead and not hung and ahead.block.height == view.height:
-            hung.extend(ahead.after.leader(round) for round in range(2))
-            for leader in hung:
+        """The next two leaders, as soon as their turns are known and before they have said a word."""
+        candidate = host.peer._height and host.peer._height.agreement.candidate
+        leaders = [candidate.after.leader(round) for round in range(2)] if candidate and not hung else []
+        if leaders and candidate.signed.signer not in leaders:
+            hung.append(candidate.after.height)
+            for leader in leaders:
                 swarm.at(0, lambda leader=leader: swarm.pause(swarm.hosts[leader]))
 
     swarm.observers.append(hang)
-    assert swarm.run_until(lambda: swarm.checker.view.height > view.height, 1000)
-    began = swarm.now
-    assert swarm.run_until(lambda: any(note["round"] == 2 for note in swarm.noted("round")), 1000)
-    assert swarm.now - began < GRADIENT_SECONDS / 3
+    assert swarm.run_until(lambda: hung and swarm.checker.view.height == hung[0], 1000)
+    assert swarm.run_until(
+        lambda: {"height": hung[0], "round": 2} in swarm.noted("round"), GRADIENT_SECONDS / 3
+    )
     swarm.advance(1, seconds=1000)
-    assert swarm.checker.blocks[view.height].work
+    assert swarm.checker.blocks[hung[0] - 1].work
+
+
+def test_a_leader_that_hangs_after_proposing_costs_no_new_tiles_or_slices():
+    swarm = WatchedSwarm(10, delay=0.03)
+    swarm.advance(3)
+    usual, hung = swarm.advance(5) / 5, []
+
+    def hang(host, effect):
+        if (
+            not hung
+            and isinstance(effect, Send)
+            and isinstance(said := statement_in(effect.message), Proposal)
+        ):
+            hung.append(decode_block(said.block))
+            swarm.at(0, lambda: swarm.pause(host))
+
+    swarm.observers.append(hang)
+    assert swarm.run_until(lambda: hung and swarm.checker.view.height > hung[0].height, 4 * usual)
+    assert swarm.checker.blocks[-1].work.slices == hung[0].work.slices
 
 
 def test_the_next_leader_passes_on_a_commit_that_its_predecessor_keeps_to_itself():

@@ -10,7 +10,7 @@ from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.types.messages import Commits, Give
-from swarmgrad.protocol.types.statements import Input, Proposal
+from swarmgrad.protocol.types.statements import Input
 
 
 def swarm(peers, attack="", hostile=(), **options):
@@ -27,26 +27,6 @@ def advance(simulation, step):
 
 def commits(simulation):
     return [note.fields for _, peer, note in simulation.notes if peer == 0 and note.event == "committed"]
-
-
-def test_the_next_leader_certifies_the_votes_of_one_that_hangs_after_proposing():
-    simulation, checker = swarm(10)
-    advance(simulation, 8)
-    hung = []
-
-    def observe(host, effect):
-        if not hung and isinstance(effect, fx.Send) and isinstance(statement_in(effect.message), Proposal):
-            hung.append(host.peer.ctx.view.height)
-            simulation.at(0, lambda: simulation.pause(host))
-
-    simulation.observers.append(observe)
-    assert simulation.run_until(lambda: hung and checker.view.height > hung[0], 60)
-    rounds = [
-        note.fields["round"]
-        for _, _, note in simulation.notes
-        if note.event == "committed" and note.fields["height"] == hung[0]
-    ]
-    assert set(rounds) == {0}
 
 
 def test_two_proposals_end_a_round_without_a_timeout():

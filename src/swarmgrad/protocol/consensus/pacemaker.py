@@ -13,11 +13,12 @@ HALTED_SECONDS = 5.0
 """A halt lasts until people have acted, and its blocks only carry their peers' reports."""
 BACKOFF = 1.5
 GRACE = 0.75
-"""After a reminder, the leader or its deputy has this share of my patience to answer: over a round trip."""
+"""After a reminder, the leader has this share of my patience to answer: over a round trip."""
 LEADERS_GRACE = 3
 """A leader's own wish ends its round for everybody, and it may be the quickest of them."""
 SLICES = "slices"
 """The wait for a proposal's slices. It is rarely the leader's fault, and a new round would not shorten it."""
+PREPARE = "prepare"
 AUDITS = "audits"
 """The wait for a proposal, where audits follow their auditors' own gradients and so take as long again."""
 ANNOUNCEMENT, EMPTY_PREPARE, COMMIT = ROUND_TRIPS = "announcement", "empty prepare", "commit"
@@ -97,16 +98,19 @@ class Pacemaker:
             self._own_seconds = min(worked, OUTLIER * ctx.step_seconds)
         usual = ctx.pace.typical(what, max(0.5, self._own_seconds))
         least = self._own_seconds / (1.5 if what == SLICES else 4)
-        if what == AUDITS:
+        if what == PREPARE:
+            # No gradient stands between a proposal and its votes.
+            least -= ctx.gradient_seconds / 4
+        elif what == AUDITS:
             # Medians lag, so this alone shows that the work has suddenly become slow.
             least = max(least, ctx.gradient_seconds)
-        return max(MIN_PATIENCE_SECONDS, 2 * usual, least)
+        return max(MIN_PATIENCE_SECONDS, 1.5 * ctx.round_trip_seconds, 2 * usual, least)
 
     def _remind(self) -> None:
         stage = self._stage
         if self.waiting != ANNOUNCEMENT:
             # A leader that is not there says nothing of how long the work takes.
-            self._timed_out, stage.overdue_round = True, self._round
+            self._timed_out = True
             self._nudge()
         grace = LEADERS_GRACE if stage.leader == stage.ctx.me else GRACE
         self._timer.after(grace * self._patience, self.leave)

@@ -49,8 +49,6 @@ class Stage:
         """
         self.round = self.setbacks = 0
         """`setbacks` counts the rounds that have failed although their leaders were there."""
-        self.overdue_round = -1
-        """The last round whose leader has kept me waiting."""
         few = len(self.grid.voters) < view.voters_to_begin or self._has_yet_to_declare_invitations()
         finished = view.state.step >= ctx.options.stop_at
         self.training = not (few or view.handing_over or view.state.halted_at or finished)
@@ -71,11 +69,6 @@ class Stage:
     @property
     def leader(self) -> PeerId:
         return self.view.leader(self.round)
-
-    @property
-    def deputy(self) -> PeerId:
-        """The next leader. Votes speak for themselves, so it can certify them for a leader that does not."""
-        return self.view.leader(self.round + 1)
 
     @property
     def elapsed(self) -> float:
@@ -165,8 +158,6 @@ class Stage:
         if self.training and not self.view.meshed and leader != ctx.me and leader not in ctx.links:
             detour = detour or not any(map(ctx.has_spoken, self.router.relays(leader)))
         self.router.to(leader, signed, detour=detour)
-        if self.overdue_round == self.round and self.deputy != self.leader:
-            self.router.to(self.deputy, signed)
 
     def verify(self, signed: Signed, statement: Statement) -> None:
         """Check a signature, and report a second version of anything that may be signed only once."""

@@ -60,8 +60,6 @@ class Voter:
         stage.router.spread(certified.origin, certified)
         if certified.phase < Phase.COMMIT:
             stage.mark("prepared")
-            if certified.round == stage.round and certified.origin == stage.deputy:
-                stage.overdue_round = stage.round
         stage.round = self.agreement.round
         self._on_change()
 
@@ -93,8 +91,7 @@ class Voter:
         stage.verify(signed, vote)
         if vote.subject == subject and (certificate := tally.add(signed.signer, vote.signature)):
             # The next height's leader is only ahead of this one, whose broadcast it must not cross.
-            own = vote.phase is not Phase.COMMIT or stage.ctx.me == stage.deputy
-            origin = stage.ctx.me if own else stage.leader
+            origin = stage.leader if vote.phase is Phase.COMMIT else stage.ctx.me
             agreement.on_certified(Certified(stage.height, vote.phase, subject, certificate, audit, origin))
 
     def _tally(self, phase: Phase, subject: bytes) -> Tally:

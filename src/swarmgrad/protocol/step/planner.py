@@ -131,8 +131,13 @@ class Planner:
                 stage.router.to(witness, self._claims[peer, column][0])
 
     def _has_heard_all(self, column: int) -> bool:
-        """A member that holds too few tiles reports only once no more are likely."""
+        """A member that holds too few tiles reports only once no more are likely.
+
+        The silent never report, so after a failed round a majority stands for all.
+        """
         stage = self._stage
+        if stage.setbacks and self._reports[column] >= self._needed(column):
+            return True
         voters = stage.grid.column_voters[column]
         return all((peer, column) in self._holdings or peer in stage.ctx.down for peer in voters)
 
