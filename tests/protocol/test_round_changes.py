@@ -4,7 +4,10 @@ import pytest
 
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.consensus import pacemaker
+from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.sync.census import Census
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.statements import Proposal
 
@@ -87,3 +90,14 @@ def test_steps_go_on_when_gradients_suddenly_take_thousands_of_times_as_long(pee
     slow_down(swarm, 40)
     assert swarm.advance(5, seconds=2000) < 5 * 2.5 * 40
     assert not any(block.redraw for block in swarm.checker.blocks)
+
+
+def test_a_height_of_many_rounds_is_no_pause_although_no_poll_is_answered(monkeypatch):
+    swarm = WatchedSwarm(40, delay=0.03, rules={"mesh_peers": 4})
+    swarm.advance(4)
+    monkeypatch.setattr(Census, "answer", lambda *_: None)
+    monkeypatch.setattr(Agreement, "vote", lambda _: None)
+    monkeypatch.setattr(pacemaker, "BACKOFF", 1.2)
+    swarm.wait(25)
+    assert len(swarm.noted("round", swarm.hosts[0])) >= 5
+    assert not swarm.noted("paused")

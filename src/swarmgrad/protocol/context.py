@@ -83,6 +83,8 @@ class Context:
         self.ahead: View | None = None
         """The view after a proposed block, while I work on the next height ahead of its commit."""
         self.committed_at = 0.0
+        self.certified_at = 0.0
+        """When I last saw a certificate within a height, which shows that a quorum is in touch."""
         self.checked_at = 0.0
         """When I last finished recomputing another peer's gradient."""
         self.height_began = 0.0

@@ -113,7 +113,10 @@ class Neighbourhood:
         near = self.seated & voters
         cut_off = still > PAUSE_SECONDS and len(near & ctx.links) + 1 < quorum(len(near) + 1)
         # Behind NAT or on a large grid I have links to few of the voters, so I ask after the others.
-        stuck = ctx.seated and (cut_off or (self.stalled and still > STUCK_SECONDS))
+        # Their answers may be lost to load or to hostile relays, which a certificate is not.
+        quiet = min(still, ctx.now - ctx.certified_at)
+        overdue = quiet > max(STUCK_SECONDS, 1 + 1.5 * ctx.step_seconds)
+        stuck = ctx.seated and (overdue or (cut_off and quiet > PAUSE_SECONDS))
         missing = (near - ctx.links) | look_for(set(voters - near - ctx.links) if stuck else set())
         paused = (complaint if still > PAUSE_SECONDS else "") or cause_of_halt(ctx.view.state)
         if stuck and (reached := len(ctx.view.grid.voters) - len(missing)) < needed:

@@ -57,6 +57,7 @@ class Voter:
 
     def on_certified(self, certified: Certified) -> None:
         stage = self._stage
+        stage.ctx.certified_at = stage.ctx.now
         stage.router.spread(certified.origin, certified)
         if certified.phase < Phase.COMMIT:
             stage.mark("prepared")
