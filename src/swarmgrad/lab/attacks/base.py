@@ -135,14 +135,16 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True):
 
     def tell_leaders(self, statement: Statement) -> None:
         """Sign a statement, and route it to this height's first two leaders."""
-        signed, view = self.ctx.sign(statement), self.ctx.view
+        signed, view = self.ctx.sign(statement), self.view_at(statement.height)
         for round in range(2):
             Router(self.ctx).to(view.leader(round), signed)
 
     def sign_as_twin(self, statement: Statement) -> Signed:
         """Sign as another process of mine would, so that a second version proves nothing."""
         ctx = self.ctx
-        return ctx.view.domain.sign(ctx.options.identity, ctx.me, ctx.random.randbytes(8), statement)
+        view = self.view_at(statement.height)
+        parent = view.state.tip if view is ctx.ahead else None
+        return view.domain.sign(ctx.options.identity, ctx.me, ctx.random.randbytes(8), statement, parent)
 
     def send_later(self, delay: float, send: Send) -> None:
         self.ctx.forever.after(delay, lambda: self._emit(send))

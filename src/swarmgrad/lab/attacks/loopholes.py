@@ -85,8 +85,8 @@ class Blindfold(Shade):
         return super().inputs(packed, view) if view.leader(0) in self.allies else packed
 
     def sends(self, send: Send) -> Iterable[Send]:
-        if isinstance(statement_in(send.message), Plan):
-            watchers = self.ctx.view.on_duty - self.allies
+        if isinstance(plan := statement_in(send.message), Plan):
+            watchers = self.view_at(plan.height).on_duty - self.allies
             return [replace(send, to=[peer for peer in send.to if peer not in watchers])]
         return [send]
 
@@ -111,7 +111,7 @@ class BlindSpot(BadTile):
     def sends(self, send: Send) -> Iterable[Send]:
         if isinstance(send.message, Inspect):
             tile = read_as(send.message.tile, Tile)
-            if self._is_unwatched(self.ctx.view, tile.row, tile.column):
+            if self._is_unwatched(self.view_at(tile.height), tile.row, tile.column):
                 return [replace(send, to=[peer for peer in send.to if peer in self.allies])]
         return [send]
 

@@ -118,10 +118,10 @@ class Decoy(_OwnTileLiar):
 
     def _clean_version(self, tile: Tile) -> tuple[Signed, Blob] | None:
         ctx, signers = self.ctx, [given.signer for given in tile.inputs]
-        bundle = ctx.held(tile.bundle)
-        if ctx.me not in signers or not bundle or not self.true_input or tile.height != ctx.view.height:
+        bundle, view = ctx.held(tile.bundle), self.view_at(tile.height)
+        if ctx.me not in signers or not bundle or not self.true_input or tile.height != view.height:
             return None
-        given, carry = evidence.split(ctx.view.codec(), bundle.data, len(signers))
+        given, carry = evidence.split(view.codec(), bundle.data, len(signers))
         parts: list[Buffer] = list(given)
         inputs, mine, clean = list(tile.inputs), signers.index(ctx.me), Blob.of(self.true_input)
         parts[mine] = clean.data
@@ -130,7 +130,7 @@ class Decoy(_OwnTileLiar):
         for blob in bundle, clean:
             ctx.hold(blob, tile.height + 4)
         place = tile.height, tile.row, tile.column
-        clipped = evidence.clip(ctx.view.codec(), place, parts, tile.radius, carry)
+        clipped = evidence.clip(view.codec(), place, parts, tile.radius, carry)
         outcome = evidence.outcome_of(clipped)
         decoy = structs.replace(tile, inputs=tuple(inputs), bundle=bundle.digest, outcome=outcome)
         return self.sign_as_twin(decoy), Blob(outcome.digest, clipped.data)
@@ -176,7 +176,8 @@ class Squat(Attack):
     def hears(self, received: Received) -> bool:
         ctx, signed, tile = self.ctx, received.message, statement_in(received.message)
         if isinstance(signed, Signed) and isinstance(tile, Tile) and ctx.seated:
-            grid, beacon = ctx.view.grid, ctx.view.state.beacon
+            view = self.view_at(tile.height)
+            grid, beacon = view.grid, view.state.beacon
             column = tile.column % grid.columns
             for row in set(range(grid.rows)) - {tile.row}:
                 if ctx.me in grid.tile_auditors(row, column, beacon):
