@@ -57,6 +57,7 @@ scripts are too.
 | **Costs and plumbing** | |
 | [Baseline](baseline.md) | What did the first version cost, and what made it faster? |
 | [Cost model](cost-model.md) | What does a step cost at sizes that we cannot run? |
+| [Processor time](processor-time.md) | Where does the CPU go, and how near is `all_reduce`? |
 | [BLS costs](bls-costs.md) | What do certificates cost at 1,000 peers? |
 | [Link layer](link-layer.md) | Where does the CPU go, and how do votes pass tensors? |
 | [Message path](message-path.md) | What does a step cost at 1,000 peers, whatever the model? |

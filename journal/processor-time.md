@@ -1,0 +1,86 @@
+# Where the processor's time goes
+
+## The problem
+
+After the new codec, the carries and the debts, 128 peers x 10M floats on one machine made 45 to 60 gradients a second where the release
+(a9ad0b6) made 71 to 103. The aims were 1.5 times the rate of gloo's `all_reduce`, and half of the release's processor time at 1,000 x 1M.
+Neither was reached. [The results](../docs/results.md#speed) have the final figures.
+
+## The roofline
+
+A peer's step at 10M floats, in ms, estimated from the parts' timings on one Zen 5 core with AVX-512. No design that keeps the promises can skip these.
+
+| Work | Why it stays | ms |
+|---|---|---|
+| The synthetic gradient, and the check that it is finite | `all_reduce` is timed without it | 12 |
+| Packing it | | 6 |
+| Unpacking and clipping about three gradients: as owner, attester and column member | every tile and slice is recomputed | 6 |
+| The optimizer, with three reads of the aggregate | every peer holds the model | 8 |
+| BLAKE3 of the parameters | the published state hash | 6 |
+| 21 MB sent and received: cipher, two kernel copies and a hash, about 1 ms a MB | four stages of 4.25 bits | 21 |
+| About 110 Ed25519 checks at 50 microseconds, and 5 pairing checks at 1 ms | | 10 |
+
+That is 69 ms without any Python, and about twice that when 128 peers share 32 virtual cores and their caches. `all_reduce` takes 140 to 170 ms there. So
+equal speed is about the limit, and 1.5 times is beyond it. With every core busy, the profile on AVX2 was flat: 28% in our kernels, 15% in Python, 10% in BLAKE3, 10% in the
+system, 9% in the task and 5% in the cipher.
+
+At 1,000 x 1M the arithmetic is 3% and Python is half. It ran about three times as slowly as in a warm loop, since eight peers share a core and each
+message wakes a cold one. There, a millisecond that every peer spends on the critical path costs the step eight.
+
+## What each change gained by itself
+
+| Change | Commit | Measured by | Before | After |
+|---|---|---|---|---|
+| Codes are read from tables in registers | 556aaf5 | `native_kernels.py` on a busy machine, ms for a step: AVX-512 | 81 | 42 |
+| | | AVX2 | 123 | 65 |
+| | | 128-bit vectors | 232 | 243 |
+| A finite sum shows a finite gradient | 6945e4a | ms at 10M floats | 3.7 | 2.0 |
+| A written pack leaves the kernel's cache | 54f4893 | goodput at 128 x 10M, three runs each | 74, 85, 83 | 84, 87, 90 |
+| A paced link's turn is 20 ms, not 5 | d187e34 | CPU-s a step, 20 peers on home links, three seeds | 0.41, 0.56, 0.45 | 0.29, 0.36, 0.29 |
+| The leader skips claims of a settled slice, and reviews only on news | 817f8b4 | a leader's events replayed at 700 peers, microseconds a claim | 39 | 15 |
+| | | and a report of tiles | 41 | 25 |
+
+The kernels' first row also has their sums kept in registers, and its machine was about a fifth slower for the runs before than after.
+
+Three more were not timed alone. An attester no longer clips each tile twice (31e6da9), which was about one gradient's unpacking. The radii (d4eb302) and the
+residues (1c14bff) were 8% and 2% of all time at 1,000 peers. The radii were 4% afterwards.
+
+### Reading a code without a power
+
+The reader took a cubic for each value, at about 21 vector operations. But a value is its group's top, times a factor for its level, times one for its noise.
+There are at most eight levels, and if the reader subtracts the noise only to an eighth of a step, eight factors for that too. Each is one permutation of a
+register. The sender is unchanged, and the rest of its noise rounds at random between two eighths. That adds 1.6% to the variance, and a bias that ripples
+by about 0.15% at usual steps. At steps over four octaves the ripple failed the test of bias, so such groups still take the cubic.
+
+Processors without a permutation of eight floats gain nothing. NEON has one, but we had no machine to try it on.
+
+### A storm of polls
+
+The first run of 1,000 real peers never finished step 1. Once a height had taken 10 s, each peer polled all the voters that it had no link to,
+through several relays. The signatures took every core, so the height never ended, and the late answers were reported as `paused`, 6,425 times in 70 s. A
+peer now asks 16, and doubles that only while a third are silent (a0a93a8). An attacked run of 16 steps then logged 36 pauses, where the release logged 2,029. The
+simulator could not have shown this, since its signatures are free. Nothing that a timeout starts on every peer may cost a message for each member.
+
+## What did not help
+
+None of these was committed.
+
+| Tried | Result |
+|---|---|
+| The two passes of the optimizer take turns every 4,096 floats, to stay in the nearest cache | 18 to 20 ms either way |
+| Arithmetic threads at a lower priority, so that a leader's event loop comes first | 10.6 s a step against 9.8 at 1,000 peers |
+| Turns of 10 ms | 0.36 to 0.42 CPU-s, and no shorter steps than with 20 |
+
+Two were rejected unbuilt. A universal hash in front of BLAKE3 would save about 6%, but anybody could then forge parameters for a published
+hash. Compiling the protocol with mypyc would break the attackers and tests that replace its methods.
+
+## Wrong guesses
+
+- That the kernels were the regression. Halving them left the swarm slower than the release, which sends 3 bits where we send 4 and carries no residues.
+- That the system's 27% for fresh pages was a leak. It was a virtual machine's first touch of its memory, and was 2% late in a run of 48 peers.
+- That the gauge of the uplink had doubled the step at 1,000 peers. The waits for stragglers had. Once those were mended, it did cost about 13%.
+
+## What is left
+
+The leader of 1,000 peers still checks about 3,000 signatures a step, one after another. Committees could add up their own votes first. A tile's header carries
+33 signed inputs that only its attester needs. And three bits would save a quarter of the bytes, for models that [can bear them](rounding.md#how-many-bits).
