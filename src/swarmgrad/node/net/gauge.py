@@ -23,6 +23,9 @@ DISTANT_S = 0.004
 """Links with a shorter round trip stay within a building, where no queue lasts."""
 QUEUE_S = 0.03
 """So much more than its shortest round trip, on every busy link, shows a queue that they have in common."""
+STANDING_TICKS, FORGET_TICKS = 4, 60
+"""A busy processor makes short queues too. So pacing begins once a queue has stood for the first number of
+ticks, and ends when none has for the second."""
 BUSY_BYTES = 8192
 """Delivered in a tick. A quieter link's round trips include its receiver's delay in acknowledging."""
 LOW, HIGH, GROWTH = 0.85, 1.1, 1.05
@@ -76,6 +79,7 @@ class Gauge:
         self.bytes_per_s = inf
         self.limiting = False
         """Set this whenever data has to wait for the rate."""
+        self._queued_ticks = self._calm_ticks = 0
         self._watched: dict[Socket, int] = {}
         self._totals: deque[tuple[float, int]] = deque(maxlen=SAMPLE_TICKS + 1)
         self._rates: deque[float] = deque(maxlen=SAMPLES)
@@ -106,11 +110,17 @@ class Gauge:
             asyncio.get_running_loop().call_later(TICK_S, self._tick)
         else:
             self._totals.clear()
+            self._queued_ticks = 0
 
     def adjust(self, delivered_per_s: float, queue_s: float) -> None:
         self._rates.append(delivered_per_s)
         before, line = self.bytes_per_s, sorted(self._rates)[int(QUANTILE * len(self._rates))]
-        if queue_s > QUEUE_S and before > HIGH * line > 0:
+        self._queued_ticks = self._queued_ticks + 1 if queue_s > QUEUE_S else 0
+        standing = self._queued_ticks >= STANDING_TICKS
+        self._calm_ticks = 0 if standing else self._calm_ticks + 1
+        if self._calm_ticks > FORGET_TICKS:
+            self.bytes_per_s = inf
+        elif self._queued_ticks and before > HIGH * line > 0 and (standing or before < inf):
             self.bytes_per_s = LOW * line
         elif self.limiting:
             self.bytes_per_s *= GROWTH

@@ -71,6 +71,8 @@ class Uplink:
         if (rate := min(measured, self._cap)) < inf:
             self._pace = self._pace or Pace(rate)
             self._pace.per_s, self._turn_bytes = rate, turn_bytes(rate)
+        else:
+            self._pace, self._turn_bytes = None, MAX_PIECE_BYTES
 
     def request_turn(self, sender: Sender) -> None:
         lane = sender.outbox.first_lane()
