@@ -35,14 +35,18 @@ def watched(*arguments, **options):
     return swarm
 
 
-def indebted(swarm):
+def indebted(swarm, lane=0):
     """Cut a member off from one owner until it owes a slice. Returns that column and the debt."""
     swarm.advance(2)
     row, own = swarm.checker.view.grid.place[MEMBER]
     column = (own + 1) % swarm.checker.view.grid.columns
     swarm.partition([MEMBER], [swarm.checker.view.grid.owner(row, column)], one_way=True)
-    assert swarm.run_until(lambda: column in swarm.checker.view.dues.debts(MEMBER), 30)
-    return column, swarm.checker.view.dues.debts(MEMBER)[column]
+
+    def owed():
+        return swarm.checker.view.state.lanes[lane].debts.get(MEMBER, {})
+
+    assert swarm.run_until(lambda: column in owed(), 30)
+    return column, owed()[column]
 
 
 class Shuns(Attack):
@@ -107,7 +111,7 @@ def test_an_unused_batch_is_kept_and_each_waiver_doubles_the_wait():
 @pytest.mark.parametrize("wipe", [False, True])
 def test_a_member_that_lost_a_slice_is_not_blamed_and_computes_it_again(wipe):
     swarm = watched(12)
-    column, debt = indebted(swarm)
+    column, debt = indebted(swarm, lane=-1)
     swarm.restart([swarm.hosts[MEMBER]], wipe=wipe)
     swarm.heal()
     swarm.advance(50)

@@ -242,6 +242,10 @@ class Peer:
                 self._server.want(sender, message.digest)
             case wire.Lack():
                 self.fetcher.refused(sender, message.digest)
+            case wire.Deposit() if blob:
+                self._contributor.deposits.keep(sender, blob)
+            case wire.Kept():
+                self._contributor.deposits.on_kept(sender, message)
             case wire.Submit() if self._sync.may_reply(sender):
                 self._petitions.submit(message.entry)
             case wire.Apply() if sender < 0 and self._sync.may_reply(sender):

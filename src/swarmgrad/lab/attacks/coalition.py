@@ -248,12 +248,18 @@ class Coalition:
         picky = step - given.step < tactic.patience and not (tactic.pulses and step // 2 % 2)
         return lean * picky
 
+    def _owed(self, stage: Stage, given: Input) -> Blob | None:
+        """A slice that has been deposited travels no more."""
+        peer = self.simulation.hosts[stage.ctx.me].peer
+        slices = peer._contributor._sent.values() if peer else ()
+        return next((blob for blob in slices if blob.digest == given.digest), None)
+
     def _post(
         self, sight: Sight, post: Callable[..., None], stage: Stage, to: Any, message: Message,
         blob: Blob | None = None, **options: Any,
     ) -> None:  # fmt: skip
         given, tactic = statement_in(message), self._tactic
-        values = (blob or stage.ctx.held(given.digest)) if isinstance(given, Input) else None
+        values = (blob or self._owed(stage, given)) if isinstance(given, Input) else None
         if isinstance(message, Signed) and isinstance(given, Input) and values:
             lean = sight.along("input", given.column, values.data) - sight.centre[given.column]
             whole = sight.whole[stage.ctx.me] - sight.centre.sum() if given.step == stage.step else 0

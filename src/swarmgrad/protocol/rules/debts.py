@@ -33,9 +33,9 @@ REPEATING_SHARE = 4
 """At most one member in so many computes an old batch in one step, or a general crash would thin the step."""
 
 
-def is_overdue(computed: int, step: int) -> bool:
-    """Whether a slice that was computed for one step has been missed at least twice before another."""
-    return step - computed > LANES
+def onward(computed: int, due: int) -> int:
+    """How many rows from its member's own a debt goes. It moves on at each miss after the second."""
+    return max((due - computed) // LANES - 1, 0)
 
 
 def _bits(mask: int) -> list[PeerId]:
@@ -67,6 +67,15 @@ class Lane(Struct, frozen=True):
     """Batches of which no slice has been used. Their members compute them again."""
     debts: dict[PeerId, dict[int, Source]] = {}
     """For each member and column, the unused slice of a gradient that was used in part."""
+    missed: dict[PeerId, Source] = {}
+    """For each kept batch, the gradient that its member may have computed from it."""
+
+    def deferring(self, peer: PeerId) -> "Lane":
+        """The member owes the slices of that gradient, and no longer its batch."""
+        kept, missed = self.kept.copy(), self.missed.copy()
+        columns = set(range(self.columns)).difference(kept.pop(peer).displaced)
+        owed = self.debts.get(peer, {}) | dict.fromkeys(sorted(columns), missed.pop(peer))
+        return Lane(self.columns, kept, self.debts | {peer: owed}, missed)
 
     def recut(self) -> "Lane":
         """Slices cut for another number of columns fit no tile, so only whole batches stay due."""
@@ -96,7 +105,7 @@ class Dues:
         numbers: Mapping[PeerId, bytes] = {},
         idle: frozenset[PeerId] = frozenset(),
     ) -> None:
-        self.idle = idle
+        self.rows, self.idle = grid.rows, idle
         """Members that were not drawn to train. They owe only their debts, and their kept batches wait."""
         self._step, self._grid, self._usual = step, grid, Batch(step, draw, ())
         self._no_batch = Batch(step, draw, tuple(range(grid.columns)))
@@ -139,8 +148,12 @@ class Dues:
         for peer, debts in self._lane.debts.items():
             for column, source in debts.items():
                 if oldest <= source.step <= newest and peer in grid.place:
-                    onward = (self._step - source.step) // LANES - 1
-                    yield source.step, peer, column, (grid.place[peer][0] + onward) % grid.rows
+                    yield (
+                        source.step,
+                        peer,
+                        column,
+                        (grid.place[peer][0] + onward(source.step, self._step)) % grid.rows,
+                    )
 
     @cached_property
     def guests(self) -> dict[tuple[PeerId, int], int]:
@@ -206,6 +219,7 @@ class Dues:
         """
         columns, later, missed = self._grid.columns, self._step + LANES, self._missed(work)
         kept, debts, waived = self._lane.kept.copy(), self._lane.debts.copy(), set()
+        sources: dict[PeerId, Source] = {}
         doublings = forfeits.excess(waivers, self.members)
         for peer in sorted(((missed.keys() | kept.keys()) - self.idle | debts.keys()) & self.members):
             unused, batch, factor = missed.get(peer, set()), self.batch(peer), 1 << doublings.get(peer, 0)
@@ -213,12 +227,12 @@ class Dues:
             fresh = unused.difference(batch.displaced)
             if peer not in self.idle:
                 kept.pop(peer, None)
+            source = Source(self._step, state_hash, effort(peer), batch.draw, batch.step)
             # A repeated batch always makes debts, since only those move on to other owners.
             if fresh and (len(fresh) < columns - len(batch.displaced) or peer in self.repeats):
-                source = Source(self._step, state_hash, effort(peer), batch.draw, batch.step)
                 owed |= dict.fromkeys(sorted(fresh), source)
             elif fresh and later - batch.step < KEEP_STEPS * factor:
-                kept[peer] = batch
+                kept[peer], sources[peer] = batch, source
             elif fresh:
                 waived.add(peer)
             young = {c: debt for c, debt in owed.items() if later - debt.drawn < FORGIVE_STEPS * factor}
@@ -226,4 +240,4 @@ class Dues:
                 waived.add(peer)
             if young:
                 debts[peer] = young
-        return Lane(columns, kept, debts), waived
+        return Lane(columns, kept, debts, sources), waived

@@ -19,13 +19,15 @@ class Duty(NamedTuple):
 
     peer: PeerId
     what: Hashable
+    telling: bool = True
+    """A failure is a reason to suspect the peer. Otherwise it may be the fault of others."""
 
 
 class FailureDetector:
     def __init__(self) -> None:
         self._lateness: dict[Duty, dict[int, float]] = {}
         """In seconds, by height. It is infinite for what never came."""
-        self._failures: dict[PeerId, set[tuple[int, Hashable]]] = {}
+        self._failures: dict[PeerId, set[tuple[int, Duty]]] = {}
 
     def record(self, duty: Duty, height: int, lateness: float, *, failed: bool) -> None:
         """A second record of one height replaces the first."""
@@ -36,22 +38,20 @@ class FailureDetector:
         self.blame(duty, height) if failed else self.clear(duty, height)
 
     def blame(self, duty: Duty, height: int) -> None:
-        self._failures.setdefault(duty.peer, set()).add((height, duty.what))
+        self._failures.setdefault(duty.peer, set()).add((height, duty))
 
     def clear(self, duty: Duty, height: int) -> None:
         """It has come in time after all."""
         if failures := self._failures.get(duty.peer):
-            failures.discard((height, duty.what))
+            failures.discard((height, duty))
 
     def failures(self, peer: PeerId) -> int:
         """How often a peer has lately failed, in any duty."""
-        return len(self._failures.get(peer, ()))
+        return sum(duty.telling for _, duty in self._failures.get(peer, ()))
 
     def count(self, duty: Duty, since: int) -> int:
         """At how many heights from this one on it has failed."""
-        return sum(
-            height >= since and what == duty.what for height, what in self._failures.get(duty.peer, ())
-        )
+        return sum(height >= since and found == duty for height, found in self._failures.get(duty.peer, ()))
 
     def usual(self, duty: Duty) -> float | None:
         """How late it is when it comes, apart from its worst time. Infinite if it has stopped coming."""

@@ -19,7 +19,7 @@ from swarmgrad.protocol.rules import (
     resting,
 )
 from swarmgrad.protocol.rules.carries import Carries
-from swarmgrad.protocol.rules.debts import NOTHING_OWED
+from swarmgrad.protocol.rules.debts import LANES, NOTHING_OWED
 from swarmgrad.protocol.rules.grid import Layout
 from swarmgrad.protocol.rules.state import News, State
 from swarmgrad.protocol.rules.view import FAVOURED_ROUNDS, View
@@ -35,6 +35,7 @@ from swarmgrad.protocol.types.blocks import (
     Equivocation,
     Lapse,
     Phase,
+    Signed,
     Verdict,
     Work,
     decode_block,
@@ -47,6 +48,7 @@ from swarmgrad.protocol.types.statements import (
     DRAW_BYTES,
     Accusation,
     AuditNote,
+    Deferral,
     Effort,
     Fitness,
     Invitations,
@@ -101,6 +103,17 @@ def _draft(view: View) -> State:
     return state
 
 
+def _defer(view: View, state: State, signed: Signed, deferral: Deferral) -> list[News]:
+    """Only before the step that asks for the batch again, or its member could choose between two values."""
+    peer, turn = signed.signer, deferral.step + LANES - state.step - 1
+    require(0 < turn < LANES and not view.lineup, "a deferral out of turn")
+    source = state.lanes[turn].missed.get(peer)
+    require(source and source.step == deferral.step, "a deferral of no unused gradient")
+    view.check_signed(signed)
+    state.lanes = (*state.lanes[:turn], state.lanes[turn].deferring(peer), *state.lanes[turn + 1 :])
+    return []
+
+
 def _enter(view: View, state: State, entry: Entry) -> list[News]:
     """Apply one entry to a draft, or raise Invalid and leave the draft as it was."""
     if isinstance(entry, Verdict):
@@ -124,6 +137,8 @@ def _enter(view: View, state: State, entry: Entry) -> list[News]:
         return admission.declare(view, state, entry, statement)
     if isinstance(statement, Fitness):
         return fitness.report(view, state, entry, statement)
+    if isinstance(statement, Deferral):
+        return _defer(view, state, entry, statement)
     if isinstance(statement, Effort):
         return efforts.announce(view, state, entry, statement)
     raise Invalid("a statement that is not an entry")
@@ -139,7 +154,7 @@ def priority(view: View, entry: Entry) -> tuple[int, int]:
         return 0, 0
     if isinstance(entry, Application):
         return 2, 0
-    if isinstance(read(entry), Presence | Effort | Fitness):
+    if isinstance(read(entry), Presence | Effort | Deferral | Fitness):
         return 2, view.state.announced.get(entry.signer, 0)
     return 1, len(entry.body)
 

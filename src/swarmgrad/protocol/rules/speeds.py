@@ -27,8 +27,11 @@ QUICK_UPLOAD = TICKS // 32
 """Added to each upload's time, so that uplinks far quicker than a step needs count as alike."""
 TIMED_INPUTS = 2048
 """A larger swarm's columns take turns to report, which keeps blocks small."""
+SLOWEST = 4
+"""An upload counts as at most this many times the middle one, whatever its owner says."""
+TELLING_STEPS, SUMS = 4, 5
 PERIOD_STEPS = 16
-"""Tiles change hands only as a period ends, which takes new links. Early periods are short, and double."""
+"""New speeds move tiles, which takes new links. So they hold for a period, except at steps 1, 2, 4 and 8."""
 
 
 class Timing(NamedTuple):
@@ -72,7 +75,8 @@ class Speeds(Struct, frozen=True):
     laggards: frozenset[PeerId] = frozenset()
     """Those whose inputs come far behind the others', or not at all. At most a third of the members."""
     sums: bytes = b""
-    """For each member in this period: its inputs that came, those that did not, their lags and uploads.
+    """For each member in this period: its inputs that came, those that did not, their lags, and their
+    uploads' times with their squares.
 
     A *lag* is how long an input came after its column's middle one.
     """
@@ -82,33 +86,45 @@ class Speeds(Struct, frozen=True):
 
     def after(self, step: int, taken: int, dues: Dues, work: Work, excused: Collection[PeerId]) -> "Speeds":
         """`step` is the last of the `taken` steps of this run. The `excused` need not have sent anything."""
-        earlier, members = np.frombuffer(self.sums, np.int32).reshape(-1, 4), len(dues.members)
-        sums = np.zeros((max(max(dues.members) + 1, len(earlier)), 4), np.int32)
+        earlier, members = np.frombuffer(self.sums, np.int32).reshape(-1, SUMS), len(dues.members)
+        sums = np.zeros((max(max(dues.members) + 1, len(earlier)), SUMS), np.int32)
         sums[: len(earlier)] = earlier
         timed = [c for c in range(len(work.slices)) if is_timed(step, c, len(work.slices), members)]
         for column in timed:
             result = work.slices[column]
-            due = set[PeerId]().union(*(dues.senders(row, column) for row in bitmap.unpack(result.rows)))
+            # A missing tile says nothing of its senders, unless there is only one.
+            rows = [
+                (dues.senders(row, column), bitmap.contains(result.rows, row)) for row in range(dues.rows)
+            ]
+            due = set[PeerId]().union(*(senders for senders, came in rows if came or len(senders) == 1))
             _add(sums, result, due.difference(excused))
-        came, missed, lags, uploads = sums.T
-        # One step's inputs may be missed, as for an audit, and one late step proves nothing.
+        came, missed, lags, *_ = sums.T
+        # One step's inputs may be missed, as for an audit.
         lags = lags + MISSING_LAG * np.maximum(missed - len(timed), 0)
-        mean = lags / np.maximum(came + missed, 2 * len(timed))
+        mean = lags / np.maximum(came + missed, TELLING_STEPS * len(timed))
         late = sorted(map(PeerId, np.flatnonzero(mean > LAGGING).tolist()), key=lambda peer: -mean[peer])
-        ends = taken.bit_count() == 1 or taken % PERIOD_STEPS == 0
+        ends = taken % PERIOD_STEPS == 0
         # A member becomes a laggard at once, and stays one until it has done better for a period.
         ranked = dict.fromkeys([*(() if ends else sorted(self.laggards)), *late])
-        laggards = frozenset(list(ranked)[: members // 3])
-        if not ends:
-            return Speeds(self.known, laggards, sums.tobytes())
-        measured = np.flatnonzero(came)
-        ticks = (QUICK_UPLOAD + uploads[measured] / came[measured]).tolist()
-        usual = USUAL_SPEED * median_low(ticks or [0])
-        known = {peer: speed for peer, speed in self.known.items() if peer in dues.members}
-        known.update(
-            zip(map(PeerId, measured.tolist()), (round(usual / took) for took in ticks), strict=True)
-        )
-        return Speeds(known, laggards)
+        known = self.known
+        if ends or taken.bit_count() == 1:
+            known = {peer: speed for peer, speed in known.items() if peer in dues.members} | _speeds(sums)
+        return Speeds(known, frozenset(list(ranked)[: members // 3]), b"" if ends else sums.tobytes())
+
+
+def _speeds(sums: NDArray[np.int32]) -> dict[PeerId, int]:
+    """Only a difference beyond two standard errors counts. Busy hosts and far ones make times scatter."""
+    measured = np.flatnonzero(sums[:, 0])
+    came, _, _, uploads, squares = sums[measured].astype(np.int64).T
+    if not (repeats := int(came.sum()) - len(came)):
+        return {}
+    # Sums of whole numbers, and single operations on floats, give the same bits on every machine.
+    variance = int((squares - uploads * uploads // came).sum()) / repeats
+    usual = median_low((means := uploads / came).tolist())
+    margin = 2 * np.sqrt(variance / came)
+    ticks = np.clip(usual, means - margin, means + margin)
+    speeds = np.rint(USUAL_SPEED * (QUICK_UPLOAD + usual) / (QUICK_UPLOAD + ticks)).astype(np.int64)
+    return dict(zip(map(PeerId, measured.tolist()), speeds.tolist(), strict=True))
 
 
 def _add(sums: NDArray[np.int32], result: SliceResult, due: set[PeerId]) -> None:
@@ -117,5 +133,6 @@ def _add(sums: NDArray[np.int32], result: SliceResult, due: set[PeerId]) -> None
         return  # Only a captured committee signs that.
     arrivals, uploads = np.frombuffer(result.timings, np.uint8).reshape(-1, 2).astype(np.int32).T
     lags = np.clip(arrivals - np.sort(arrivals)[len(senders) // 2], 0, MISSING_LAG)
-    sums[senders] += np.stack([np.ones_like(lags), np.zeros_like(lags), lags, uploads], axis=1)
+    uploads = np.minimum(uploads, SLOWEST * (1 + np.sort(uploads)[len(senders) // 2]))
+    sums[senders] += np.stack([np.ones_like(lags), np.zeros_like(lags), lags, uploads, uploads**2], axis=1)
     sums[list(due.difference(senders)), 1] += 1

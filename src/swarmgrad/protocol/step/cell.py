@@ -57,7 +57,7 @@ class Cell:
         lineup = stage.view.lineup
         self.checker = Checker(stage, lineup, court, on_change) if lineup and stage.training else None
         refuted = self.checker.refutes if self.checker else lambda _: False
-        self._owned = {tile: TileOwner(stage, *tile, fetcher, refuted) for tile in tiles}
+        self._owned = {tile: TileOwner(stage, *tile, contributor.deposits, refuted) for tile in tiles}
         self.auditor = Auditor(stage, self.columns, contributor, court, fetcher)
         self._hurried: set[tuple[int, int]] = set()
         self._timed = self._sampled = self._halfway = False

@@ -51,11 +51,11 @@ class Deliveries:
         return self._failing | self._slow
 
     def _delivery(self, owner: PeerId) -> Duty:
-        return Duty(owner, ("delivery", self._column.index))
+        return Duty(owner, ("delivery", self._column.index), telling=False)
 
     def _speed(self, owner: PeerId) -> Duty:
         """One that has to serve on after a lapse starts a new count."""
-        return Duty(owner, ("speed", self._stage.view.state.lapses.get(owner)))
+        return Duty(owner, ("speed", self._stage.view.state.lapses.get(owner)), telling=False)
 
     def _keeps(self, failing: Duty, often: tuple[int, int]) -> bool:
         return self._stage.ctx.detector.count(failing, self._stage.height - often[1]) >= often[0]

@@ -1,5 +1,6 @@
 """Computing my gradient, and sending each owner the slice that I owe it."""
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -12,12 +13,14 @@ from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.jobs import Contribute, Contribution, Unfinished
 from swarmgrad.protocol.rules import efforts, gradients
 from swarmgrad.protocol.rules.claims import Failure
-from swarmgrad.protocol.rules.debts import is_overdue, unpaid
+from swarmgrad.protocol.rules.debts import LANES, RESEND_STEPS, onward, unpaid
 from swarmgrad.protocol.rules.gradients import GradientSpec
+from swarmgrad.protocol.step.deposits import Deposits
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
 from swarmgrad.protocol.types.messages import Abstain, Submit
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Effort
+from swarmgrad.protocol.types.statements import Deferral, Effort
 
 COMPUTE_BOUND_SHARE = 0.35
 """Above this share of a step, a second gradient no longer hides behind the exchange."""
@@ -30,6 +33,8 @@ MAX_MISSES = 6
 """An audit or a trial can make any peer miss a few steps. Shrinking for that would hurry all the others."""
 TIMELY_SHARE = 0.5
 """A gradient that takes at most this share of a step is not what makes its peer late."""
+TIMELY_FACTOR = 1.25
+"""A gradient that is ready within this multiple of the usual input's time would be waited for."""
 HOPEFUL_SHARE = 0.9
 """Where all gradients take most of a step, a full batch could never come back under the share above."""
 
@@ -49,6 +54,13 @@ class Contributor:
         """The last round that I have sent."""
         self._sent: dict[tuple[GradientSpec, int], Blob] = {}
         """Slices that I may have to send again, by gradient and column."""
+        self.deposits = Deposits(ctx)
+        self._timely: tuple[int, list[int]] = 0, []
+        """The step and the due columns of my last gradient that was ready as early as the others'."""
+        self._uplink_failed = False
+        """Nothing of that gradient was used."""
+        self._deferred: set[int] = set()
+        """The steps whose unused gradients I have asked to owe."""
 
     @property
     def _seconds(self) -> float:
@@ -80,7 +92,8 @@ class Contributor:
         benched = ctx.me in view.benched or not fit
         debts = {} if benched else self._debts(stage)
         fresh = [column for column in columns if column not in view.dues.batch(ctx.me).displaced]
-        if auditing or benched or not fresh:
+        backlog = self._deposit()
+        if auditing or benched or backlog or not fresh:
             # This shows that I audit, but not whom: the target may be in any row.
             stage.post(
                 sorted({self._owner(stage, column) for column in columns}), Abstain(stage.height), relay=True
@@ -93,9 +106,7 @@ class Contributor:
         self._training = True
         barren = [self._owner(stage, column) for column in set(columns).difference(fresh, debts)]
         stage.post(barren, Abstain(stage.height), relay=True)
-        # The others go with the gradient: a tile of early inputs would hurry its column.
-        overdue = [column for column, (spec, _) in debts.items() if is_overdue(spec.step, stage.step)]
-        self._send(stage, {column: debts.pop(column) for column in overdue})
+        self._send(stage, debts)
 
         def skip(failure: Failure) -> None:
             """I sign nothing and get no other batch, so to feign this gains no more than silence does."""
@@ -104,7 +115,6 @@ class Contributor:
                 stage.post(
                     [self._owner(stage, column) for column in fresh], Abstain(stage.height), relay=True
                 )
-                self._send(stage, debts)
                 self._misses -= 1
                 then()
 
@@ -123,10 +133,12 @@ class Contributor:
                 stage.once_confirmed(partial(compute, tentative=False))
             if result and stage.scope.open:
                 stage.mark("gradient")
+                if stage.elapsed <= TIMELY_FACTOR * ctx.pace.typical(f"inputs to {stage.columns[-1]}", 0):
+                    self._timely = stage.step, fresh
                 self.last = result if view.lineup else None
                 slices = {column: (result.spec, result.inputs[column]) for column in fresh}
                 self._sent |= {(spec, column): blob for column, (spec, blob) in slices.items()}
-                self._send(stage, debts | slices)
+                self._send(stage, slices)
                 then()
             return None
 
@@ -150,7 +162,9 @@ class Contributor:
         self._sent = {
             (spec, column): blob
             for (spec, column), blob in self._sent.items()
-            if (spec.step, column) in owed or (stage.tentative and spec.step == ledger.step + 1)
+            if (spec.step, column) in owed
+            or spec.step in self._deferred
+            or (stage.tentative and spec.step == ledger.step + 1)
         }
         return {
             column: (spec, blob)
@@ -167,13 +181,50 @@ class Contributor:
         for column in sorted(slices, key=lambda column: (column // count, (column - first) % count)):
             spec, blob = slices[column]
             given = spec.statement(stage.height, column, stage.grid.columns, blob.digest)
-            again = spec.step < stage.step and not is_overdue(spec.step, stage.step)
-            if again:
-                # Its owner has kept it if it came late, and asks if it never came. Others get the bytes.
-                self._ctx.hold(blob, stage.height)
-            stage.post(
-                [self._owner(stage, column)], self._ctx.sign(given), None if again else blob, relay=True
+            owner = self._owner(stage, column)
+            if self._uplink_failed and spec.step == stage.step and owner != self._ctx.me:
+                # It may well be late again, and a step's end would cancel its upload.
+                self.deposits.leave(blob, owner)
+            left = self.deposits.is_left(blob, owner)
+            stage.post([owner], self._ctx.sign(given), None if left else blob, relay=True)
+
+    def _deposit(self) -> bool:
+        """Upload what I will owe to its owners. True if a whole gradient is still on its way."""
+        view, me = self._ctx.view, self._ctx.me
+        grid, now, owed = view.grid, view.state.step, unpaid(view.state.lanes, me)
+        self.deposits.sweep(self._sent.values())
+        under_way = Counter[int]()
+        for (spec, column), blob in self._sent.items() if me in grid.place else ():
+            due = now + LANES - (now - spec.step) % LANES
+            fits = column < grid.columns and blob.size == view.codec().size("input")
+            if not fits or due - spec.step > RESEND_STEPS:
+                continue
+            owner = grid.owner((grid.place[me][0] + onward(spec.step, due)) % grid.rows, column)
+            if (spec.step, column) in owed or spec.step in self._deferred:
+                self.deposits.leave(blob, owner)
+            under_way[spec.step] += self.deposits.is_under_way(blob, owner)
+        return grid.columns in under_way.values()
+
+    def _defer(self, work: Work) -> None:
+        """If my uplink is at fault, the batch would miss again. So I ask to owe its gradient instead."""
+        ctx, step = self._ctx, self._ctx.view.state.step
+        self._deferred = {old for old in self._deferred if old + LANES > step}
+        if step == self._timely[0]:
+            used = any(
+                bitmap.contains(result.contributors, ctx.me)
+                for c, result in enumerate(work.slices)
+                if c in self._timely[1]
             )
+            if self._uplink_failed and not used:
+                self._deferred.add(step)
+                self._misses = 0
+                self._submit(Deferral(ctx.view.height, step))
+            self._uplink_failed = not used
+
+    def _submit(self, entry: Effort | Deferral) -> None:
+        """A slow peer is often still busy when the leader proposes, so others carry the entry too."""
+        ctx = self._ctx
+        ctx.send([ctx.me, *ctx.some_links(2)], Submit(ctx.sign(entry)))
 
     def learn(self, work: Work) -> None:
         """Shrink my batch while computing it is what makes me late, and grow it when there is room."""
@@ -183,6 +234,8 @@ class Contributor:
             self._misses, self._training = 0 if used >= 0.5 else self._misses + self._training, False
             return self._fit_round()
         self._misses = 0 if used >= 0.5 else self._misses + 1
+        self._defer(work)
+        self._deposit()
         patience = 2 if self._seconds > ctx.step_seconds else MAX_MISSES
         late, effort = self._misses >= patience, ctx.view.effort(ctx.me)
         room = (TIMELY_SHARE if late else HOPEFUL_SHARE) * ctx.step_seconds
@@ -213,5 +266,4 @@ class Contributor:
         ctx = self._ctx
         if ctx.seated and efforts.may_change(ctx.view.state, ctx.me, fitting):
             self._misses = 0
-            # A slow peer is often still computing when the leader proposes, so others carry the entry too.
-            ctx.send([ctx.me, *ctx.some_links(2)], Submit(ctx.sign(Effort(ctx.view.height, fitting))))
+            self._submit(Effort(ctx.view.height, fitting))

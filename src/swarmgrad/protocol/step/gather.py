@@ -8,15 +8,16 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.detector import Duty
 
 T = TypeVar("T")
-JITTER_SECONDS = 0.04
+JITTER_SECONDS, TIMER_SLACK_SECONDS = 0.04, 1e-6
 HALF_OF_THE_TILES = "half of the tiles"
 MOST = 0.8
 SLOW_FACTOR = 2.5
 PATIENCE, SUSPECTS_PATIENCE = 1 / 8, 1 / 32
 """In steps. A trusted part may overrun the limit by the first, and a suspect its habit by the second."""
 FIRST_STEP_FACTOR = 3
-WORTH = 1.25
-"""Parts that are later than ever are waited for this many times their share of a step."""
+WORTH, SILENCE = 1.25, 3
+"""Parts that are later than ever are worth a wait of the first times their share of a step. Whatever their
+habits, the wait since the last arrival is at most the second times that."""
 SMALL_SWARM_STEPS = 3
 """Divided among the members, it gives a longer limit to so few that each is a large part of the work."""
 
@@ -56,9 +57,14 @@ class Gather:
         self._earliest = stage.started + earliest
         self._middle: float | None = None
         self._cap = self._timer = inf
+        self._latest = 0.0
         self._arrived: set[Duty] = set()
         self.outstanding = {part for part in parts if part.peer not in ctx.down}
         self._suspects = {part for part in self.outstanding if ctx.suspects(part.peer) or part in doubtful}
+        self._detours = {
+            part for part in self.outstanding if part.peer not in ctx.links and part.peer != ctx.me
+        }
+        """Relayed parts get a round trip more, as their peers hear of each height through relays too."""
         self._usual = {part: ctx.detector.usual(part) for part in self.outstanding}
         self._known_step = min(ctx.step_seconds, 2 * ctx.pace.typical(HALF_OF_THE_TILES, inf))
         """A step's seconds, without its waits for those who fail. Those would lengthen each other."""
@@ -97,12 +103,15 @@ class Gather:
         A part with a `head_start` says nothing of how long the others need, nor of its peer.
         """
         if part in self.outstanding and not head_start:
-            lateness = 0 if self._middle is None else max(0, self._ctx.now - self._middle)
+            lateness = (
+                0 if self._middle is None else max(0, self._ctx.now - self._middle - self._detour([part]))
+            )
             failed = lateness > self._allowance
             self._ctx.detector.record(part, self._stage.height, lateness, failed=failed)
         if head_start:
             self._others.discard(part)
         self._arrived.add(part)
+        self._latest = self._ctx.now
         self.outstanding.discard(part)
         self.awaited.discard(part)
         self._review()
@@ -129,6 +138,13 @@ class Gather:
         """The latest that a trusted part may be."""
         return JITTER_SECONDS + self._limit + PATIENCE * self._step
 
+    def _worth(self, parts: Collection[Duty]) -> float:
+        return max(WORTH * len(parts) / max(self._count, 1), 2 * SUSPECTS_PATIENCE) * self._step
+
+    def _detour(self, parts: Iterable[Duty]) -> float:
+        round_trip = min(self._ctx.pace.typical("attest", 0), self._step / 2)
+        return 0 if self._detours.isdisjoint(parts) else round_trip
+
     def _review(self) -> None:
         ctx = self._ctx
         if self.closed:
@@ -139,11 +155,16 @@ class Gather:
             if self._arrived and 2 * here >= len(self._others) - unlikely:
                 self._middle = max(ctx.now, self._earliest)
         deadline = min(self._deadline(), self._cap)
-        if deadline <= ctx.now or not self.outstanding:
+        if deadline <= ctx.now + TIMER_SLACK_SECONDS or not self.outstanding:
             self.close()
         elif deadline < self._timer:
             self._timer = deadline
-            self._stage.scope.after(deadline - ctx.now, self.close)
+            self._stage.scope.after(deadline - ctx.now, self._wake)
+
+    def _wake(self) -> None:
+        if self._timer <= self._ctx.now + TIMER_SLACK_SECONDS:
+            self._timer = inf
+            self._review()
 
     def _deadline(self) -> float:
         if self._middle is None:
@@ -153,13 +174,13 @@ class Gather:
             min(self._ctx.detector.worst(part), self._limit) + grace for part in self.awaited - trusted
         ]
         if trusted:
-            worth = max(WORTH * len(trusted) / self._count, 2 * SUSPECTS_PATIENCE) * self._step
             habit = max(map(self._ctx.detector.worst, trusted))
-            allowances.append(min(JITTER_SECONDS + habit + worth, self._allowance))
+            allowances.append(min(JITTER_SECONDS + habit + self._worth(trusted), self._allowance))
         if len(trusted) > (1 - MOST) * self._trusted:
             # So many do not fail at once. They may take as long again as the first half.
             allowances.append(JITTER_SECONDS + self._span(self._middle))
-        return self._middle + max(allowances, default=0)
+        dry = max(self._latest, self._middle) + JITTER_SECONDS + SILENCE * self._worth(self.awaited)
+        return min(self._middle + max(allowances, default=0), dry) + self._detour(self.awaited)
 
     def close(self) -> None:
         if self.closed:

@@ -6,12 +6,11 @@ from functools import partial
 from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
-from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import speeds
 from swarmgrad.protocol.rules.attesters import Attesters
 from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS
-from swarmgrad.protocol.rules.debts import LANES
 from swarmgrad.protocol.rules.detector import Duty
+from swarmgrad.protocol.step.deposits import Deposits
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
 from swarmgrad.protocol.types.blocks import Outcome, Signed
 from swarmgrad.protocol.types.messages import Abstain, Inspect, Part
@@ -36,12 +35,17 @@ def keep_residue(stage: Stage, outcome: Outcome, residue: Buffer | None) -> None
 
 class TileOwner:
     def __init__(
-        self, stage: Stage, row: int, column: int, fetcher: Fetcher, refuted: Callable[[Signed], bool]
+        self,
+        stage: Stage,
+        row: int,
+        column: int,
+        deposits: Deposits,
+        refuted: Callable[[Signed], bool],
     ) -> None:
         """`refuted` tells whether an input is known to be wrong."""
         self._stage, self._row, self._column, self._refuted = stage, row, column, refuted
-        ctx, self._fetcher = stage.ctx, fetcher
-        self._heard: set[PeerId] = set()
+        ctx, self._deposits = stage.ctx, deposits
+        self._promised: set[PeerId] = set()
         self._senders = stage.view.dues.senders(row, column) - stage.view.benched
         # A guest's link is made for the occasion, and may not come up at all.
         awaited = self._senders & {*stage.grid.row_members[row], *ctx.links, ctx.me}
@@ -74,24 +78,24 @@ class TileOwner:
         return Duty(sender, ("input", self._column))
 
     def on_input(self, signed: Signed, given: Input, blob: Blob | None) -> None:
-        """A slice that is sent again comes without its bytes, which I have most likely kept."""
+        """An input comes without its bytes if those have been deposited, or are on their way."""
         stage, sender = self._stage, signed.signer
-        if sender not in self._senders or sender in self._heard or not stage.admits([signed], self._column):
+        if sender not in self._senders or not stage.admits([signed], self._column):
             return
         stage.verify(signed, given)
-        size, take = stage.codec.size("input"), partial(self._take, signed, given)
-        if blob is None and given.step < stage.step:
-            self._heard.add(sender)
-            self._fetcher.get(given.digest, size, stage.scope, take, [sender], exclusive=True)
-        elif blob and (blob.digest, blob.size) == (given.digest, size):
-            self._heard.add(sender)
-            take(blob)
+        if blob:
+            self._take(signed, given, blob)
+        elif sender not in self._promised:
+            self._promised.add(sender)
+            self._deposits.withdraw(sender, given.digest, stage.scope, partial(self._take, signed, given))
 
     def _take(self, signed: Signed, given: Input, blob: Blob) -> None:
         stage, ctx = self._stage, self._stage.ctx
+        if (blob.digest, blob.size) != (given.digest, stage.codec.size("input")):
+            return
         if self.gather.closed:
-            ctx.hold(blob, stage.height + LANES + 1)
-        else:
+            self._deposits.keep(signed.signer, blob)
+        elif signed.signer not in self._inputs:
             self._inputs[signed.signer] = signed, blob
             self._pass_on(blob)
         head_start = given.step < stage.step

@@ -144,6 +144,16 @@ class Lack(Record, tag="lack", frozen=True):
     digest: Digest
 
 
+class Deposit(Record, tag="deposit", frozen=True):
+    """The blob is a slice that I will owe to your tile."""
+
+
+class Kept(Record, tag="kept", frozen=True):
+    """I keep this slice of yours until it is due."""
+
+    digest: Digest
+
+
 class Submit(Record, tag="submit", frozen=True):
     """From a peer without a seat: please get this into the ledger."""
 
@@ -211,7 +221,8 @@ class Commits(Record, tag="commits", frozen=True):
 
 Message = (
     Signed | Certified | Routed | Abstain | Inspect | Part | Offer | Push | WantTile | Want | Give
-    | Lack | WantHeader | Submit | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
+    | Lack | WantHeader | Submit | Deposit | Kept
+    | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
     | Parcel | Returned | Meet
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)

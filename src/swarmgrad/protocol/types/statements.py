@@ -300,6 +300,12 @@ class Effort(Statement, frozen=True):
     effort: Eighths
 
 
+class Deferral(Statement, frozen=True):
+    """My gradient for this step came too late. Let it fall due as it is, in place of computing it again."""
+
+    step: Count
+
+
 class Fitness(Statement, frozen=True):
     """Whether my machine can be trusted with gradients. If not, I only vote and aggregate."""
 
@@ -337,6 +343,7 @@ AnyStatement = (
     | Presence
     | Invitations
     | Effort
+    | Deferral
     | Fitness
     | Docket
 )
