@@ -125,7 +125,10 @@ class Juror:
         view, trial = self._ctx.view, self._next()
         # After a veto my own gradient is ready, so there is time for another.
         if not one_gradient_fits or view.state.vetoes or len(view.grid.voters) < MIN_ROTA_VOTERS:
-            self._may_work = True
+            # Three gradients would make me late, so an audit that I owe puts a trial off by one block.
+            owes_audit = self._ctx.me in view.on_duty and not (self._overdue or view.state.vetoes)
+            self._overdue = owes_audit and trial is not None and not self._is_urgent(trial)
+            self._may_work = not self._overdue
             # If I gave it up before the veto, it would now come too late.
             return one_gradient_fits and view.redoing and self._skipped == view.state.step
         on_rota = trial is not None and (

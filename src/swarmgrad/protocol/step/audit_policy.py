@@ -34,6 +34,8 @@ class Circumstances:
     """Its gradient is nearly all of a step."""
     fetches_batches: bool = False
     """It does not hold all the data, so whoever it asks for a batch learns its target."""
+    timed: bool = True
+    """It knows how long its gradient takes."""
     overran: bool = False
     """An audit or a trial of the last height has kept it from beginning this one in time."""
     failed_rounds: int = 0
@@ -84,10 +86,12 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     # What its time allows.
     few_drawn = len(voters) >= SMALL_VOTERS and (view.alert or view.audit_share(0) < 0.5)
     one_gradient_fits = me.gradient_outlasts_exchange if few_drawn else me.gradient_fills_step
+    # A step waits for its lone auditor, so until that has timed a gradient it does not risk two.
+    one_gradient_fits |= not me.timed and len(view.on_duty) == 1 and len(voters) > 3
     keeps_to_one = slow or (one_gradient_fits and not view.alert)
     may_overrun = not keeps_to_one or me.failed_rounds > (1 if slow else 0)
     short_step = one_gradient_fits and view.redoing
-    idle = me.machine_load < BUSY_SHARE and not (slow or me.gradient_outlasts_exchange)
+    idle = me.machine_load < BUSY_SHARE and not (keeps_to_one or me.gradient_outlasts_exchange)
     # A hostile holder could tell its allies which of them are audited. So some audits must begin unannounced.
     # They come on top of those that the step waits for, whose notes it cannot spare.
     secret = secretly_on_duty and not on_duty if view.meshed else me.lot >= 1 - COVERT_SHARE
