@@ -9,7 +9,7 @@ from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.specs import Precision, TensorSpec
 from swarmgrad.protocol.types.run import Rules, TaskSpec
 
-TEXT = '[task]\nname = "text"\nwidth = 32\nlayers = 1\ncontext = 16\nbatch = 4\n'
+TEXT = '[task]\nname = "text"\nwidth = 32\nlayers = 1\ncontext = 16\nbatch = 64\n'
 SLOW = "[expect]\nupload_mbit = 0.05\npeers = 16\n"
 
 
@@ -59,6 +59,10 @@ def test_the_data_is_as_if_the_file_had_named_the_length(tmp_path):
 def test_the_file_can_insist_on_single_steps(tmp_path, line):
     chosen = charter(tmp_path, f"steps = 400\n{SLOW}{TEXT}{line}")
     assert (chosen.task.local_steps, chosen.steps, chosen.optimizer.name) == (1, 400, "adamw")
+
+
+def test_small_batches_keep_single_steps(tmp_path):
+    assert charter(tmp_path, f"steps = 400\n{SLOW}{TEXT.replace('64', '32')}").task.local_steps == 1
 
 
 def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):

@@ -29,7 +29,9 @@ LEAST_SENDING_SECONDS = 2.0
 """A model that is sent faster than this is better off with exact steps than with rounds."""
 LONGEST_CHOSEN_ROUND = 64
 FEWEST_ROUNDS = 20
-"""Longer rounds, or fewer, have lost more than they saved (journal/local-steps.md)."""
+"""These stay near what has been measured (journal/local-steps.md)."""
+FEWEST_TOKENS = 1024
+"""In a batch. With half as many, rounds fell far behind single steps."""
 LEAST_GAIN = 3.0
 """Rounds need up to 1.5 times the gradients, so they are chosen only if each takes this much less time."""
 
@@ -69,12 +71,17 @@ class Forecast:
         return self.expected.upload_mbit or UPLINK_MBIT[self.network]
 
     @property
-    def gradient_seconds(self) -> float | None:
+    def tokens(self) -> int | None:
+        """In a batch, if the task is known to have any."""
         options = self.task.options
-        if self.expected.gradient_seconds or self.task.name not in ("text", "hf"):
+        return options["batch"] * options["context"] if self.task.name in ("text", "hf") else None
+
+    @property
+    def gradient_seconds(self) -> float | None:
+        if self.expected.gradient_seconds or not self.tokens:
             return self.expected.gradient_seconds
         weights = sum(tensor.size for tensor in self.tensors if tensor.saved)
-        operations: int = 6 * weights * options["batch"] * options["context"]
+        operations = 6 * weights * self.tokens
         return max(operations / OPERATIONS_PER_SECOND[self.expected.device], SHORTEST_GRADIENT_SECONDS)
 
     def upload_bytes(self, precision: Precision) -> int:
@@ -119,7 +126,8 @@ def choose_length(
 ) -> int:
     """The length of a round for a task that has none yet. This builds the model, unless links are fast."""
     forecast = Forecast(expected, network, rules, spec, ())
-    if not forecast.gradient_seconds or (network != "internet" and not expected.upload_mbit):
+    fast = network != "internet" and not expected.upload_mbit
+    if fast or not forecast.gradient_seconds or (forecast.tokens or FEWEST_TOKENS) < FEWEST_TOKENS:
         return 1
     capacity.check_founders_memory(least_floats(spec))
     task = load_task(spec, Machine(Shelf(shards).path))

@@ -136,6 +136,7 @@ class RunFile:
                 f"Sending a gradient would take far longer than computing it, so peers will take {length} of "
                 f"this file's steps for each exchange. To overrule that, set {LOCAL_STEPS} under [task]."
             )
+            report("Rounds learn less from each gradient. For the same loss, allow up to half as many more.")
         if document.validation_steps is not None:
             spec = structs.replace(spec, validation_steps=ceil(document.validation_steps / length))
         steps = -(-(document.steps or 0) // length) or self._steps(document.epochs, spec, rules, report)
