@@ -77,7 +77,7 @@ def test_every_gradient_counts_whoever_can_punch_and_whatever_most_relays_do(att
     linked = [b in hosts[a].links for a, b in combinations(ABLE, 2)]
     assert 0.6 < sum(linked) / len(linked) < 1
     for peer in (*STRICT, *ABLE):
-        assert sum(work.share_of(peer) for work in works) > 0.6 * len(works), peer
+        assert sum(work.share_of(peer) for work in works) > 0.75 * len(works), peer
     assert not [note for _, _, note in simulation.notes if note.event in ("accused", "suspended", "banned")]
 
 
@@ -92,7 +92,7 @@ def test_a_peer_whose_router_stops_letting_punches_through_withdraws_its_offer()
     assert simulation.run_until(lambda: host.number not in checker.view.state.offering, 60)
     works = advance(simulation, checker, 10)
     assert host.number not in owners(checker.view)
-    assert sum(work.share_of(host.number) for work in works) > 5
+    assert sum(work.share_of(host.number) for work in works) > 7
     assert not any(host.number in other.peer.ctx.down for other in simulation.hosts)
 
 

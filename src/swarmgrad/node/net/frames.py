@@ -1,7 +1,16 @@
 """How messages are cut into records and put together again. No I/O and no cryptography.
 
-A record is either a batch of frames, which carry small messages whole and announce large ones, or
-the next piece of the large message that is open in one lane. docs/wire.md has the layout.
+A record is one byte of channel, three of plaintext length, and the ciphertext, whose associated data they
+are. Channels 0 to 2 carry the next piece of the large message that is open in that lane: first its header,
+then its blob. Channel 3 carries a batch of frames, each a kind, a lane and two big-endian 32-bit values:
+
+    WHOLE   header size, blob size   a small message, whose bytes follow in the batch
+    OPEN    header size, blob size   a large one, whose bytes follow in pieces
+    CANCEL                           discard the lane's open message
+    ACCEPT  serial number            the listener keeps this link
+    CLOSE   a `Farewell`
+    WANT    0 or 1                   whether the sender needs this link, and the keepalive
+    SEEN    IPv4 address, port       the listener tells a caller where the call came from
 """
 
 import itertools

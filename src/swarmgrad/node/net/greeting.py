@@ -1,4 +1,13 @@
-"""The first bytes of a link: a Noise handshake that proves a peer's identity. No I/O."""
+"""The first bytes of a link: a Noise handshake that proves a peer's identity. No I/O.
+
+    caller     54 bytes   preamble, then Noise `e` with the knock as payload
+    listener  202 bytes   preamble, then `e, ee, s, es` with a proof
+    caller    164 bytes   `s, se` with a proof
+    listener   30 bytes   a record with ACCEPT or CLOSE
+
+A caller whose knock is wrong is sent nothing, and one of another version only the preamble. Every version
+keeps the first 54 bytes.
+"""
 
 import hmac
 import itertools

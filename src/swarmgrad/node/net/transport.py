@@ -1,4 +1,8 @@
-"""Authenticated, encrypted links to the peers that the protocol asks for. docs/wire.md has the rules."""
+"""Authenticated, encrypted links to the peers that the protocol asks for.
+
+Messages in one lane arrive in order. One that `send` has accepted is lost only if it expires or the link goes
+down, and each end sees `link_down` before the next `link_up`. Sizes are checked before memory is allocated.
+"""
 
 import asyncio
 import errno

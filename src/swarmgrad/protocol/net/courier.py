@@ -29,7 +29,9 @@ from swarmgrad.protocol.types.run import PeerId
 MAX_COPIES = 4
 """Of one letter. A receiver that sends no receipts can cost its sender no more."""
 LIFE_BLOCKS = 2
-"""A letter from further back or ahead is ignored, which bounds what a receiver must remember."""
+"""A letter from further back or ahead is ignored."""
+REMEMBERED_LETTERS = 1024
+"""So that a second copy is not acted on. That would only waste work."""
 JITTER_SECONDS = 0.05
 PARCEL_QUOTA = 96
 """Parcels that I pass on for one neighbour in each height or heartbeat."""
@@ -71,8 +73,8 @@ class Courier:
         self._proven: set[PeerId] = set()
         self._failures: Counter[PeerId] = Counter()
         """How often each relay has failed with a letter that another then delivered, less its successes."""
-        self._opened: dict[bytes, int] = {}
-        """The height of each letter that I have received."""
+        self._opened: dict[bytes, None] = {}
+        """The letters that I have received, oldest first."""
         self._passed: Counter[PeerId] = Counter()
         self._passed_bytes: Counter[PeerId] = Counter()
         self._urgent_bytes = 0
@@ -151,7 +153,9 @@ class Courier:
         ctx.send([relay], Parcel(signed.signer, ctx.sign(Receipt(ctx.view.height, signed.digest))))
         if signed.digest in self._opened:
             return None
-        self._opened[signed.digest] = content.height
+        self._opened[signed.digest] = None
+        if len(self._opened) > REMEMBERED_LETTERS:
+            del self._opened[next(iter(self._opened))]
         message = decode_message(content.message)
         require(not isinstance(message, Parcel), "a parcel in a letter")
         return message
@@ -217,5 +221,4 @@ class Courier:
         self._passed.clear()
         self._passed_bytes.clear()
         self._urgent_bytes = 0
-        self._opened = {name: height for name, height in self._opened.items() if height >= oldest}
         self._open = {name: sent for name, sent in self._open.items() if sent.height >= oldest}
