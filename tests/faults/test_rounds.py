@@ -8,6 +8,7 @@ from swarmgrad.lab.attacks import colluders, parts_for
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.schedules import RoundsSchedule
 from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules.rounds import Standard
 from swarmgrad.protocol.step.tiles import TileOwner
@@ -61,6 +62,12 @@ def test_a_large_swarm_keeps_out_lies_and_bans_the_liars():
     swarm.reach(4)
     assert not swarm.checker.view.lineup.is_certain and swarm.checker.view.state.banned
     assert not any(work.share_of(peer) for work in swarm.works[1:] for peer in swarm.hostile)
+
+
+def test_a_swarm_trains_however_few_trainers_its_rules_ask_for():
+    swarm = WatchedSwarm(32, rules={"trainers": 1}, options={"floats": 64, "local_steps": 2})
+    swarm.advance(3)
+    assert all(block.work for block in swarm.checker.blocks) and len(swarm.checker.view.lineup.trainers) < 8
 
 
 def test_a_tile_that_an_ally_attests_never_counts():
@@ -135,12 +142,14 @@ def test_rounds_of_twenty_minutes_lose_no_work_to_timeouts_and_survive_restarts(
     with patch("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 20):
         swarm = Swarm(8, seconds=1200)
         assert swarm.reach(2) < 2 * 2.6 and not any(block.round for block in swarm.checker.blocks)
+        assert all(work.share_of(peer) == 1 for work in swarm.works for peer in range(8))
         swarm.run_until(lambda: False, 1800)
         swarm.crash(swarm.hosts[3])
         swarm.start(swarm.hosts[3])
         swarm.crash(swarm.hosts[4], power=True)
         assert swarm.reach(5) < 3 * 4
     assert all(block.work for block in swarm.checker.blocks) and swarm.works[-1].share_of(3) == 1
+    assert not swarm.checker.view.state.efforts
 
 
 @pytest.mark.parametrize("seed", [*range(12), 364])

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from fractions import Fraction
 from functools import cache, cached_property
 from itertools import count
+from math import ceil
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
@@ -21,6 +22,8 @@ RUN_ODDS = Fraction(1, 100)
 """The chance that a line is ever captured in a whole run, if every hostile trainer waits for that."""
 SMALL_SWARM = 16
 """Up to this size everybody trains. Beyond it, the checks of another round cost more than it adds."""
+ROW_SHARE = 0.75
+"""At least so many of the rows get a trainer, since a slice needs tiles from about half of them."""
 NEWCOMER_SHARE = 4
 """Members on probation train out of turn, in up to one place of so many, since they need rounds to pass."""
 
@@ -122,7 +125,8 @@ class Lineup:
 
         Those who are `away` train if too few others can, since they may be running to keep up a quorum.
         """
-        self.size = trainer_count(len(layout.seats + layout.probationers), limit)
+        fewest = ceil(ROW_SHARE * (len(layout.seats) // layout.columns))
+        self.size = max(fewest, trainer_count(len(layout.seats + layout.probationers), limit))
         """How many train, if as many can."""
         self._ring = _ring(layout, self.size, draw)
         self._place = {peer: place for place, peer in enumerate(self._ring)}

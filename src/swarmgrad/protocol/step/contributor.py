@@ -15,6 +15,7 @@ from swarmgrad.protocol.rules import efforts, gradients
 from swarmgrad.protocol.rules.claims import Failure
 from swarmgrad.protocol.rules.debts import LANES, RESEND_STEPS, onward, unpaid
 from swarmgrad.protocol.rules.gradients import GradientSpec
+from swarmgrad.protocol.rules.rounds import rounds_per_peer
 from swarmgrad.protocol.step.deposits import Deposits
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
@@ -46,6 +47,8 @@ class Contributor:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._misses = 0
+        self._began = 0.0
+        """When my last height began."""
         self._training = False
         """I have begun a gradient since the last step."""
         self.auditing_at = 0
@@ -89,7 +92,7 @@ class Contributor:
     def begin(self, stage: Stage, auditing: bool, then: Callable[[], None], *, fit: bool = True) -> None:
         """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
         ctx, view, columns = self._ctx, stage.view, range(stage.grid.columns)
-        benched = ctx.me in view.benched or not fit
+        self._began, benched = stage.started, ctx.me in view.benched or not fit
         debts = {} if benched else self._debts(stage)
         fresh = [column for column in columns if column not in view.dues.batch(ctx.me).displaced]
         backlog = self._deposit()
@@ -250,9 +253,14 @@ class Contributor:
         A run has few steps, so one miss is enough, and a far slower peer acts on the time of its checks.
         """
         ctx = self._ctx
-        tiles, effort = ctx.pace.typical("tiles", 0), ctx.view.effort(ctx.me)
-        if tiles and self._seconds:
-            late = self._misses > 0 or self._seconds > tiles / TIMELY_SHARE
+        run, effort = ctx.view.run, ctx.view.effort(ctx.me)
+        # My first timings of the tiles may be cut short by a guess or a restart. A step's time is not.
+        turns = max(2, rounds_per_peer(len(ctx.view.grid.place), run.rules.trainers, run.steps))
+        step = ctx.pace.typical("step", 0, fewest_samples=3) or max(ctx.step_seconds, ctx.now - self._began)
+        tiles = max(ctx.pace.typical("tiles", 0), step / turns)
+        if self._seconds:
+            late = self._seconds > tiles / (HOPEFUL_SHARE if self._misses else TIMELY_SHARE)
+            late |= self._misses >= MAX_MISSES
             share = TIMELY_SHARE if self._misses >= MAX_MISSES else 1 if late else HOPEFUL_SHARE
             fitting = self._fitting(share * tiles)
             if fitting < effort if late else fitting > effort:

@@ -66,6 +66,7 @@ class Gather:
         }
         """Relayed parts get a round trip more, as their peers hear of each height through relays too."""
         self._usual = {part: ctx.detector.usual(part) for part in self.outstanding}
+        self._timed = ctx.pace.typical(HALF_OF_THE_TILES, 0) > 0
         self._known_step = min(ctx.step_seconds, 2 * ctx.pace.typical(HALF_OF_THE_TILES, inf))
         """A step's seconds, without its waits for those who fail. Those would lengthen each other."""
         self._limit_steps = max(limit, SMALL_SWARM_STEPS / len(stage.grid.place))
@@ -81,7 +82,7 @@ class Gather:
     @property
     def _step(self) -> float:
         """Until a step has been timed, it goes by how long the first half took."""
-        if self._middle is None or self._ctx.pace.typical(HALF_OF_THE_TILES, 0):
+        if self._middle is None or self._timed:
             return self._known_step
         return FIRST_STEP_FACTOR * (self._middle - self._start)
 
