@@ -27,6 +27,20 @@ The same hook closes a gap in [the guard](hidden-state.md): a file outside the r
 first meant to refuse any use, but timing one's own step is common and harmless. So a call that draws on one is repeated with the clock
 moved, and only a difference stops the peer. `datetime.now` is a method of a built-in type and cannot be wrapped.
 
+## Two ports
+
+Our first design wanted everything inside the marked function. PyTorch's own transfer-learning tutorial builds its model at the top level,
+where that would mean indenting every line. So a script's module now runs anew for each task, and can ask for its setup.
+
+We wrote two scripts in the usual style, the first after the outline of that tutorial, and then ported them. Each port added or changed 8 lines and
+ran in exact arithmetic on two real peers, for as many steps as its script. The data was generated, and each figure is one run.
+
+| Script | Uses | Script's accuracy | Export's |
+|---|---|---|---|
+| ResNet-18 on five kinds of polygon, 200 held out | `ImageFolder`, random crops and colours, two rates, `StepLR` by epoch | 0.63 | 0.68 |
+| the same with SGD, which hardly learned | | 0.31 | 0.46, by the peer's own measure |
+| MiniLM on four sources of text, 320 held out | pandas, a padding collator, no decay on biases, warm-up, clipping, a moving average | 0.831 | 0.825 |
+
 ## Conversations
 
 Templates rarely mark the assistant's part. Comparing the rendering of each prefix fails for templates that drop a turn's
