@@ -1,6 +1,6 @@
 """Houses behind real kernel NAT, with shaped lines, delay and loss, in network namespaces that reach nothing.
 
-Each house is a router and one machine. The routers' outer ends are TUN devices, and a process carries
+Each house is a router and one machine. The routers' outer ends are TUN devices, and processes carry
 their packets, since many virtual machines' kernels lack netem. It needs Linux, root, iproute2 and nftables.
 """
 
@@ -32,6 +32,8 @@ Router = Literal["open", "drop", "reset", "renumber", "random"]
 outgoing port's number, `renumber` it, or draw a `random` one for each connection."""
 
 INTERFACE, MACHINE = "uplink", "192.168.1.2"
+HOUSES_PER_CARRIER = 6
+"""A packet's whole way into its receiver is its carrier's work. One that falls behind adds delay."""
 BUFFER_MS = 200
 """A home router's queue, which has no active management."""
 
@@ -106,11 +108,15 @@ def internet(lines: list[Line]) -> Iterator[list[House]]:
             address = f"11.0.{number // 250}.{number % 250 + 1}"
             houses.append(house := House(address, f"{name}-{number}", f"{name}-{number}-router"))
             wires[_build(house, line, built)] = address, line
-        command = [sys.executable, "-m", __name__, msgspec.json.encode(wires).decode()]
         pipe = subprocess.PIPE
-        carrier = built.enter_context(subprocess.Popen(command, stdin=pipe, stdout=pipe, pass_fds=[*wires]))
-        if carrier.stdout:
-            carrier.stdout.readline()
+        for first in range(0, len(wires), HOUSES_PER_CARRIER):
+            work = wires, list(wires)[first : first + HOUSES_PER_CARRIER]
+            command = [sys.executable, "-m", __name__, msgspec.json.encode(work).decode()]
+            carrier = built.enter_context(
+                subprocess.Popen(command, stdin=pipe, stdout=pipe, pass_fds=[*wires])
+            )
+            if carrier.stdout:
+                carrier.stdout.readline()
         yield houses
 
 
@@ -148,16 +154,16 @@ def _build(house: House, line: Line, built: ExitStack) -> int:
     return wire
 
 
-def _carry(wires: dict[int, tuple[str, Line]]) -> None:
+def _carry(wires: dict[int, tuple[str, Line]], own: list[int]) -> None:
     """Until standard input closes. It goes ahead of the peers, or their work would show as jitter."""
     with suppress(PermissionError):
         os.nice(-10)
     by_address = {socket.inet_aton(address): wire for wire, (address, _) in wires.items()}
-    chance = random.Random(0).random
+    chance = random.Random(own[0]).random
     flying: list[tuple[float, int, list[bytes]]] = []
     order = itertools.count()
     with select.epoll() as poller:
-        for wire in 0, *wires:
+        for wire in 0, *own:
             poller.register(wire, select.EPOLLIN)
         print(flush=True)
         while True:
@@ -185,4 +191,4 @@ def _run(*commands: str) -> None:
 
 
 if __name__ == "__main__":
-    _carry(msgspec.json.decode(sys.argv[1], type=dict[int, tuple[str, Line]]))
+    _carry(*msgspec.json.decode(sys.argv[1], type=tuple[dict[int, tuple[str, Line]], list[int]]))
