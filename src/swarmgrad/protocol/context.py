@@ -3,7 +3,7 @@
 import heapq
 import itertools
 import random
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from statistics import median
@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.crypto.keys import Identity
+from swarmgrad.protocol.detector import FailureDetector
 from swarmgrad.protocol.effects import (
     Effect,
     Issued,
@@ -24,7 +25,6 @@ from swarmgrad.protocol.effects import (
 )
 from swarmgrad.protocol.jobs import Job, Queue
 from swarmgrad.protocol.rules.clock import Stopwatch
-from swarmgrad.protocol.rules.detector import FailureDetector
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed
 from swarmgrad.protocol.types.messages import Apply, CallBack, Lack, Message, Refusal, Status, Want
@@ -35,8 +35,6 @@ R = TypeVar("R")
 _FOR_ANYBODY = Status | Want | Lack | Apply | Refusal | CallBack
 """What a stranger may be sent, besides the run file. Its key may be in a later ledger than mine."""
 NOBODY = PeerId(-1)
-STRIKE, MAX_STRIKES = 2, 6
-"""Being late adds this many points and being in time takes one off, so that alternating does not pay."""
 
 
 @dataclass(frozen=True)
@@ -113,8 +111,6 @@ class Context:
         """Peers whose link was seen to fail. Nobody waits for them."""
         self.heard: dict[PeerId, int] = {}
         """The height at which each peer last sent me anything."""
-        self.strikes: Counter[tuple[str, PeerId]] = Counter()
-        """Points against a peer for being late with a duty."""
         self.detector = FailureDetector()
         self.forgers: set[PeerId] = set()
         self.nonce = derive("nonce", options.secret)[:8]
@@ -223,17 +219,6 @@ class Context:
         links = sorted(self.member_links if self.seated else self.links)
         peers = self.random.sample(links, min(3 * count, len(links)))
         return sorted(peers, key=lambda peer: not self.is_lively(peer))[:count]
-
-    def strike(self, duty: str, peer: PeerId) -> None:
-        self.strikes[duty, peer] = min(self.strikes[duty, peer] + STRIKE, MAX_STRIKES)
-
-    def forgive(self, duty: str, peer: PeerId, *, struck: bool = False) -> None:
-        """`struck` also takes back a strike that was given before the peer's time was up."""
-        if (left := self.strikes.pop((duty, peer), 0) - 1 - STRIKE * struck) > 0:
-            self.strikes[duty, peer] = left
-
-    def is_tardy(self, duty: str, peer: PeerId) -> bool:
-        return self.strikes[duty, peer] > STRIKE
 
     def is_lively(self, peer: PeerId) -> bool:
         return peer in self.links and self.heard.get(peer, -2) >= self.view.height - 1

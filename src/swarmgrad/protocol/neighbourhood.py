@@ -101,8 +101,7 @@ class Neighbourhood:
     def watch(self, complaint: str, look_for: Callable[[set[PeerId]], set[PeerId]]) -> None:
         """Call on each heartbeat, with any other reason why I cannot go on, and `Census.look_for`."""
         ctx = self._ctx
-        for key in [key for key in ctx.strikes if key[1] < 0 and key[1] not in ctx.links]:
-            del ctx.strikes[key]
+        ctx.detector.forget_strangers(ctx.links)
         self._rejects.clear()
         self.ignored.clear()
         if self._progress[0] != ctx.view.height:

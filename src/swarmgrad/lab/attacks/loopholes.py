@@ -12,10 +12,10 @@ from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.gradients import drift_direction
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.roles import BadTile
+from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.jobs import ClipTile, Job
 from swarmgrad.protocol.rules import gradients
-from swarmgrad.protocol.rules.detector import Duty
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed, decode_block, encode
 from swarmgrad.protocol.types.messages import Inspect, Routed

@@ -35,6 +35,7 @@ class _Pull:
     bulk: bool
     givers: set[PeerId] | None
     ranked: bool
+    patience: float
     tried: set[PeerId] = field(default_factory=set)
     source: PeerId | None = None
     asked_at: float = 0
@@ -71,17 +72,18 @@ class Fetcher:
         bulk: bool = False,
         givers: set[PeerId] | None = None,
         ranked: bool = False,
+        patience: float = 0,
     ) -> None:
         """`delay` lets a blob that is probably on its way arrive. `exclusive` asks only `preferred`.
 
         `bulk` pulls may fill my link, so each is overdue only once there has been time for them all.
-        Whoever answers is added to `givers`.
+        Each peer gets at least `patience` seconds. Whoever answers is added to `givers`.
         `ranked` asks `preferred` in order, the lately silent last, and then every other link.
         """
         sizes = size if isinstance(size, range) else range(size, size + 1)
         if (blob := self._ctx.held(digest)) and blob.size in sizes:
             return then(blob)
-        pull = _Pull(digest, sizes, scope, then, preferred, exclusive, bulk, givers, ranked)
+        pull = _Pull(digest, sizes, scope, then, preferred, exclusive, bulk, givers, ranked, patience)
         self._pulls.setdefault(digest, []).append(pull)
         return self._retry(pull, delay)
 
@@ -124,7 +126,7 @@ class Fetcher:
                 size = self._bulk_bytes - pull.asked_after if pull.bulk else blob.size
                 seconds_per_byte = (self._ctx.now - pull.asked_at) / (size + ROUND_TRIP_BYTES)
                 self._ctx.pace.record("bulk" if pull.bulk else "fetch", seconds_per_byte)
-                self._ctx.forgive("fetch", sender, struck=pull.timeouts > 0)
+                self._ctx.detector.answered(sender, "fetch", late=pull.timeouts > 0)
             if pull.bulk:
                 self._hasten()
             if pull.scope.open and blob.size in pull.size:
@@ -164,7 +166,7 @@ class Fetcher:
                 if pull.source is not None and delay:
                     if pull.bulk and not self._is_overdue(pull):
                         return self._retry(pull, delay)
-                    self._ctx.strike("fetch", pull.source)
+                    self._ctx.detector.timed_out(pull.source, "fetch")
                     pull.timeouts += 1
                 self._ask(pull)
             return None
@@ -176,7 +178,7 @@ class Fetcher:
         ctx = self._ctx
         choices = [peer for peer in pull.preferred if peer in ctx.links and peer not in pull.tried]
         if pull.ranked and choices:
-            return min(choices, key=lambda peer: ctx.strikes["fetch", peer])
+            return min(choices, key=lambda peer: ctx.detector.silence(peer, "fetch"))
         picky = not pull.exclusive and pull.sweeps % PICKY_SWEEPS != PICKY_SWEEPS - 1
         if picky:
             choices = [peer for peer in choices if self._is_responsive(peer) or self._is_untried(peer)]
@@ -202,13 +204,13 @@ class Fetcher:
         return ctx.random.choice(distant) if distant else None
 
     def _is_responsive(self, peer: PeerId) -> bool:
-        return self._ctx.is_lively(peer) and not self._ctx.strikes["fetch", peer]
+        return self._ctx.is_lively(peer) and not self._ctx.detector.silence(peer, "fetch")
 
     def _is_untried(self, peer: PeerId) -> bool:
         """A peer outside my row and column, such as an accuser, has had no reason to send me anything."""
         ctx, grid = self._ctx, self._ctx.view.grid
         distant = ctx.seated and peer in grid.place and peer not in grid.neighbours(ctx.me)
-        return distant and peer not in ctx.view.quiet and not ctx.strikes["fetch", peer]
+        return distant and peer not in ctx.view.quiet and not ctx.detector.silence(peer, "fetch")
 
     def _ask(self, pull: _Pull) -> None:
         ctx = self._ctx
@@ -225,7 +227,7 @@ class Fetcher:
         return self._retry(pull, self._timeout(pull))
 
     def _timeout(self, pull: _Pull) -> float:
-        patience = self._patience("bulk" if pull.bulk else "fetch", pull.size[-1])
+        patience = max(self._patience("bulk" if pull.bulk else "fetch", pull.size[-1]), pull.patience)
         return min(patience, HEDGE_SECONDS if self._is_hedged(pull) else inf) * 1.5 ** min(pull.timeouts, 6)
 
     def _is_overdue(self, pull: _Pull) -> bool:

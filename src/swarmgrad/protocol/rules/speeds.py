@@ -29,7 +29,9 @@ TIMED_INPUTS = 2048
 """A larger swarm's columns take turns to report, which keeps blocks small."""
 SLOWEST = 4
 """An upload counts as at most this many times the middle one, whatever its owner says."""
-TELLING_STEPS, SUMS = 4, 5
+TELLING_STEPS, TELLING_ABSENCES = 4, 3
+"""Fewer steps, or fewer missed in a row, may be chance or audits."""
+SUMS = 6
 PERIOD_STEPS = 16
 """New speeds move tiles, which takes new links. So they hold for a period, except at steps 1, 2, 4 and 8."""
 
@@ -76,7 +78,7 @@ class Speeds(Struct, frozen=True):
     """Those whose inputs come far behind the others', or not at all. At most a third of the members."""
     sums: bytes = b""
     """For each member in this period: its inputs that came, those that did not, their lags, and their
-    uploads' times with their squares.
+    uploads' times with their squares, and the steps that it has last missed in a row.
 
     A *lag* is how long an input came after its column's middle one.
     """
@@ -89,6 +91,7 @@ class Speeds(Struct, frozen=True):
         earlier, members = np.frombuffer(self.sums, np.int32).reshape(-1, SUMS), len(dues.members)
         sums = np.zeros((max(max(dues.members) + 1, len(earlier)), SUMS), np.int32)
         sums[: len(earlier)] = earlier
+        before = sums.copy()
         timed = [c for c in range(len(work.slices)) if is_timed(step, c, len(work.slices), members)]
         for column in timed:
             result = work.slices[column]
@@ -98,10 +101,12 @@ class Speeds(Struct, frozen=True):
             ]
             due = set[PeerId]().union(*(senders for senders, came in rows if came or len(senders) == 1))
             _add(sums, result, due.difference(excused))
-        came, missed, lags, *_ = sums.T
+        came, missed, lags, *_, absences = sums.T
+        absences[:] = np.where(came > before[:, 0], 0, absences + (missed > before[:, 1]))
         # One step's inputs may be missed, as for an audit.
         lags = lags + MISSING_LAG * np.maximum(missed - len(timed), 0)
         mean = lags / np.maximum(came + missed, TELLING_STEPS * len(timed))
+        mean[absences >= TELLING_ABSENCES] = MISSING_LAG
         late = sorted(map(PeerId, np.flatnonzero(mean > LAGGING).tolist()), key=lambda peer: -mean[peer])
         ends = taken % PERIOD_STEPS == 0
         # A member becomes a laggard at once, and stays one until it has done better for a period.
@@ -115,7 +120,7 @@ class Speeds(Struct, frozen=True):
 def _speeds(sums: NDArray[np.int32]) -> dict[PeerId, int]:
     """Only a difference beyond two standard errors counts. Busy hosts and far ones make times scatter."""
     measured = np.flatnonzero(sums[:, 0])
-    came, _, _, uploads, squares = sums[measured].astype(np.int64).T
+    came, _, _, uploads, squares, _ = sums[measured].astype(np.int64).T
     if not (repeats := int(came.sum()) - len(came)):
         return {}
     # Sums of whole numbers, and single operations on floats, give the same bits on every machine.
@@ -134,5 +139,7 @@ def _add(sums: NDArray[np.int32], result: SliceResult, due: set[PeerId]) -> None
     arrivals, uploads = np.frombuffer(result.timings, np.uint8).reshape(-1, 2).astype(np.int32).T
     lags = np.clip(arrivals - np.sort(arrivals)[len(senders) // 2], 0, MISSING_LAG)
     uploads = np.minimum(uploads, SLOWEST * (1 + np.sort(uploads)[len(senders) // 2]))
-    sums[senders] += np.stack([np.ones_like(lags), np.zeros_like(lags), lags, uploads, uploads**2], axis=1)
+    sums[senders, :-1] += np.stack(
+        [np.ones_like(lags), np.zeros_like(lags), lags, uploads, uploads**2], axis=1
+    )
     sums[list(due.difference(senders)), 1] += 1

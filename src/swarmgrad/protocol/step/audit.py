@@ -83,17 +83,19 @@ class Audit:
 
         holders = [signed.signer for signed in (held.signed, attestation) if signed]
 
-        def demand(name: bytes, size: int, then: Callable[[Blob], None]) -> None:
+        def demand(name: bytes, size: int, then: Callable[[Blob], None], patience: float = 0) -> None:
             def obtained(blob: Blob) -> None:
                 self._withheld.pop(name, None)
                 then(blob)
 
             self._withheld[name] = Accusation(stage.height, Charge.WITHHOLDING, held.signed, suspect=index)
-            self._fetcher.get(name, size, self._scope, obtained, holders, exclusive=True)
+            self._fetcher.get(name, size, self._scope, obtained, holders, exclusive=True, patience=patience)
 
         def second_audit() -> None:
             size = evidence.bundle_size(stage.codec, tile)
-            demand(tile.bundle, size, partial(self._court.reaudit, held.signed, attestation))
+            # A bundle goes out behind all that a step waits for.
+            reaudit = partial(self._court.reaudit, held.signed, attestation)
+            demand(tile.bundle, size, reaudit, stage.ctx.step_seconds / 2)
 
         def compare(*blobs: Blob) -> None:
             self._awaited.remove(tile.column)

@@ -6,11 +6,11 @@ from functools import partial
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.pacemaker import backoff
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules.attesters import Attesters
-from swarmgrad.protocol.rules.detector import Duty
 from swarmgrad.protocol.step.attester import Attester
 from swarmgrad.protocol.step.auditor import Auditor
 from swarmgrad.protocol.step.checker import Checker

@@ -7,6 +7,7 @@ from functools import cache
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.jobs import Clipping, ClipSlice, SaveBlobs
@@ -14,7 +15,6 @@ from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules import carries, confirmations, radius, speeds
 from swarmgrad.protocol.rules.attesters import Attesters
-from swarmgrad.protocol.rules.detector import Duty
 from swarmgrad.protocol.rules.evidence import recipe_for
 from swarmgrad.protocol.rules.grid import Grid
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, MOST, Gather

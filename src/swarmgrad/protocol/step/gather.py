@@ -5,7 +5,7 @@ from math import inf
 from typing import TypeVar
 
 from swarmgrad.protocol.consensus.stage import Stage
-from swarmgrad.protocol.rules.detector import Duty
+from swarmgrad.protocol.detector import Duty
 
 T = TypeVar("T")
 JITTER_SECONDS, TIMER_SLACK_SECONDS = 0.04, 1e-6

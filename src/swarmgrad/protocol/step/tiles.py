@@ -5,11 +5,11 @@ from functools import partial
 
 from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
 from swarmgrad.protocol.rules import speeds
 from swarmgrad.protocol.rules.attesters import Attesters
 from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS
-from swarmgrad.protocol.rules.detector import Duty
 from swarmgrad.protocol.step.deposits import Deposits
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
 from swarmgrad.protocol.types.blocks import Outcome, Signed

@@ -98,7 +98,7 @@ class Sync:
         if any(map(self._is_promising, sources)):
             sources = [peer for peer in sources if peer not in self._callers]
         if sources:
-            peer = min(ctx.random.sample(sources, min(3, len(sources))), key=self._strikes)
+            peer = min(ctx.random.sample(sources, min(3, len(sources))), key=self._silence)
             self._waiting = peer
             self.say("ask", [peer])
             self._timer = ctx.forever.child()
@@ -109,21 +109,21 @@ class Sync:
             )
 
     def _is_promising(self, peer: PeerId) -> bool:
-        return peer not in self._callers and not self._strikes(peer)
+        return peer not in self._callers and not self._silence(peer)
 
-    def _strikes(self, peer: PeerId) -> int:
-        return self._ctx.strikes["sync", peer]
+    def _silence(self, peer: PeerId) -> int:
+        return self._ctx.detector.silence(peer, "sync")
 
     def _abandon(self, peer: PeerId) -> None:
         if self.is_ahead(peer):
-            self._ctx.strikes["sync", peer] += 1
+            self._ctx.detector.timed_out(peer, "sync")
         self._ahead.pop(peer, None)
         self._pursue()
 
     def answered(self, peer: PeerId) -> None:
         if peer == self._waiting:
             self._ctx.pace.record("sync", self._ctx.now - self._asked_at)
-            self._ctx.strikes.pop(("sync", peer), None)
+            self._ctx.detector.answered(peer, "sync", late=True)
             self._pursue()
 
     def _send(self, peer: PeerId, start: int, commits: list[Commit]) -> Urgency:

@@ -1,9 +1,9 @@
-"""The failure detector: how late each peer has been with its duties, as I have seen it myself.
+"""The failure detector: how each peer has done with its duties and my requests, as I have seen it myself.
 
 Its suspicions only shorten waits and steer choices, so a wrong one costs a little time or work.
 """
 
-from collections.abc import Hashable
+from collections.abc import Collection, Hashable
 from math import inf
 from typing import NamedTuple
 
@@ -12,6 +12,8 @@ from swarmgrad.protocol.types.run import PeerId
 MEMORY_HEIGHTS = 16
 """A failure is held against a peer for this long, so that failing now and then does not pay."""
 SAMPLES = 8
+TIMEOUT_POINTS, MOST_POINTS = 2, 6
+"""An answer takes one point off, so that answering every other request does not pay."""
 
 
 class Duty(NamedTuple):
@@ -28,6 +30,24 @@ class FailureDetector:
         self._lateness: dict[Duty, dict[int, float]] = {}
         """In seconds, by height. It is infinite for what never came."""
         self._failures: dict[PeerId, set[tuple[int, Duty]]] = {}
+        self._silence: dict[tuple[PeerId, str], int] = {}
+
+    def timed_out(self, peer: PeerId, request: str) -> None:
+        self._silence[peer, request] = min(self.silence(peer, request) + TIMEOUT_POINTS, MOST_POINTS)
+
+    def answered(self, peer: PeerId, request: str, *, late: bool) -> None:
+        """A `late` answer also takes back its timeout."""
+        if (left := self._silence.pop((peer, request), 0) - 1 - TIMEOUT_POINTS * late) > 0:
+            self._silence[peer, request] = left
+
+    def silence(self, peer: PeerId, request: str) -> int:
+        """Points for unanswered requests of one kind. They do not go by heights, which may stand still."""
+        return self._silence.get((peer, request), 0)
+
+    def forget_strangers(self, links: Collection[PeerId]) -> None:
+        self._silence = {
+            key: points for key, points in self._silence.items() if key[0] >= 0 or key[0] in links
+        }
 
     def record(self, duty: Duty, height: int, lateness: float, *, failed: bool) -> None:
         """A second record of one height replaces the first."""
