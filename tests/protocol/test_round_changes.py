@@ -2,14 +2,16 @@
 
 import pytest
 
+from swarmgrad.lab.attacks import BUILT_IN, Attack
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.consensus import pacemaker
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.sync.census import Census
-from swarmgrad.protocol.types.blocks import decode_block
-from swarmgrad.protocol.types.statements import Proposal
+from swarmgrad.protocol.types.blocks import Phase, decode_block
+from swarmgrad.protocol.types.signing import NO_SUBJECT
+from swarmgrad.protocol.types.statements import NewRound, Proposal, Vote
 
 GRADIENT_SECONDS = 30
 
@@ -101,3 +103,26 @@ def test_a_height_of_many_rounds_is_no_pause_although_no_poll_is_answered(monkey
     swarm.wait(25)
     assert len(swarm.noted("round", swarm.hosts[0])) >= 5
     assert not swarm.noted("paused")
+
+
+class Impatient(Attack):
+    """Tells everybody that the round is over, unless an ally leads it."""
+
+    def on_height(self):
+        ctx, view = self.ctx, self.ctx.view
+        signature = ctx.options.identity.bls_sign(view.domain.vote(view.height, 0, Phase.WISH, NO_SUBJECT))
+        if view.leader(0) not in self.allies:
+            for statement in (
+                Vote(view.height, 0, Phase.WISH, NO_SUBJECT, signature),
+                NewRound(view.height, 1, None),
+            ):
+                self.send(self.victims, ctx.sign(statement))
+
+
+def test_the_hostile_cannot_depose_a_leader(monkeypatch):
+    monkeypatch.setitem(BUILT_IN, "impatient", Impatient)
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="impatient")
+    wishes = swarm.sent(Vote)
+    swarm.advance(30)
+    assert sum(vote.phase is Phase.WISH for _, _, vote in wishes) > 30
+    assert not any(block.round for block in swarm.checker.blocks)
