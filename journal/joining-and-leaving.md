@@ -57,3 +57,22 @@ check turns away the hopeless cases only.
 the others were told to try later. The example file, switched to `"open"`, had the same trap at 2. Counting
 probationers would help only up to 2, because a small swarm has one such seat. `init` refuses the combination
 instead.
+
+## A newcomer contributes before it votes
+
+A seat comes with a new layout: up to n/32 blocks to gather changes, 14 before the beacon that deals them, and two of notice. Those waits keep
+attackers from steering who votes in which committee, and a contributor has no vote. So the block that admits a member adds it to the end of the
+current layout, like a newcomer on probation, which moves nobody else. At most a tenth as many as the seats are added.
+
+Steps from having the model to the first gradient that counts, simulated with 1 s gradients:
+
+| Peers | Before | After |
+|---|---|---|
+| 8 | 4, 4, 4 | 2, 2, 2 |
+| 64 | 8, 8, 9 | 3, 3, 3 |
+| 64, with relays | 8, 8, 8 | 3, 3, 4 |
+| 250 | 21 | 3 |
+
+At first one seed took five. The newcomer, which had timed no gradient, volunteered for two audits, although only a voter may accuse.
+A hostile leader can choose whether an ally's first gradient comes now or a block later, which is one choice for each admission. In a run of rounds one more place would
+redraw every line of checkers, so there a newcomer waits for its seat.

@@ -47,3 +47,42 @@ applied on the same thread. A compute-bound peer therefore gains only the optimi
   [second review](second-protocol-review.md).
 - Two tests assumed that a peer computes only on committed parameters. The fault that flips a float had begun to
   flip a buffer that was about to be dropped, and the outside check took a discarded gradient for a used one.
+
+## Sending before the commit
+
+With a small vector and 200 ms round trips, a step of 200 peers took 11.9 round trips. Beyond a mesh the leader is two hops from
+everybody, and the marks of single steps showed where the 20 one-way delays went: input 1, attestation and tile 3, reports and plan 4,
+claims and proposal 4, and two votes 8. So computing ahead was not enough. The whole next height now runs on the proposal, as a second
+`Height` that may do anything but propose or vote. Simulated, on the `small` case of `wide_area.py`:
+
+| Change | Round trips a step |
+|---|---|
+| The released version | 11.9 |
+| The next height runs on the proposal, and precommits also go to its leader (83f5333, before it met the next row) | 7.5 |
+| Members claim a slice before its plan (2ce3224) | 5.3 |
+SMALLROWS
+
+Two cycles now bound a step. The exchange takes 8 one-way delays and the gradient. Agreement takes 8 from proposal to proposal, and would take 10
+if the next leader waited for the last one's commit. The simulator's jitter adds 15% to each. The leader's links to all would halve
+the second cycle, but cost n links at each height.
+
+| Option | Why not |
+|---|---|
+| Send only the inputs early | It hides the gradient and one delay of the eight |
+| Chain the votes, as HotStuff does | One record of votes would no longer cover a peer's promises, and recovery assumes that it voted at most one height ahead |
+| A new start-up nonce for each abandoned parent | It prevents false equivocation with no change of format, but a receiver cannot tell a stale report or plan from a current one |
+| A 16-byte prefix of the parent in each statement | A leader could search for two blocks with one prefix in 2^64 tries, and have honest peers banned |
+
+So `Signed.parent` has the whole digest, and only while the parent is uncommitted. It gives attackers nothing: they could already evade
+a charge of equivocation by a new nonce, and can compute every gradient that a rival parent would draw. `tests/model/ahead.pml` shows that three
+rules are each needed: name the parent, run ahead only once in a height, and vote only once the parent is saved.
+
+Wrong guesses:
+
+- Entries went to a leader at the commit, as before. A leader that can propose at once would never have seen one, so they are also sent ahead.
+- An auditor that finds a lie on an abandoned parent must drop it, since no jury can rebuild those parameters. The first version dropped it
+  whenever another *block* won. A successor often commits the same slices, and a hostile leader could have made the next step's lies free. It now goes by the slices.
+- Peers did not run ahead while trials were open and gradients were long. A storm of false accusations then cost 23% of goodput, all of it that lost gain.
+- The last leader starts one delay before the others. In a row of three its input was "half of the others", and closed the tile on the rest.
+
+A gradient of over ten times the voting still waits for the commit, since the block cannot be applied while it runs, and so does a run of rounds.
