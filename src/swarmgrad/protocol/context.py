@@ -64,6 +64,9 @@ class Pace:
     def record(self, name: str, seconds: float) -> None:
         self._samples.setdefault(name, deque(maxlen=9)).append(seconds)
 
+    def forget(self, name: str) -> None:
+        self._samples.pop(name, None)
+
     def last(self, name: str) -> float:
         return self._samples.get(name, (0.0,))[-1]
 

@@ -447,7 +447,12 @@ class Peer:
             marks = height.stage.marks | {"commit": height.stage.elapsed}
             if block.work and marks["commit"] and (self._committed_at is not None or block.step == 1):
                 seconds = ctx.now - (self._committed_at or height.stage.started)
-                ctx.pace.record("step", min(seconds, OUTLIER * ctx.step_seconds))
+                if min(seconds, ctx.gradient_seconds) > OUTLIER**2 * ctx.step_seconds:
+                    # My own gradient shows that the work has changed. A median would follow in a dozen steps.
+                    ctx.pace.forget("step")
+                else:
+                    seconds = min(seconds, OUTLIER * ctx.step_seconds)
+                ctx.pace.record("step", seconds)
             if block.work and "proposal" in marks:
                 ctx.pace.record("agreement", marks["commit"] - marks["proposal"])
             height.close(block)
