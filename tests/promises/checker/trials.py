@@ -12,7 +12,7 @@ from checker.swarm import Swarm, Table, fault
 from checker.verdict import Verdict, broken
 
 SILENCE_S = 20
-"""Longer than the 14 s after which docs/wire.md says that a silent link closes."""
+"""Longer than the 14 s after which the specification says that a silent link closes."""
 STRIPES = ("[task]", {"floats": 2_200_000}), ("[rules]", {"checkpoint_steps": 16})
 """A checkpoint of three stripes, taken over three steps."""
 
