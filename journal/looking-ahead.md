@@ -60,7 +60,8 @@ claims and proposal 4, and two votes 8. So computing ahead was not enough. The w
 | The released version | 11.9 |
 | The next height runs on the proposal, and precommits also go to its leader (83f5333, before it met the next row) | 7.5 |
 | Members claim a slice before its plan (2ce3224) | 5.3 |
-SMALLROWS
+| All of today's code | 5.3 |
+| The same without running ahead | 9.9 |
 
 Two cycles now bound a step. The exchange takes 8 one-way delays and the gradient. Agreement takes 8 from proposal to proposal, and would take 10
 if the next leader waited for the last one's commit. The simulator's jitter adds 15% to each. The leader's links to all would halve

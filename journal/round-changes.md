@@ -25,7 +25,7 @@ Cells give the goodput and the longest step in seconds. A calm step takes about 
 | 20, `churn` | 18.1, 7.2 | 18.4, 3.3 | 17.9, 7.2 | 17.7, 7.6 |
 | 20, `twin-blocks` | 16.3, 3.1 | 16.4, 2.8 | 16.4, 4.2 | 16.7, 2.9 |
 | 100, `stall` | 82.0, 3.0 | 81.5, 2.6 | 82.0, 3.0 | 84.8, 3.2 |
-SILENT100
+| 100, `silent` | 56.7, 3.9 | 59.8, 3.6 | 56.7, 3.9 | 56.4, 3.9 |
 
 We did not switch them off at 1,000 peers, where one simulated run takes over twenty minutes.
 
@@ -45,7 +45,9 @@ rounds timed out before the redraw. After one failed round, a majority's reports
 
 - The wait for a commit was never timed, because the height ends with it. It had always used the first guess, which was the 13 s.
 - Every wait was a median of nine, capped at four times the last. When gradients jumped from 2 ms to 40 s, rounds timed out during the audits and the
-  swarm redrew for 200 s. The wait for audits is now at least the peer's own last gradient.
+  swarm redrew for 200 s. The wait for audits is now at least the peer's own last gradient. That was not enough: the estimate of a step stayed at 0.1 s for a dozen steps, and
+  peers shrank their batches to fit it. A step and a gradient that both take 16 times that estimate now replace it. Steps of 10 simulated peers then take two
+  gradients' time at first and settle at little over one, with one or two redraws on the way. Letting the gradient's own estimate jump too made that slower.
 - A new leader first passed the commit on under its own name. A relay that had it from one leader then dropped the other's copy, and some peers would have got neither.
 
 ## False pauses
