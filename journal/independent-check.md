@@ -138,7 +138,7 @@ one block in both, it failed on 6 of 36 observations.
 ## The last check
 
 On 34ca600, each run once: all 31 tests in `tests/promises` passed, and so did 10,000 schedules and the two runs of
-real peers in [the manual](../docs/faults.md#what-faults-cost). One aim was missed. The simulator has a restarted
+real peers in [Recovery](recovery.md#what-faults-cost). One aim was missed. The simulator has a restarted
 peer back in its second step, but it gives a replayed step a millisecond and a gradient 0.2 s. Real peers with
 steps of 0.14 s needed four to six.
 

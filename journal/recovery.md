@@ -179,3 +179,38 @@ The simulation of 10,000 had made no step after 45 minutes, and one sample of it
   with gradients of 3 s, where a step then took 8 to 11 s on average.
 - A start still reads each pack's index, at 35 microseconds a pack. Loading them lazily would need every reader
   to tell "absent" from "not yet known".
+
+## What faults cost
+
+The figures are of commit 1826220, but for `recovery.py`, which ran on aeb2a5d. They are from a machine with 32 cores that other jobs shared.
+
+None of the first 10,000 schedules broke a promise or failed to heal. They hold 99,378 blocks, and 3,500 of them
+have attackers. The first thousand ran with `--piece-bytes 64`, which gives checkpoints many stripes. Healing took
+a median of about 1.8 simulated seconds, and 221 at the worst.
+
+`recovery.py` stops ten of 100 simulated peers at once, and then starts them again, for each of ten seeds. The aim is
+to lose at most two steps. A power loss misses it, because no link closes and the others must wait for timeouts.
+
+| The ten | Steps lost: median, range | Of the 100 restarts, in one of the next three steps | The latest, in step |
+|---|---|---|---|
+| are killed | 0.4, 0.1 to 0.8 | 100 | 3 |
+| lose power (`--power`) | 2.6, 2.1 to 3.2 | 87 | 5 |
+
+The rest are of real peers over loopback, without attackers. `restart.py` kills ten of 100 peers with 100,000
+floats after step 20, and starts them again after step 35. The ranges are of nine runs, whose steps were uneven enough that one seemed to gain by the kill.
+
+| Median step, s | Steps lost to the kill | Steps lost to the restart | From `started` to `resumed`, s | Of the ten, in one of the next three steps |
+|---|---|---|---|---|
+| 0.20 to 0.30 | -0.7 to 0.7 | 0.7 to 3.1 | 0.4 to 0.9 | 0 to 8, and 25 of 90 in all |
+
+All the others were in the fourth step, or rarely the fifth. The aim is that every restarted peer contributes within three, and at such
+short steps it is missed.
+
+In `endurance.py`, 8 peers with an 8 MiB disk budget take 5,000 steps, with a fault in every hundred. They broke
+no promise, and used 96% of the gradients. One that stayed up had:
+
+| Step | Memory, MB | Descriptors | Ledger and packs, MB |
+|---|---|---|---|
+| 751 | 70.1 | 32 | 8.5 |
+| 2,757 | 71.6 | 33 | 8.2 |
+| 4,752 | 71.8 | 32 | 8.5 |

@@ -12,7 +12,7 @@ EXITING = ("left", "banned", "evicted")
 NOTICE_BLOCKS = 3
 """A change of members takes effect up to this many blocks after the one that records it."""
 ROSTER_BLOCKS, PEERS_PER_ROSTER_BLOCK = 14, 16
-"""A large swarm fixes its list of members earlier still: see docs/faults.md."""
+"""A large swarm fixes its list of members earlier still: see docs/specification.md."""
 
 
 class Roll:
