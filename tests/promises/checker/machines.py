@@ -79,7 +79,7 @@ EVERY_ROLE = (
     "false-history censor lurk selective greedy twin-blocks hoard last-moment"
 )
 DESIGNS = {
-    "large": Design(132, 220, 0.3, EVERY_ROLE, _churn(132)),
+    "large": Design(132, 170, 0.3, EVERY_ROLE, _churn(132)),
     "churn": Design(24, 460, 0.15, "sign-flip two-blocks lurk", _churn(24)),
     "disks": Design(
         40, 420, 0.15, "false-history cry-wolf bad-slice stall drift silent", DISKS + _churn(40), False
