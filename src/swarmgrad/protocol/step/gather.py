@@ -60,13 +60,13 @@ class Gather:
         self._latest = 0.0
         self._arrived: set[Duty] = set()
         self.outstanding = {part for part in parts if part.peer not in ctx.down}
-        self._suspects = {part for part in self.outstanding if ctx.suspects(part.peer) or part in doubtful}
         self._detours = {
             part for part in self.outstanding if part.peer not in ctx.links and part.peer != ctx.me
         }
         """Relayed parts get a round trip more, as their peers hear of each height through relays too."""
         self._usual = {part: ctx.detector.usual(part) for part in self.outstanding}
         self._timed = ctx.pace.typical(HALF_OF_THE_TILES, 0) > 0
+        self._suspects = {part for part in self.outstanding if part in doubtful or self._is_suspect(part)}
         self._known_step = min(ctx.step_seconds, 2 * ctx.pace.typical(HALF_OF_THE_TILES, inf))
         """A step's seconds, without its waits for those who fail. Those would lengthen each other."""
         self._limit_steps = max(limit, SMALL_SWARM_STEPS / len(stage.grid.place))
@@ -78,6 +78,11 @@ class Gather:
         self._others = {part for part in self.outstanding if part.peer not in absent}
         """Those whose arrival tells the time."""
         stage.scope.after(0, self._review)
+
+    def _is_suspect(self, part: Duty) -> bool:
+        """A clean record with me outweighs what the ledger says."""
+        clean = self._usual[part] is not None and not self._ctx.detector.failures(part.peer)
+        return self._ctx.suspects(part.peer) and not clean
 
     @property
     def _step(self) -> float:
