@@ -4,13 +4,7 @@ import pytest
 
 from swarmgrad.lab.attacks.coalition import TACTICS
 from swarmgrad.lab.steering import measure_shift, noisy_swarm
-from swarmgrad.protocol.rules import debts, speeds
-
-
-@pytest.fixture(autouse=True)
-def no_laggards(monkeypatch):
-    """These attackers withhold so much that they would lose their tiles and turns. Careful ones would not."""
-    monkeypatch.setattr(speeds, "LAGGING", speeds.MISSING_LAG)
+from swarmgrad.protocol.rules import debts
 
 
 @pytest.mark.parametrize("tactic", ["greedy-rounding", "all"])

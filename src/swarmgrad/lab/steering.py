@@ -15,7 +15,7 @@ from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.numeric.codec import Clipped
 from swarmgrad.protocol.effects import Effect, Perform
 from swarmgrad.protocol.jobs import Apply
-from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.rules import evidence, speeds
 from swarmgrad.protocol.rules.grid import most_hostile
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Work
@@ -64,7 +64,9 @@ def steered_steps(simulation: Simulation, goal: Goal, tactic: Tactic) -> Iterato
         return cooked[recipe]
 
     simulation.observers.append(watch)
-    with coalition.acting(), patch.object(evidence, "cook", cook_once):
+    # Allies that withhold much would lose their tiles and turns as laggards. Careful ones might not.
+    spared = patch.object(speeds, "LAGGING", speeds.MISSING_LAG)
+    with coalition.acting(), spared, patch.object(evidence, "cook", cook_once):
         while simulation.step_of(witness) < simulation.stop_at - 1:
             if not simulation.run_until(lambda: bool(steps), STALL_SECONDS):
                 raise BrokenPromise(f"stalled at step {simulation.step_of(witness)}")
