@@ -7,11 +7,11 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.consensus import pacemaker
 from swarmgrad.protocol.consensus.agreement import Agreement
-from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.sync.census import Census
 from swarmgrad.protocol.types.blocks import Phase, decode_block
 from swarmgrad.protocol.types.signing import NO_SUBJECT
-from swarmgrad.protocol.types.statements import NewRound, Proposal, Vote
+from swarmgrad.protocol.types.statements import Certified, NewRound, Proposal, Vote
 
 GRADIENT_SECONDS = 30
 
@@ -127,3 +127,14 @@ def test_the_hostile_cannot_depose_a_leader(monkeypatch):
     swarm.advance(30)
     assert sum(vote.phase is Phase.WISH for _, _, vote in wishes) > 30
     assert not any(block.round for block in swarm.checker.blocks)
+
+
+def test_a_false_certificate_in_an_announcement_counts_against_its_signer_and_not_its_relay():
+    swarm = WatchedSwarm(8)
+    swarm.advance(2, swarm.hosts)
+    peer, liar = swarm.hosts[0].peer, swarm.hosts[1].peer.ctx
+    assert swarm.run_until(lambda: peer._height, 1)
+    height, certificate = peer.ctx.view.height, swarm.checker.blocks[-1].parent_certificate
+    forged = Certified(height, Phase.COMMIT, bytes(32), certificate, None, 1)
+    swarm.feed(swarm.hosts[0], Received(2, liar.sign(NewRound(height + 1, 0, forged))))
+    assert peer._neighbourhood.ignored == {1}

@@ -275,8 +275,16 @@ class Peer:
 
     def _on_signed(self, sender: PeerId, signed: Signed, blob: Blob | None) -> None:
         ctx, height, statement = self.ctx, self._height, wire.read_sent(signed)
-        if isinstance(statement, NewRound) and statement.opening and statement.height == ctx.view.height + 1:
-            self._receive(sender, statement.opening, None)
+        if (
+            isinstance(statement, NewRound)
+            and statement.opening
+            and height
+            and statement.height > ctx.view.height
+        ):
+            # A false certificate is the fault of its signer, since a relay may be past checking it.
+            ctx.view.check_signed(signed)
+            if statement.opening.height == ctx.view.height:
+                height.on_message(sender, statement.opening, None)
         if isinstance(statement, wire.Poll):
             ctx.view.check_signed(signed)
             if ctx.me != NOBODY and self._sync.may_reply(sender, signed.signer):
