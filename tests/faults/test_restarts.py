@@ -4,7 +4,7 @@ import gc
 
 import pytest
 
-from swarmgrad.lab.promises import stored_promises
+from swarmgrad.lab.promises import stored_record
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
@@ -94,7 +94,7 @@ def test_a_lost_disk_sits_out_two_blocks_where_others_can_go_on(old):
     height, votes = swarm.checker.view.height, swarm.sent(Vote)
     swarm.start(victim)
     swarm.advance(8)
-    voted = [vote.height for host, _, vote in votes if host is victim and vote.phase is not Phase.WISH]
+    voted = [vote.height for host, _, vote in votes if host is victim and vote.phase is not Phase.TIMEOUT]
     assert min(voted) >= height + 2
 
 
@@ -206,7 +206,7 @@ def test_a_peer_that_rebuilds_its_model_vouches_for_no_round_that_is_not_on_its_
 
     def check(host, _):
         if host is victim and (status := victim.peer._status()).height == height:
-            kept = stored_promises(victim)
+            kept = stored_record(victim)
             assert status.saved_round <= (kept.round if kept.height == height else 0)
 
     swarm.observers.append(check)

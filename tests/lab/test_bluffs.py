@@ -50,7 +50,7 @@ def test_a_commit_without_its_audit_is_completed_and_passed_on_once():
     stripped = [
         (host.number, commit.height)
         for host, _, commit in certificates
-        if commit.phase is Phase.COMMIT and commit.audit is None and host.number < 12
+        if commit.phase is Phase.PRECOMMIT and commit.audit is None and host.number < 12
     ]
     assert 0 < len(stripped) == len(set(stripped))
     assert not swarm.noted("round")

@@ -34,7 +34,7 @@ def smaller_quorum(patch):
 def vote_before_promise(patch):
     save = agreement.Agreement._save
     patch.setattr(agreement.Agreement, "_save", lambda self, then: (save(self, lambda: None), then()))
-    patch.setattr(agreement.Agreement, "wish", lambda self, send: None)
+    patch.setattr(agreement.Agreement, "time_out", lambda self, send: None)
 
 
 def vote_before_aggregate(patch):
@@ -76,8 +76,8 @@ def ban_on_accusation(patch):
     patch.setattr(cases, "accuse", hasty)
 
 
-def no_wishes(patch):
-    patch.setattr(agreement.Agreement, "wish", lambda self, send: None)
+def no_timeout_votes(patch):
+    patch.setattr(agreement.Agreement, "time_out", lambda self, send: None)
 
 
 @pytest.mark.parametrize(
@@ -91,7 +91,7 @@ def no_wishes(patch):
         (resume_unasked, "before saved step"),
         (no_abstention, "two versions of Vote"),
         (ban_on_accusation, "was banned"),
-        (no_wishes, "have not recovered"),
+        (no_timeout_votes, "have not recovered"),
     ],
 )
 def test_a_broken_build_is_caught(monkeypatch, damage, complaint):

@@ -9,7 +9,7 @@ from contextlib import closing
 
 import pytest
 
-from swarmgrad.node.compute.history import PROMISES
+from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.node.storage.records import RECENT
 from swarmgrad.node.storage.store import DATABASE, Store
 
@@ -39,7 +39,7 @@ def crashed(tmp_path):
     """The folder of a peer that was killed with all its records still in the log."""
     with closing(Store(tmp_path / "live")) as store:
         store.append_many(1, RECORDS[:600])
-        store.put(PROMISES, b"a vote")
+        store.put(WAL_RECORD, b"a vote")
         return shutil.copytree(tmp_path / "live", tmp_path / "crashed")
 
 
@@ -47,7 +47,7 @@ def test_what_a_killed_peer_left_in_the_log_is_synced_before_it_is_believed(cras
     synced = []
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
     with closing(Store(crashed)) as store:
-        assert store.get(PROMISES) == b"a vote"
+        assert store.get(WAL_RECORD) == b"a vote"
         assert {(crashed / f"{DATABASE}-wal").stat().st_ino, crashed.stat().st_ino} <= set(synced)
 
 
@@ -61,9 +61,9 @@ def test_a_peer_that_starts_during_an_offline_read_does_not_look_damaged(crashed
         with closing(Store(crashed)) as peer:
             for first in range(600, 3000, 100):
                 peer.append_many(first + 1, RECORDS[first : first + 100])
-                peer.put(PROMISES, b"vote %d" % first * 2000)
+                peer.put(WAL_RECORD, b"vote %d" % first * 2000)
         assert reader.records(1, 600) == RECORDS[:600]
-        assert reader.get(PROMISES) == b"vote 2900" * 2000
+        assert reader.get(WAL_RECORD) == b"vote 2900" * 2000
         assert reader.records(601, 3000) == RECORDS[600:]
 
 
@@ -85,7 +85,7 @@ def test_a_reader_that_meets_a_running_peers_commit_half_made_reads_on(tmp_path)
 def test_promises_that_vanish_from_a_long_ledger_count_as_a_lost_disk(tmp_path):
     with closing(Store(tmp_path)) as store:
         store.append_many(1, [b"block"] * (RECENT + 1))
-        store.put(PROMISES, b"a vote")
+        store.put(WAL_RECORD, b"a vote")
     with closing(sqlite3.connect(tmp_path / DATABASE)) as database:
         (page,) = database.execute("SELECT rootpage FROM sqlite_master WHERE name = 'named'").fetchone()
         (size,) = database.execute("PRAGMA page_size").fetchone()

@@ -48,7 +48,7 @@ class Courtroom:
         summon = partial(cases.summon, idle=idle, redraw=redraw)
         with patch.object(cases, "summon", lambda view, state, **_: summon(view, state)):
             self.view = ledger.extend(view, encode(block))
-        vote = view.domain.vote(view.height, 0, Phase.COMMIT, self.state.tip)
+        vote = view.domain.vote(view.height, 0, Phase.PRECOMMIT, self.state.tip)
         self._parent = self.certify(view.grid.voters, vote)
         return [(news.event, news.peer) for news in self.view.news]
 

@@ -1,7 +1,7 @@
 """One voter's agreement by itself: what it does on each sequence of messages, as in Tendermint's paper.
 
 A script's events are `propose BLOCK ROUND [JUSTIFIED_IN]`, `prepared BLOCK ROUND`, `committed BLOCK ROUND`,
-`timeout ROUND`, `wish` and `restart`. Block `a` was first proposed in round 0, `b` in round 1, and `c` in
+`timeout ROUND`, `leave` and `restart`. Block `a` was first proposed in round 0, `b` in round 1, and `c` in
 round 0 beside `a`.
 """
 
@@ -15,8 +15,8 @@ from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.statements import Certified, Proposal
 
 ME = 0
-PHASES = {"prepared": Phase.EMPTY, "committed": Phase.COMMIT, "timeout": Phase.WISH}
-VOTES = {Phase.EMPTY: "prevote", Phase.COMMIT: "precommit", Phase.WISH: "leave"}
+PHASES = {"prepared": Phase.EMPTY, "committed": Phase.PRECOMMIT, "timeout": Phase.TIMEOUT}
+VOTES = {Phase.EMPTY: "prevote", Phase.PRECOMMIT: "precommit", Phase.TIMEOUT: "leave"}
 
 
 class Bench:
@@ -40,8 +40,8 @@ class Bench:
     def verify(self, signed, statement):
         self.view.check_signed(signed)
 
-    def save(self, promises, then):
-        self.writes.append((promises, then))
+    def save(self, record, then):
+        self.writes.append((record, then))
 
     def send_vote(self, vote):
         self.votes.append(
@@ -84,8 +84,8 @@ class Bench:
                 self.propose(*given)
             elif kind == "restart":
                 self.restart()
-            elif kind == "wish":
-                self.agreement.wish(self.send_vote)
+            elif kind == "leave":
+                self.agreement.time_out(self.send_vote)
             else:
                 self.agreement.on_certified(
                     self.certified(PHASES[kind], *([None] * (kind == "timeout")), *given)
@@ -122,20 +122,20 @@ def bench(court):
         ("prepared a 0, timeout 0, propose a 1 0", "precommit a 0, prevote a 1"),
         ("prepared a 0, timeout 1, propose b 2 1", "precommit a 0, prevote b 2"),
         ("prepared b 1, timeout 1, propose a 2 0", "precommit b 1"),
-        # A wish binds to nothing.
-        ("wish, propose a 0", "leave 0, prevote a 0"),
+        # A timeout vote binds to nothing.
+        ("leave, propose a 0", "leave 0, prevote a 0"),
         # A restart forgets no vote, lock or round.
         ("propose a 0, restart, propose c 0", "prevote a 0"),
         ("prepared a 0, restart, prepared a 0", "precommit a 0"),
         ("prepared a 0, restart, timeout 0, propose b 1", "precommit a 0"),
-        ("timeout 0, restart, propose a 0, wish", "leave 1"),
+        ("timeout 0, restart, propose a 0, leave", "leave 1"),
     ],
 )
 def test_votes(bench, script, votes):
     assert bench.play(script) == votes
 
 
-@pytest.mark.parametrize("script", ["propose a 0", "prepared a 0", "timeout 0, wish"])
+@pytest.mark.parametrize("script", ["propose a 0", "prepared a 0", "timeout 0, leave"])
 def test_no_vote_leaves_before_its_record_is_on_disk(bench, script):
     assert not bench.play(script, flush=False)
     bench.flush()
@@ -191,7 +191,7 @@ def test_only_the_leader_proposes(bench):
 
 @pytest.mark.parametrize("phase", PHASES.values())
 def test_a_certificate_short_of_a_quorum_changes_nothing(bench, phase):
-    short = bench.certified(phase, None if phase is Phase.WISH else "a", 0, range(bench.view.quorum - 1))
+    short = bench.certified(phase, None if phase is Phase.TIMEOUT else "a", 0, range(bench.view.quorum - 1))
     with pytest.raises(Invalid):
         bench.agreement.on_certified(short)
     assert (bench.agreement.round, bench.agreement.lock, bench.agreement.decided) == (0, None, None)

@@ -91,7 +91,7 @@ def test_a_column_takes_a_debt_and_no_new_slice_in_its_place():
     for spec, admitted in (owed, True), (gradients.due(stage.view, MEMBER, stage.model.state_hash), False):
         statement = spec.statement(stage.height, column, stage.grid.columns, bytes(32))
         given = ctx.view.domain.sign(ctx.options.identity, MEMBER, ctx.nonce, statement)
-        assert stage.admits([given], column) == admitted
+        assert stage.owed.include([given], column) == admitted
 
 
 def test_an_unused_batch_is_kept_and_each_waiver_doubles_the_wait():

@@ -14,7 +14,7 @@ from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
-from swarmgrad.node.compute.history import PROMISES, SNAPSHOT, commits, remember
+from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, commits, remember
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.types.blocks import Signed, decode_block, decode_commit, encode
@@ -104,14 +104,14 @@ def test_the_ledger_survives_changed_blocks(chance):
 
 
 @settings(deadline=None)
-@given(st.randoms(use_true_random=True), st.sampled_from([PROMISES, SNAPSHOT]), st.binary(max_size=9))
+@given(st.randoms(use_true_random=True), st.sampled_from([WAL_RECORD, SNAPSHOT]), st.binary(max_size=9))
 def test_a_peer_starts_from_any_unreadable_record(chance, name, noise):
     simulated = recording()[0]
     store = simulated.hosts[0].store.copy()
     store.put(name, store.get(name)[: chance.randrange(1, 9)] + b"\xc1" + noise)
     memory = remember(store, simulated.run, simulated.run_id, FakeVerifier())
     assert memory.view.state.height == store.height() == simulated.hosts[0].store.height()
-    assert memory.blank == (name == PROMISES)
+    assert memory.blank == (name == WAL_RECORD)
 
 
 @settings(deadline=None)

@@ -54,7 +54,7 @@ class Chain:
                 view.height, round, state.tip, self.parent, beacon, 0, bytes(32), None, None, redraw, entries
             )
         )
-        certificate = self.certify(Phase.COMMIT, digest(data), view.grid.voters - set(absent))
+        certificate = self.certify(Phase.PRECOMMIT, digest(data), view.grid.voters - set(absent))
         self.view, self.parent = ledger.accept(view, Commit(data, None, certificate))[1], certificate
         return [(news.event, news.peer) for news in self.view.news]
 
@@ -151,7 +151,7 @@ def test_a_commit_needs_both_of_its_proofs(second):
     chain, commit, _ = second
     subject, (left, right) = digest(commit.block), chain.view.grid.column_voters
     broken = {
-        "too few signers for a COMMIT": {"certificate": chain.certify(Phase.COMMIT, subject, range(5))},
+        "too few signers for a PRECOMMIT": {"certificate": chain.certify(Phase.PRECOMMIT, subject, range(5))},
         "bad BLS": {"certificate": commit.audit},
         "non-voter": {"certificate": replace(commit.certificate, signers=bitmap.pack(range(9)))},
         "missing AUDITED": {"audit": None},

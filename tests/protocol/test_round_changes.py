@@ -111,10 +111,10 @@ class Impatient(Attack):
 
     def on_height(self):
         ctx, view = self.ctx, self.ctx.view
-        signature = ctx.options.identity.bls_sign(view.domain.vote(view.height, 0, Phase.WISH, NO_SUBJECT))
+        signature = ctx.options.identity.bls_sign(view.domain.vote(view.height, 0, Phase.TIMEOUT, NO_SUBJECT))
         if view.leader(0) not in self.allies:
             for statement in (
-                Vote(view.height, 0, Phase.WISH, NO_SUBJECT, signature),
+                Vote(view.height, 0, Phase.TIMEOUT, NO_SUBJECT, signature),
                 NewRound(view.height, 1, None),
             ):
                 self.send(self.victims, ctx.sign(statement))
@@ -125,7 +125,7 @@ def test_the_hostile_cannot_depose_a_leader(monkeypatch):
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="impatient")
     wishes = swarm.sent(Vote)
     swarm.advance(30)
-    assert sum(vote.phase is Phase.WISH for _, _, vote in wishes) > 30
+    assert sum(vote.phase is Phase.TIMEOUT for _, _, vote in wishes) > 30
     assert not any(block.round for block in swarm.checker.blocks)
 
 
@@ -135,6 +135,6 @@ def test_a_false_certificate_in_an_announcement_counts_against_its_signer_and_no
     peer, liar = swarm.hosts[0].peer, swarm.hosts[1].peer.ctx
     assert swarm.run_until(lambda: peer._height, 1)
     height, certificate = peer.ctx.view.height, swarm.checker.blocks[-1].parent_certificate
-    forged = Certified(height, Phase.COMMIT, bytes(32), certificate, None, 1)
+    forged = Certified(height, Phase.PRECOMMIT, bytes(32), certificate, None, 1)
     swarm.feed(swarm.hosts[0], Received(2, liar.sign(NewRound(height + 1, 0, forged))))
     assert peer._neighbourhood.ignored == {1}

@@ -7,7 +7,7 @@ from functools import partial
 from typing import Any
 
 from swarmgrad.lab.attacks import statement_in
-from swarmgrad.lab.promises import Checker, stored_promises
+from swarmgrad.lab.promises import Checker, stored_record
 from swarmgrad.lab.simulator import Host, Profile, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.protocol import effects as fx
@@ -140,7 +140,7 @@ class Mishaps:
 
     def ambush(self) -> Remedy:
         """Let the next certificate reach only a few, and cut those off. This is when locks matter."""
-        sim, phase = self._sim, self._random.choice([Phase.AUDITED, Phase.COMMIT])
+        sim, phase = self._sim, self._random.choice([Phase.AUDITED, Phase.PRECOMMIT])
 
         def certifies(_: Host, effect: fx.Effect) -> bool:
             sent = effect.message if isinstance(effect, fx.Send) else None
@@ -179,7 +179,7 @@ class Mishaps:
         """Enough witnesses must be left. Where everybody answers in the end, one of each quorum will do."""
         self._fewest_voters = voters = min(self._fewest_voters, len(self._checker.view.grid.voters))
         for number, height in list(self._losses.items()):
-            kept = stored_promises(self._sim.hosts[number])
+            kept = stored_record(self._sim.hosts[number])
             if kept and kept.height > max(kept.doubt, height + 1):
                 del self._losses[number]
         if self.leaving or self._losses.keys() & self._checker.rolled_back:

@@ -7,9 +7,9 @@ import msgspec
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.lab.simulator import Host, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
-from swarmgrad.node.compute.history import PROMISES
+from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import Promises, SaveCommits
+from swarmgrad.protocol.jobs import SaveCommits, WalRecord
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.types import bitmap
@@ -97,7 +97,7 @@ class Checker:
         if block.height <= len(self._tips):
             _expect(self._tips[block.height - 1] == tip, f"two blocks at height {block.height}")
             return
-        self._check_quorum(Phase.COMMIT, tip, commit.certificate)
+        self._check_quorum(Phase.PRECOMMIT, tip, commit.certificate)
         if block.work:
             signers = self._check_quorum(Phase.AUDITED, tip, commit.audit)
             for column in self.view.grid.committees:
@@ -169,10 +169,10 @@ class Checker:
             self._check_vote(host, statement)
 
     def _check_vote(self, host: Host, vote: Vote) -> None:
-        who, kept = f"host {host.number}", stored_promises(host)
+        who, kept = f"host {host.number}", stored_record(host)
         if kept is None or kept.height != vote.height:
             raise BrokenPromise(f"{who} voted before its promise was on disk")
-        if vote.phase is Phase.COMMIT:
+        if vote.phase is Phase.PRECOMMIT:
             locked = kept.precommitted >= vote.round and kept.lock and kept.lock.round >= vote.round
             _expect(locked, f"{who} voted before its lock was on disk")
             return
@@ -183,6 +183,6 @@ class Checker:
             _expect(all(map(host.store.has, work.digests)), f"{who} voted before the aggregate was on disk")
 
 
-def stored_promises(host: Host) -> Promises | None:
-    data = host.store.get(PROMISES)
-    return msgspec.msgpack.decode(data, type=Promises) if data else None
+def stored_record(host: Host) -> WalRecord | None:
+    data = host.store.get(WAL_RECORD)
+    return msgspec.msgpack.decode(data, type=WalRecord) if data else None

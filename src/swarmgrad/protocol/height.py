@@ -10,12 +10,13 @@ from swarmgrad.protocol.consensus.pacemaker import (
     AUDITS,
     COMMIT,
     EMPTY_PREPARE,
+    PREPARE,
     SLICES,
     Pacemaker,
 )
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.voter import Voter
-from swarmgrad.protocol.jobs import ModelState, Promises
+from swarmgrad.protocol.jobs import ModelState, WalRecord
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules import cases, ledger
 from swarmgrad.protocol.services import Services
@@ -61,9 +62,9 @@ ROUNDS_AHEAD = 2
 
 
 class Height:
-    def __init__(self, stage: Stage, services: Services, promises: Promises | None) -> None:
+    def __init__(self, stage: Stage, services: Services, record: WalRecord | None) -> None:
         self.stage, self._services = stage, services
-        self._voter = Voter(stage, promises, services.recovery.doubt, self._acceptable, self.touch)
+        self._voter = Voter(stage, record, services.recovery.doubt, self._acceptable, self.touch)
         self.agreement = self._voter.agreement
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
         self._leader = Leader(stage, self._voter, self._flowing_plan, services.court.carry)
@@ -138,7 +139,7 @@ class Height:
                 self._cell.on_statement(sender, signed, statement, None)
                 self.dirty |= planner.on_claim(signed, statement)
             case Vote():
-                if statement.phase is Phase.WISH and (statement.round, signed.signer) == (
+                if statement.phase is Phase.TIMEOUT and (statement.round, signed.signer) == (
                     stage.round,
                     stage.leader,
                 ):
@@ -214,7 +215,7 @@ class Height:
         current = plan.round <= stage.round and signed.signer == stage.view.leader(plan.round)
         if not current or len(plan.columns) != stage.grid.columns or (self._plan and self._plan[0] == signed):
             return
-        stage.verify(signed, plan)
+        stage.signatures.verify(signed, plan)
         if self._plan is None or plan.round > self._plan[1].round:
             self._plan = signed, plan
             stage.mark("plan")
@@ -258,7 +259,7 @@ class Height:
         if agreement.lock and agreement.lock.round == stage.round:
             return COMMIT
         if agreement.candidate and agreement.candidate.block.work:
-            return "prepare" if agreement.prevoted else SLICES
+            return PREPARE if agreement.prevoted else SLICES
         if agreement.candidate:
             return EMPTY_PREPARE
         if self._plan and self._plan[1].round == stage.round:
@@ -307,7 +308,7 @@ class Height:
         self._asked.clear()
         stage.ctx.note("round", height=stage.height, round=stage.round)
         self._cell.enter_round()
-        stage.retell_leader(detour=False)
+        stage.outbox.retell_leader(detour=False)
         for key in [key for key, kept in self._ahead.items() if kept[2].round <= stage.round]:
             with suppress(Invalid):
                 self.on_statement(*self._ahead.pop(key), None)

@@ -214,8 +214,8 @@ class Restore(Job[ModelState | list[bytes]]):
     manifest: bytes
 
 
-class Promises(Record, frozen=True):
-    """What a voter must not forget within a height."""
+class WalRecord(Record, frozen=True):
+    """A write-ahead record of what a voter must not forget within a height."""
 
     height: int
     round: int = 0
@@ -226,13 +226,13 @@ class Promises(Record, frozen=True):
     blocks: tuple[bytes, ...] = ()
     """Those that I voted for. Any may turn out to be locked, and must be proposed again if all restart."""
     doubt: int = 0
-    """Up to this height I may have made promises that were lost with a disk."""
+    """Up to this height I may have cast votes whose record was lost with a disk."""
 
 
 @dataclass(frozen=True)
-class SavePromises(Job[None]):
+class SaveRecord(Job[None]):
     queue = Queue.DISK
-    promises: Promises
+    record: WalRecord
 
 
 @dataclass(frozen=True)

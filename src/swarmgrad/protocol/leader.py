@@ -86,7 +86,7 @@ class Leader:
         stage = self._stage
         drawn = stage.view.is_drawn(signed.signer, note.ticket, stage.setbacks + 1)
         if drawn and signed.signer not in self._notes:
-            stage.verify(signed, note)
+            stage.signatures.verify(signed, note)
             self._notes[signed.signer] = signed, note
 
     def on_complaint(self, signed: Signed, complaint: Complaint) -> None:
@@ -103,7 +103,7 @@ class Leader:
         )
         if full or signed.digest in known:
             return
-        stage.verify(signed, docket)
+        stage.signatures.verify(signed, docket)
         known[signed.digest] = len(signed.body)
         for entry in docket.entries[:ENTRIES_PER_PEER]:
             try:
@@ -280,7 +280,7 @@ class Leader:
         ctx = self._stage.ctx
         if self._resigned < self._stage.round and not self._stage.tentative:
             self._resigned = self._stage.round
-            self._agreement.wish(lambda wish: ctx.send([ctx.me], ctx.sign(wish)))
+            self._agreement.time_out(lambda vote: ctx.send([ctx.me], ctx.sign(vote)))
 
     def give_up(self) -> None:
         """Two leaders have failed and I am failing too, so the layout is at fault."""

@@ -17,7 +17,7 @@ from swarmgrad.protocol.disputes.arrears import Arrears
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.petitions import Petitions
 from swarmgrad.protocol.height import Height, StepMessage
-from swarmgrad.protocol.jobs import ModelState, Promises
+from swarmgrad.protocol.jobs import ModelState, WalRecord
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.net.courier import Courier
 from swarmgrad.protocol.net.doorman import Doorman
@@ -48,7 +48,7 @@ HEARTBEAT_SECONDS = 0.5
 LAST_WORD_SECONDS = 3.0
 """How long proof of a lie delays my finish, since the last blocks' leaders may have kept it out."""
 AGREEING = Proposal, Vote, Certified, wire.Locked
-"""Messages that a tentative height does not take, since my disk holds promises for one height only."""
+"""Messages that a tentative height does not take, since my disk has a record for one height only."""
 
 
 @dataclass(frozen=True)
@@ -58,7 +58,7 @@ class Memory:
     view: View
     tail: Sequence[Commit]
     """The commits since the first step of the last published checkpoint, and at least the last one."""
-    promises: Promises | None
+    record: WalRecord | None
     blank: bool
     """The disk was lost or damaged."""
 
@@ -66,7 +66,7 @@ class Memory:
 class Peer:
     def __init__(self, options: Options, memory: Memory) -> None:
         self.ctx = ctx = Context(options, memory.view)
-        self._promises = memory.promises
+        self._record = memory.record
         self._committed_at: float | None = None
         self._height: Height | None = None
         self._ahead: Height | None = None
@@ -167,9 +167,9 @@ class Peer:
                 self._sync.say("hello", [peer])
                 self._neighbourhood.addresses.tell(peer)
                 for height in self._heights:
-                    height.stage.repost(peer)
+                    height.stage.outbox.repost(peer)
                     if peer == height.stage.leader:
-                        height.stage.retell_leader(detour=False)
+                        height.stage.outbox.retell_leader(detour=False)
             case fx.LinkDown(peer):
                 self._neighbourhood.lost(peer)
                 self._doorman.link_down(peer)
@@ -320,7 +320,9 @@ class Peer:
             return ahead if taken else None
         # A sender may be working ahead of its ledger, unless it votes or its signature says otherwise.
         proven = agreeing or (isinstance(message, Signed) and not parent)
-        reached = number + (isinstance(content, Certified) and content.phase is Phase.COMMIT) - (not proven)
+        reached = (
+            number + (isinstance(content, Certified) and content.phase is Phase.PRECOMMIT) - (not proven)
+        )
         # The commit follows my precommit closely, and a peer that is one ahead has merely had it first.
         if reached > ctx.view.height + (height is not None and height.agreement.precommitted):
             self._sync.notice(sender, reached, chosen=near)
@@ -353,8 +355,8 @@ class Peer:
     def _status(self) -> wire.Status:
         if self._height:
             return self._height.status()
-        promises, height = self._promises, self.ctx.view.height
-        kept = (promises.entry, promises.lock) if promises and promises.height == height else ()
+        record, height = self._record, self.ctx.view.height
+        kept = (record.entry, record.lock) if record and record.height == height else ()
         proofs, seconds = tuple(proof for proof in kept if proof), self.ctx.step_seconds
         return wire.Status("tell", height, proofs=proofs, blank=self._recovery.blank, step_seconds=seconds)
 
@@ -366,7 +368,7 @@ class Peer:
     def _rebuild(self) -> None:
         """Begin this height again with a model computed afresh."""
         if self._height and self.replica.rebuild():
-            self._promises = self._height.agreement.promises
+            self._record = self._height.agreement.record
             self._height.close()
             self._height, self._begun = None, 0
             self._drop_ahead()
@@ -383,8 +385,8 @@ class Peer:
         trains = state.step < ctx.options.stop_at and not (view.handing_over or state.halted_at)
         # A round takes far longer than the votes, also for a checker, which has timed none of its own.
         free = not view.lineup
-        unpromised = self._promises is None or self._promises.height < view.height
-        if work and steady and trains and free and unpromised and self._contributor.gains_by_head_start:
+        unrecorded = self._record is None or self._record.height < view.height
+        if work and steady and trains and free and unrecorded and self._contributor.gains_by_head_start:
             self._foreseen = work.digests, model.state_hash
             ctx.ahead, ctx.height_began = view, ctx.now
             self._ahead = self._new_height(model)
@@ -399,7 +401,7 @@ class Peer:
 
     def _new_height(self, model: ModelState) -> Height:
         stage = Stage(self.ctx, self._router, model, self._petitions.submit)
-        return Height(stage, self._services, self._promises)
+        return Height(stage, self._services, self._record)
 
     def _replay(self, kept: Early) -> None:
         for sender, message, blob in kept.take():
@@ -439,7 +441,7 @@ class Peer:
             self._announced, opening = view.height, None
             if last := self._chain.last:
                 opening = Certified(
-                    state.height, Phase.COMMIT, state.tip, last.certificate, last.audit, predecessor
+                    state.height, Phase.PRECOMMIT, state.tip, last.certificate, last.audit, predecessor
                 )
             self._router.spread(ctx.me, ctx.sign(NewRound(view.height, 0, opening)))
 
@@ -562,7 +564,7 @@ class Peer:
             entries = self._court.accusations(stage.view)[:2] + self._petitions.entries(stage.view)
             ballots = self._court.juror.ballots()
             if entries or ballots:
-                stage.tell_leader(Docket(stage.height, tuple(entries), tuple(ballots[:MAX_ENTRIES])))
+                stage.outbox.tell_leader(Docket(stage.height, tuple(entries), tuple(ballots[:MAX_ENTRIES])))
 
     def _heartbeat(self) -> None:
         """The slow path that mends whatever a lost message has left undone."""

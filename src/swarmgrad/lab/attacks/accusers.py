@@ -133,7 +133,7 @@ class Purge(CryWolf):
         if isinstance(message, Submit | Routed):
             return received.sender in self.allies
         if isinstance(message, Signed) and message.signer not in self.allies:
-            committing = isinstance(statement, Vote) and statement.phase is Phase.COMMIT
+            committing = isinstance(statement, Vote) and statement.phase is Phase.PRECOMMIT
             if isinstance(statement, Docket) or (committing and message.signer in self._spared_votes()):
                 return False
         can_convict = 3 * len(self.allies) > len(self.ctx.view.grid.voters)

@@ -52,7 +52,7 @@ class Truant(_Caller):
     def sends(self, send: Send) -> Iterable[Send]:
         statement = statement_in(send.message)
         needed = isinstance(statement, Claim) or (
-            isinstance(statement, Vote) and statement.phase is not Phase.WISH
+            isinstance(statement, Vote) and statement.phase is not Phase.TIMEOUT
         )
         return [] if needed else [send]
 
@@ -105,7 +105,7 @@ class Stripper(Attack):
 
     def sends(self, send: Send) -> Iterable[Send]:
         commit = send.message
-        if not isinstance(commit, Certified) or commit.phase is not Phase.COMMIT or commit.audit is None:
+        if not isinstance(commit, Certified) or commit.phase is not Phase.PRECOMMIT or commit.audit is None:
             return [send]
         stripped = [Send([p], structs.replace(commit, audit=None, origin=p)) for p in send.to]
         return stripped * self.copies

@@ -36,7 +36,7 @@ def _leader_phase(send: Send, me: int) -> int | None:
     """0 for my plan, 1 for my proposal, 2 for my prepare certificate and 3 for my commit certificate."""
     message = send.message
     if isinstance(message, Certified) and message.origin == me:
-        return 3 if message.phase is Phase.COMMIT else 2
+        return 3 if message.phase is Phase.PRECOMMIT else 2
     if isinstance(message, Signed) and message.signer == me:
         return {Plan: 0, Proposal: 1}.get(type(statement_in(message)))  # type: ignore[arg-type]
     return None
@@ -127,7 +127,7 @@ class Usurp(Attack):
 
     def sends(self, send: Send) -> Iterable[Send]:
         vote = statement_in(send.message)
-        if isinstance(vote, Vote) and vote.phase is Phase.COMMIT and self._is_mine(send):
+        if isinstance(vote, Vote) and vote.phase is Phase.PRECOMMIT and self._is_mine(send):
             self.send(self.allies, self.ctx.sign(vote))
             if self.ctx.view.leader(vote.round) in self.allies:
                 return []
@@ -140,7 +140,7 @@ class Usurp(Attack):
     def hears(self, received: Received) -> bool:
         signed, vote = received.message, statement_in(received.message)
         allied = isinstance(signed, Signed) and signed.signer == received.sender in self.allies
-        if allied and isinstance(vote, Vote) and vote.phase is Phase.COMMIT:
+        if allied and isinstance(vote, Vote) and vote.phase is Phase.PRECOMMIT:
             self._votes[received.sender] = vote
             return self.ctx.view.leader(vote.round) != self.ctx.me
         return True

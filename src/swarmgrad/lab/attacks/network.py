@@ -113,15 +113,21 @@ class Flood(_Persistent):
         signature = ctx.options.identity.bls_sign(b"forged")
         for _ in range(self.size):
             certificate = Certificate(0, bitmap.pack(view.grid.voters), signature)
-            forged = Certified(view.height, Phase.COMMIT, ctx.random.randbytes(32), certificate, None, ctx.me)
+            forged = Certified(
+                view.height, Phase.PRECOMMIT, ctx.random.randbytes(32), certificate, None, ctx.me
+            )
             self.send(victims, forged)
             self.send(victims, structs.replace(forged, height=view.height + 1))
-            vote = self.sign_as_twin(Vote(view.height, 0, Phase.COMMIT, ctx.random.randbytes(32), signature))
+            vote = self.sign_as_twin(
+                Vote(view.height, 0, Phase.PRECOMMIT, ctx.random.randbytes(32), signature)
+            )
             vote = structs.replace(vote, signer=ctx.random.choice(sorted(view.grid.voters - {ctx.me})))
             self.send(victims, wire.Routed(view.leader(0), vote))
             proof = Equivocation(
                 vote,
-                structs.replace(vote, body=encode(Vote(view.height, 0, Phase.COMMIT, bytes(32), signature))),
+                structs.replace(
+                    vote, body=encode(Vote(view.height, 0, Phase.PRECOMMIT, bytes(32), signature))
+                ),
             )
             self.tell_leaders(Docket(view.height, (proof,), ()))
 

@@ -14,7 +14,7 @@ from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.compute.calculator import Calculator, NoGradient
-from swarmgrad.node.compute.history import PROMISES, SNAPSHOT, History, commits
+from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, History, commits
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.compute.versions import Version, Versions
 from swarmgrad.node.storage.store import Store
@@ -275,8 +275,8 @@ class Engine:
             )
 
     @perform.register
-    def _save_promises(self, job: jobs.SavePromises) -> None:
-        self.store.put(PROMISES, encode(job.promises))
+    def _save_record(self, job: jobs.SaveRecord) -> None:
+        self.store.put(WAL_RECORD, encode(job.record))
 
     @perform.register
     def _save_commits(self, job: jobs.SaveCommits) -> None:

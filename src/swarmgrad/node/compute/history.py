@@ -14,7 +14,7 @@ from swarmgrad.node.compute.checkpoints import Checkpoint
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.jobs import Promises
+from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.peer import Memory
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import State
@@ -26,12 +26,12 @@ from swarmgrad.tasks.base import Vector
 
 SNAPSHOT = "state-3"
 """A cache of the ledger's state. A new layout of `State` takes a new name, and the ledger is replayed."""
-PROMISES = "promises"
+WAL_RECORD = "promises"
 PAGE = 256
 ANY_HEIGHT = 1 << 62
 
 _STATE = msgspec.msgpack.Decoder(State)
-_PROMISES = msgspec.msgpack.Decoder(Promises)
+_WAL_RECORD = msgspec.msgpack.Decoder(WalRecord)
 
 
 class History:
@@ -141,19 +141,19 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memor
             f"the stored ledger is whole, but this swarmgrad rejects it ({error}): install the run's version"
         ) from error
     try:
-        promises = parse(_PROMISES, data) if (data := store.get(PROMISES)) else None
+        record = parse(_WAL_RECORD, data) if (data := store.get(WAL_RECORD)) else None
     except Invalid:
-        promises = _mark_lost(store)
-    if promises and promises.height > view.height:
-        promises = _mark_lost(store)
-    return Memory(view, tail, promises, blank=promises is not None and promises.doubt >= view.height)
+        record = _mark_lost(store)
+    if record and record.height > view.height:
+        record = _mark_lost(store)
+    return Memory(view, tail, record, blank=record is not None and record.doubt >= view.height)
 
 
-def _mark_lost(store: Store) -> Promises:
+def _mark_lost(store: Store) -> WalRecord:
     """The mark outlives a second crash, which would otherwise hide the loss of the first."""
-    promises = Promises(height=0, doubt=ANY_HEIGHT)
-    store.put(PROMISES, encode(promises))
-    return promises
+    record = WalRecord(height=0, doubt=ANY_HEIGHT)
+    store.put(WAL_RECORD, encode(record))
+    return record
 
 
 def _cut_damage(store: Store) -> bool:

@@ -8,13 +8,13 @@ import msgspec
 
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.checkpoints import Checkpoint, Cutter
-from swarmgrad.node.compute.history import PROMISES, SNAPSHOT, commits
+from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import holdings
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.retrial import Ban, retry
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.jobs import Promises
+from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.rules.view import View
@@ -69,9 +69,9 @@ class _Verification:
             proved = view.verifier.verify_possession(member.key, member.bls_key, member.bls_proof)
             require(proved, f"founder {peer} has no proof of its key")
         snapshot = parse(msgspec.msgpack.Decoder(State), data) if (data := store.get(SNAPSHOT)) else None
-        promises = parse(msgspec.msgpack.Decoder(Promises), data) if (data := store.get(PROMISES)) else None
+        record = parse(msgspec.msgpack.Decoder(WalRecord), data) if (data := store.get(WAL_RECORD)) else None
         report.blocks = store.height()
-        self._require_height(max(snapshot.height if snapshot else 0, promises.height - 1 if promises else 0))
+        self._require_height(max(snapshot.height if snapshot else 0, record.height - 1 if record else 0))
 
         for commit in islice(commits(store), report.blocks):
             before = view.state

@@ -9,7 +9,7 @@ from typing import Protocol
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.protocol.jobs import Promises
+from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Block, Commit, Phase, Signed, decode_block, require
@@ -43,7 +43,7 @@ class Host(Protocol):
     def verify(self, signed: Signed, statement: Statement) -> None:
         """Raise `Invalid` unless the signature is good."""
 
-    def save(self, promises: Promises, then: Callable[[], None]) -> None:
+    def save(self, record: WalRecord, then: Callable[[], None]) -> None:
         """Write the record, and call `then` once it is durable. Writes end in order."""
 
     def send_vote(self, vote: Vote) -> None: ...
@@ -57,29 +57,29 @@ class Host(Protocol):
 
 class Agreement:
     def __init__(
-        self, view: View, identity: Identity, host: Host, promises: Promises | None, doubt: int
+        self, view: View, identity: Identity, host: Host, record: WalRecord | None, doubt: int
     ) -> None:
-        """`promises` is the last record that I have saved, and `doubt` goes into the next."""
+        """`record` is the last record that I have saved, and `doubt` goes into the next."""
         self._view, self._identity, self._host = view, identity, host
-        if promises is None or promises.height != view.height:
-            promises = Promises(view.height)
-        self.round, self.saved_round = promises.round, 0
-        self._doubt, self._wish_due = doubt, -1
-        self._prevoted, self._precommitted = promises.prevoted, promises.precommitted
-        self.entry, self.lock = promises.entry, promises.lock
-        self.blocks = {digest(block): block for block in promises.blocks}
-        self._voted = dict.fromkeys(self.blocks, promises.round)
+        if record is None or record.height != view.height:
+            record = WalRecord(view.height)
+        self.round, self.saved_round = record.round, 0
+        self._doubt, self._timeout_due = doubt, -1
+        self._prevoted, self._precommitted = record.prevoted, record.precommitted
+        self.entry, self.lock = record.entry, record.lock
+        self.blocks = {digest(block): block for block in record.blocks}
+        self._voted = dict.fromkeys(self.blocks, record.round)
         """The last round in which I may have voted for each block."""
         self.candidate: Candidate | None = None
         self.decided: Certified | None = None
         self.divided_round = -1
         """The last round whose leader has proposed two blocks."""
-        if promises.round:
-            # After a rebuild these promises come from memory, and their write may have been dropped.
+        if record.round:
+            # After a rebuild this record comes from memory, and its write may have been dropped.
             self._save(lambda: None)
 
     @property
-    def promises(self) -> Promises:
+    def record(self) -> WalRecord:
         """A block that I last voted for before my lock's round can no longer matter."""
         lock = self.lock
         blocks = tuple(
@@ -88,7 +88,7 @@ class Agreement:
             if lock is None or round >= lock.round or subject == lock.subject
         )
         votes = self._prevoted, self._precommitted
-        return Promises(self._view.height, self.round, *votes, self.entry, lock, blocks, self._doubt)
+        return WalRecord(self._view.height, self.round, *votes, self.entry, lock, blocks, self._doubt)
 
     @property
     def proofs(self) -> tuple[Certified, ...]:
@@ -138,7 +138,7 @@ class Agreement:
         block, after = decode_block(proposal.block), ledger.extend(view, proposal.block)
         if proof := proposal.justification:
             require(proof.subject == subject and proof.round < proposal.round, "a stray justification")
-            require(proof.phase < Phase.COMMIT, "a justification that is no prepare certificate")
+            require(proof.phase < Phase.PRECOMMIT, "a justification that is no prepare certificate")
             view.check_certified(proof)
             self.on_certified(proof)
         else:
@@ -149,22 +149,22 @@ class Agreement:
 
     def on_certified(self, certified: Certified) -> None:
         phase = certified.phase
-        if phase is Phase.COMMIT:
+        if phase is Phase.PRECOMMIT:
             # Anybody can strip a commit of its proof of audit, so a later copy may add that.
             news = self.decided is None or bool(certified.audit and not self.decided.audit)
-        elif phase is Phase.WISH:
+        elif phase is Phase.TIMEOUT:
             news = certified.round >= self.round
         else:
             news = self.lock is None or certified.round > self.lock.round
         if not news:
             return
         self._view.check_certified(certified)
-        if phase is Phase.COMMIT:
+        if phase is Phase.PRECOMMIT:
             self.decided = certified
-        elif phase is not Phase.WISH:
+        elif phase is not Phase.TIMEOUT:
             self.lock = certified
-        round = certified.round + (phase is Phase.WISH)
-        if phase is not Phase.COMMIT and round > self.round:
+        round = certified.round + (phase is Phase.TIMEOUT)
+        if phase is not Phase.PRECOMMIT and round > self.round:
             self.round, self.entry, self.candidate = round, certified, None
             self._save(lambda: None)
         self._host.on_certified(certified)
@@ -179,18 +179,18 @@ class Agreement:
             self._save(lambda: self._host.send_vote(self._ballot(candidate.prevote_phase, candidate.subject)))
         if lock and lock.round == self.round and self._precommitted < self.round:
             self._precommitted = self.round
-            self._save(lambda: self._host.send_vote(self._ballot(Phase.COMMIT, lock.subject)))
+            self._save(lambda: self._host.send_vote(self._ballot(Phase.PRECOMMIT, lock.subject)))
 
-    def wish(self, send: Callable[[Vote], None]) -> None:
+    def time_out(self, send: Callable[[Vote], None]) -> None:
         """A round ends only once a quorum has it on disk, which bounds what a lost disk can have held."""
         if self.saved_round == self.round:
-            send(self._ballot(Phase.WISH, NO_SUBJECT))
-        elif self._wish_due < self.round:
-            self._wish_due = self.round
-            self._save(lambda: self.wish(send))
+            send(self._ballot(Phase.TIMEOUT, NO_SUBJECT))
+        elif self._timeout_due < self.round:
+            self._timeout_due = self.round
+            self._save(lambda: self.time_out(send))
 
     def _save(self, then: Callable[[], None]) -> None:
-        """`then` runs once my promises are durable, unless the round has ended."""
+        """`then` runs once my record is durable, unless the round has ended."""
         round = self.round
 
         def saved() -> None:
@@ -198,9 +198,11 @@ class Agreement:
             if self.round == round:
                 then()
 
-        self._host.save(self.promises, saved)
+        self._host.save(self.record, saved)
 
     def _ballot(self, phase: Phase, subject: bytes) -> Vote:
         height = self._view.height
         signature = self._identity.bls_sign(self._view.domain.vote(height, self.round, phase, subject))
-        return Vote(height, self.round, phase, subject, signature, self.lock if phase is Phase.WISH else None)
+        return Vote(
+            height, self.round, phase, subject, signature, self.lock if phase is Phase.TIMEOUT else None
+        )

@@ -1,4 +1,4 @@
-"""When to remind a leader, and when to wish for the next. Timing decides only speed, never safety."""
+"""When to remind a leader, and when to vote for the next. Timing decides only speed, never safety."""
 
 from collections.abc import Callable
 
@@ -15,7 +15,7 @@ BACKOFF = 1.5
 GRACE = 0.75
 """After a reminder, the leader has this share of my patience to answer: over a round trip."""
 LEADERS_GRACE = 3
-"""A leader's own wish ends its round for everybody, and it may be the quickest of them."""
+"""A leader's own timeout vote ends its round for everybody, and it may be the quickest of them."""
 SLICES = "slices"
 """The wait for a proposal's slices. It is rarely the leader's fault, and a new round would not shorten it."""
 PREPARE = "prepare"
@@ -53,7 +53,7 @@ class Pacemaker:
         self._since = self._patience = 0.0
         self._own_seconds: float | None = None
         self._timer = stage.scope.child()
-        self._wishes = self._timeouts = 0
+        self._repeats = self._timeouts = 0
         self._timed_out = self._leaving = False
 
     def expect(self, what: str | None, worked: float) -> None:
@@ -64,7 +64,7 @@ class Pacemaker:
         stage, ctx = self._stage, self._stage.ctx
         if stage.round != self._round:
             self._timeouts += self._timed_out
-            self._round, self._wishes, self._timed_out = stage.round, 0, False
+            self._round, self._repeats, self._timed_out = stage.round, 0, False
         elif what == self.waiting:
             return
         elif self.waiting and not (what == EMPTY_PREPARE and stage.training):
@@ -116,7 +116,7 @@ class Pacemaker:
         self._timer.after(grace * self._patience, self.leave)
 
     def _nudge(self) -> None:
-        self._stage.retell_leader(detour=True)
+        self._stage.outbox.retell_leader(detour=True)
         self._on_nudge()
 
     def leave(self) -> None:
@@ -135,21 +135,21 @@ class Pacemaker:
                 self._nudge()
             self._repeat(min(interval * BACKOFF, longest))
 
-        self._wish()
+        self._send_timeout()
         self._timer.after(min(interval, longest), again)
 
-    def _wish(self) -> None:
+    def _send_timeout(self) -> None:
         """The next leader counts the votes. A repeat also tries a later one, in case that is silent too."""
-        stage, repeats = self._stage, self._wishes
+        stage, repeats = self._stage, self._repeats
         leaders = [stage.view.leader(stage.round + ahead) for ahead in range(1, 3 * COLLECTORS)]
         alive = [peer for peer in leaders if peer not in stage.ctx.down] or leaders
         collectors = list(dict.fromkeys(alive))[:COLLECTORS]
-        self._wishes += 1
+        self._repeats += 1
 
-        def send(wish: Vote) -> None:
-            signed = stage.ctx.sign(wish)
+        def send(vote: Vote) -> None:
+            signed = stage.ctx.sign(vote)
             for peer in dict.fromkeys([collectors[0], collectors[repeats % len(collectors)]]):
                 stage.router.to(peer, signed, detour=repeats > 0)
 
         if stage.ctx.me in stage.grid.voters:
-            self._agreement.wish(send)
+            self._agreement.time_out(send)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
-from swarmgrad.protocol.jobs import Promises, SavePromises
+from swarmgrad.protocol.jobs import SaveRecord, WalRecord
 from swarmgrad.protocol.types.blocks import Phase, Signed
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.statements import Certified, Vote
@@ -21,27 +21,27 @@ class Voter:
     def __init__(
         self,
         stage: Stage,
-        promises: Promises | None,
+        record: WalRecord | None,
         doubt: int,
         accepts: Callable[[Candidate], bool],
         on_change: Callable[[], None],
     ) -> None:
         self._stage, self._on_change = stage, on_change
-        self.accepts, self.verify = accepts, stage.verify
-        self.agreement = Agreement(stage.view, stage.ctx.options.identity, self, promises, doubt)
+        self.accepts, self.verify = accepts, stage.signatures.verify
+        self.agreement = Agreement(stage.view, stage.ctx.options.identity, self, record, doubt)
         stage.round = stage.setbacks = self.agreement.round
         self._tallies: dict[tuple[int, Phase], Tally] = {}
         self.withdrawn_round = -1
         """The last round in which I have led and will certify nothing but its end."""
 
-    def save(self, promises: Promises, then: Callable[[], None]) -> None:
-        self._stage.scope.run(SavePromises(promises), lambda _: then())
+    def save(self, record: WalRecord, then: Callable[[], None]) -> None:
+        self._stage.scope.run(SaveRecord(record), lambda _: then())
 
     def send_vote(self, vote: Vote) -> None:
         stage, ahead = self._stage, self._stage.ctx.ahead
-        stage.mark("precommit" if vote.phase is Phase.COMMIT else "prevote")
-        signed = stage.tell_leader(vote)
-        if vote.phase is Phase.COMMIT and ahead and ahead.leader(0) != stage.leader:
+        stage.mark("precommit" if vote.phase is Phase.PRECOMMIT else "prevote")
+        signed = stage.outbox.tell_leader(vote)
+        if vote.phase is Phase.PRECOMMIT and ahead and ahead.leader(0) != stage.leader:
             # The next leader's proposal waits for nothing else, so it certifies these votes too.
             stage.router.to(ahead.leader(0), signed)
 
@@ -59,7 +59,7 @@ class Voter:
         stage = self._stage
         stage.ctx.certified_at = stage.ctx.now
         stage.router.spread(certified.origin, certified)
-        if certified.phase < Phase.COMMIT:
+        if certified.phase < Phase.PRECOMMIT:
             stage.mark("prepared")
         stage.round = self.agreement.round
         self._on_change()
@@ -68,20 +68,20 @@ class Voter:
         """Votes speak for themselves, so I count them whether or not I lead."""
         stage, agreement = self._stage, self.agreement
         known = agreement.lock.round if agreement.lock else -1
-        if vote.lock and vote.lock.phase < Phase.COMMIT and vote.lock.round > known:
+        if vote.lock and vote.lock.phase < Phase.PRECOMMIT and vote.lock.round > known:
             stage.view.check_signed(signed)
             agreement.on_certified(replace(vote.lock, origin=stage.ctx.me))
         candidate = agreement.candidate
         if vote.round != stage.round:
             return
-        if vote.phase is Phase.WISH:
+        if vote.phase is Phase.TIMEOUT:
             subject, audit = NO_SUBJECT, None
         elif vote.round == self.withdrawn_round:
             return
-        elif candidate and vote.phase in (Phase.COMMIT, candidate.prevote_phase):
-            proof = agreement.lock if vote.phase is Phase.COMMIT else candidate.proposal.justification
+        elif candidate and vote.phase in (Phase.PRECOMMIT, candidate.prevote_phase):
+            proof = agreement.lock if vote.phase is Phase.PRECOMMIT else candidate.proposal.justification
             subject, audit = candidate.subject, proof.proof_of_audit if proof else None
-            if vote.phase is Phase.COMMIT and not (proof and proof.subject == subject):
+            if vote.phase is Phase.PRECOMMIT and not (proof and proof.subject == subject):
                 # I have missed the lock, and a commit is useless without its proof of audit.
                 return
         else:
@@ -89,10 +89,10 @@ class Voter:
         tally = self._tally(vote.phase, subject)
         if tally.certificate or (vote.subject == subject and signed.signer in tally.voters):
             return
-        stage.verify(signed, vote)
+        stage.signatures.verify(signed, vote)
         if vote.subject == subject and (certificate := tally.add(signed.signer, vote.signature)):
             # The next height's leader is only ahead of this one, whose broadcast it must not cross.
-            origin = stage.leader if vote.phase is Phase.COMMIT else stage.ctx.me
+            origin = stage.leader if vote.phase is Phase.PRECOMMIT else stage.ctx.me
             agreement.on_certified(Certified(stage.height, vote.phase, subject, certificate, audit, origin))
 
     def _tally(self, phase: Phase, subject: bytes) -> Tally:

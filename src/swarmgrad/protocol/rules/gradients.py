@@ -1,13 +1,13 @@
 """Which gradient is meant. Whoever computes, audits, judges or verifies one starts from the same record."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import islice
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Signed
+from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Signed, encode
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import DRAW_BYTES, Accusation, Checked, Input, read, read_as
 
@@ -81,3 +81,28 @@ def disputed(accusation: Accusation) -> tuple[GradientSpec, Input]:
     for found in islice(vouched_for(accusation.statement), accusation.suspect, None):
         return found
     raise Invalid("the accused statement gives no such digest")
+
+
+class OwedInputs:
+    """The inputs that one step accepts, given the hash of the parameters that it starts from."""
+
+    def __init__(self, view: View, state_hash: bytes) -> None:
+        self._view, self._state_hash = view, state_hash
+        self._heads: dict[tuple[int, PeerId | None], bytes | None] = {}
+
+    def include(self, inputs: Iterable[Signed], column: int) -> bool:
+        """Whether each of these is the input that its signer owes to a column at this step.
+
+        Only the digest at an input's end is the signer's to choose, so it needs no decoding.
+        """
+        efforts, unusual = self._view.state.efforts, self._view.dues.unusual
+        for given in inputs:
+            peer = given.signer
+            key = column, peer if peer in unusual or peer in efforts or self._view.state.hands else None
+            if key not in self._heads:
+                spec = owed(self._view, peer, column, self._state_hash)
+                blank = spec and spec.statement(self._view.height, column, self._view.grid.columns, bytes(32))
+                self._heads[key] = encode(blank)[:-32] if blank else None
+            if given.body[:-32] != self._heads[key]:
+                return False
+        return True

@@ -179,12 +179,12 @@ def _check_parent(view: View, block: Block, *, vouched: bool) -> None:
     """The parent's certificate tells who was alive. Its quorum is that of its own height."""
     certificate, state = block.parent_certificate, view.state
     require(block.parent == state.tip and (certificate is None) == (state.height == 0), "the wrong parent")
-    if certificate and not vouched and (Phase.COMMIT, state.tip, certificate) not in view.parent_proofs:
+    if certificate and not vouched and (Phase.PRECOMMIT, state.tip, certificate) not in view.parent_proofs:
         signers = bitmap.unpack(certificate.signers)
         require(
             len(signers) >= state.quorum and signers[-1] < len(state.members), "a thin parent certificate"
         )
-        message = view.domain.vote(state.height, certificate.round, Phase.COMMIT, state.tip)
+        message = view.domain.vote(state.height, certificate.round, Phase.PRECOMMIT, state.tip)
         view.check_bls(signers, message, certificate.signature)
 
 
@@ -288,7 +288,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
 def accept(view: View, commit: Commit, *, vouched: bool = False) -> tuple[Block, View]:
     """Check a committed block with its proofs of agreement and of audit."""
     subject = digest(commit.block)
-    view.check_certificate(Phase.COMMIT, subject, commit.certificate)
+    view.check_certificate(Phase.PRECOMMIT, subject, commit.certificate)
     block = decode_block(commit.block)
     if block.work:
         view.check_certificate(Phase.AUDITED, subject, commit.audit)

@@ -391,10 +391,12 @@ class View:
 
     def check_certified(self, certified: Certified) -> None:
         require(certified.height == self.height, "a certificate for another height")
-        require(certified.phase is not Phase.WISH or certified.subject == NO_SUBJECT, "a wish for a block")
+        require(
+            certified.phase is not Phase.TIMEOUT or certified.subject == NO_SUBJECT, "a timeout with a block"
+        )
         self.check_certificate(certified.phase, certified.subject, certified.certificate)
         # No signature covers `audit`, so a relay could have put anything there.
-        if certified.phase is Phase.REPEATED or (certified.phase is Phase.COMMIT and certified.audit):
+        if certified.phase is Phase.REPEATED or (certified.phase is Phase.PRECOMMIT and certified.audit):
             self.check_certificate(Phase.AUDITED, certified.subject, certified.audit)
         else:
             require(certified.audit is None, "a needless proof of audit")

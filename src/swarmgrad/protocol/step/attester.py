@@ -58,7 +58,7 @@ class Attester:
         place = tile.row, tile.column
         if not (well_formed(stage, signed, tile) and self._is_mine(signed.signer, *place)):
             return
-        stage.verify(signed, tile)
+        stage.signatures.verify(signed, tile)
         self._requests[place] += 1
         if self._requests[place] > VERSIONS:
             return
@@ -107,7 +107,7 @@ class Attester:
             ctx.hold(bundle, stage.height)
             ctx.unhurried.add(bundle.digest)
         attestation = Attestation(stage.height, tile.row, tile.column, signed.digest)
-        stage.post([signed.signer], ctx.sign(attestation), relay=True)
+        stage.outbox.post([signed.signer], ctx.sign(attestation), relay=True)
 
     def close(self) -> None:
         self._parts.clear()

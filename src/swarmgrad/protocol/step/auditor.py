@@ -135,7 +135,7 @@ class Auditor:
 
         def passed() -> None:
             if stage.scope.open and self.plan.drawn:
-                stage.tell_leader(AuditNote(stage.height, self._ticket, target))
+                stage.outbox.tell_leader(AuditNote(stage.height, self._ticket, target))
 
         for audit in self._audits:
             if not audit.found:

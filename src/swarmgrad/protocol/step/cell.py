@@ -187,7 +187,7 @@ class Cell:
         for column in self.columns.values():
             column.on_plan(plan)
         if not any(row in dict(plan.columns[column]) for row, column in self._owned):
-            self._stage.stop_uploading_tiles()
+            self._stage.outbox.stop_uploading_tiles()
         self.auditor.on_plan(plan)
         self.complainant.on_plan(plan)
 

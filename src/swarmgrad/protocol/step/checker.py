@@ -134,7 +134,9 @@ class Checker:
         stage, spec = self._stage, self._spec(trainer)
         signature = stage.ctx.options.identity.bls_sign(self._message(trainer, digests))
         self._results[trainer] = RoundResult(trainer, spec.effort, spec.draw, digests, signature)
-        stage.tell_leader(Checked(stage.height, stage.step, spec.state_hash, tuple(self._results.values())))
+        stage.outbox.tell_leader(
+            Checked(stage.height, stage.step, spec.state_hash, tuple(self._results.values()))
+        )
 
     def hear(self, signed: Signed, news: Checked | Confirmations) -> None:
         self._count(signed, news) if isinstance(news, Checked) else self._follow(signed, news)
@@ -147,7 +149,7 @@ class Checker:
             return
         if not (news := [result for result in checked.results if checker not in self._heard[result.trainer]]):
             return
-        stage.verify(signed, checked)
+        stage.signatures.verify(signed, checked)
         # The statement is the evidence against a false share, so it must say what the share covers.
         require(len(trainers) == len(checked.results), "two results for one round")
         for result in checked.results:
@@ -182,7 +184,7 @@ class Checker:
             return
         fresh = [entry for entry in news.rounds if entry.trainer not in self._announced[news.round]]
         if fresh:
-            stage.verify(signed, news)
+            stage.signatures.verify(signed, news)
             for entry in fresh:
                 self._learn(entry)
                 self._announced[news.round].add(entry.trainer)

@@ -69,7 +69,11 @@ def well_formed(stage: Stage, signed: Signed, tile: Tile) -> bool:
         return False
     senders = {given.signer for given in tile.inputs}
     allowed = stage.view.dues.senders(tile.row, tile.column) - stage.view.benched
-    return len(senders) == len(tile.inputs) and senders <= allowed and stage.admits(tile.inputs, tile.column)
+    return (
+        len(senders) == len(tile.inputs)
+        and senders <= allowed
+        and stage.owed.include(tile.inputs, tile.column)
+    )
 
 
 class Column:
@@ -135,7 +139,7 @@ class Column:
         stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
         if fingerprint in self.tiles or tile.column != self.index or not well_formed(stage, signed, tile):
             return
-        stage.verify(signed, tile)
+        stage.signatures.verify(signed, tile)
         fits = blob.digest == tile.outcome.digest and blob.size == stage.codec.size("tile")
         if fits and self._has_room("tile", tile.row, fingerprint):
             stage.ctx.hold(blob, stage.height)
@@ -149,7 +153,7 @@ class Column:
             return
         if self._attesters(row).suffice(known):
             return
-        stage.verify(signed, attestation)
+        stage.signatures.verify(signed, attestation)
         # Counted by who brings it, or an auditor could use up the room for the one that the owner passes on.
         if self._has_room(f"attestation of {signed.signer} from {sender}", row, fingerprint):
             self._attestations[row, attestation.tile] = known | {signed.signer: signed}
@@ -243,7 +247,7 @@ class Column:
         stage = self._stage
         carry = stage.view.state.carries.of_slice(self.index)
         lacking = bool(carry and not stage.ctx.held(carry))
-        stage.tell_leader(Holdings(stage.height, self.index, self._holdings, lacking), self.index)
+        stage.outbox.tell_leader(Holdings(stage.height, self.index, self._holdings, lacking), self.index)
         self._compute()
 
     @property
@@ -293,7 +297,7 @@ class Column:
             # The dialable have enough to do for those who can reach nobody else.
             for helper in self._sources.sample(sorted(members - stage.view.dialable or members), 1):
                 self._helpers[row] = Duty(helper, ("passing on", row, self.index))
-                stage.post([helper], WantTile(stage.height, row, self.index))
+                stage.outbox.post([helper], WantTile(stage.height, row, self.index))
 
     def on_want(self, peer: PeerId, want: WantTile) -> None:
         name = want.fingerprint or self.ready.get(want.row)
@@ -327,7 +331,7 @@ class Column:
         stage, made = self._stage, self.results[key]
         if made and key != self._claimed:
             self._claimed = key
-            stage.tell_leader(Claim(stage.height, self.index, key, made[1]), self.index)
+            stage.outbox.tell_leader(Claim(stage.height, self.index, key, made[1]), self.index)
         likely = made and (self._order or len(made[0].tiles) + len(self._lost) >= stage.grid.rows)
         if made and likely and key != self._published and (blob := stage.ctx.held(made[1].outcome.digest)):
             self._published = key
@@ -387,7 +391,7 @@ class Column:
         """A claim that differs from mine on the same recipe is a provable lie."""
         mine = self.results.get(claim.plan)
         if mine and mine[1].recipe == claim.result.recipe and mine[1].outcome != claim.result.outcome:
-            self._stage.verify(signed, claim)
+            self._stage.signatures.verify(signed, claim)
             if self._has_room("claim", signed.signer, b""):
                 accusation = Accusation(self._stage.height, Charge.SLICE, signed, recipe=mine[0])
                 self._court.examine(accusation, self._blobs(mine[0]))

@@ -136,7 +136,7 @@ class Complainant:
                 partial(stage.view.domain.lapse, stage.height),
             )
             votes = tuple((owner, sign(message(owner))) for owner in sorted(owners)[:MAX_ENTRIES])
-            stage.tell_leader(Complaint(stage.height, self._version, votes))
+            stage.outbox.tell_leader(Complaint(stage.height, self._version, votes))
 
 
 class Complaints:
@@ -153,7 +153,7 @@ class Complaints:
         stage, grid, voter = self._stage, self._stage.grid, signed.signer
         if complaint.version <= self._versions[voter]:
             return {}
-        stage.verify(signed, complaint)
+        stage.signatures.verify(signed, complaint)
         column = grid.column_voters[grid.place[voter][1]]
         votes = {owner: signature for owner, signature in complaint.owners if owner in column}
         self._versions[voter], self._named[voter] = complaint.version, set(votes)

@@ -98,7 +98,7 @@ class Contributor:
         backlog = self._deposit()
         if auditing or benched or backlog or not fresh:
             # This shows that I audit, but not whom: the target may be in any row.
-            stage.post(
+            stage.outbox.post(
                 sorted({self._owner(stage, column) for column in columns}), Abstain(stage.height), relay=True
             )
             self._send(stage, debts)
@@ -108,14 +108,14 @@ class Contributor:
             return then()
         self._training = True
         barren = [self._owner(stage, column) for column in set(columns).difference(fresh, debts)]
-        stage.post(barren, Abstain(stage.height), relay=True)
+        stage.outbox.post(barren, Abstain(stage.height), relay=True)
         self._send(stage, debts)
 
         def skip(failure: Failure) -> None:
             """I sign nothing and get no other batch, so to feign this gains no more than silence does."""
             ctx.note("skipped", step=stage.step, reason=failure.reason)
             if stage.scope.open:
-                stage.post(
+                stage.outbox.post(
                     [self._owner(stage, column) for column in fresh], Abstain(stage.height), relay=True
                 )
                 self._misses -= 1
@@ -189,7 +189,7 @@ class Contributor:
                 # It may well be late again, and a step's end would cancel its upload.
                 self.deposits.leave(blob, owner)
             left = self.deposits.is_left(blob, owner)
-            stage.post([owner], self._ctx.sign(given), None if left else blob, relay=True)
+            stage.outbox.post([owner], self._ctx.sign(given), None if left else blob, relay=True)
 
     def _deposit(self) -> bool:
         """Upload what I will owe to its owners. True if a whole gradient is still on its way."""

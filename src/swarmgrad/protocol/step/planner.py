@@ -44,7 +44,7 @@ class Planner:
             return False
         if known is not None and len(tiles) <= len(known):
             return False
-        stage.verify(signed, holdings)
+        stage.signatures.verify(signed, holdings)
         self._holdings[peer, column] = tiles
         self._reports[column] += known is None
         if holdings.lacks_residue:
@@ -108,7 +108,7 @@ class Planner:
             return False
         if self._settled[column].get(claim.plan) == claim.result:
             return False
-        stage.verify(signed, claim)
+        stage.signatures.verify(signed, claim)
         backers = self._backers[column]
         if known and known[1] in backers:
             backers[known[1]].discard(peer)

@@ -80,9 +80,9 @@ class TileOwner:
     def on_input(self, signed: Signed, given: Input, blob: Blob | None) -> None:
         """An input comes without its bytes if those have been deposited, or are on their way."""
         stage, sender = self._stage, signed.signer
-        if sender not in self._senders or not stage.admits([signed], self._column):
+        if sender not in self._senders or not stage.owed.include([signed], self._column):
             return
-        stage.verify(signed, given)
+        stage.signatures.verify(signed, given)
         if blob:
             self._take(signed, given, blob)
         elif sender not in self._promised:
@@ -115,7 +115,9 @@ class TileOwner:
 
     def _abstain(self) -> None:
         stage = self._stage
-        stage.post(stage.grid.column_members[self._column], Abstain(stage.height, (self._row, self._column)))
+        stage.outbox.post(
+            stage.grid.column_members[self._column], Abstain(stage.height, (self._row, self._column))
+        )
 
     def _clip(self) -> None:
         stage, ctx = self._stage, self._stage.ctx
@@ -163,7 +165,7 @@ class TileOwner:
         if result.blob.size > SMALL_TILE_BYTES:
             # Its attester clips it anyway, and what that saves pays for the carry in the bundle.
             members = stage.grid.column_members[self._column]
-            stage.post([peer for peer in members if peer not in self._asked], tile, result.blob)
+            stage.outbox.post([peer for peer in members if peer not in self._asked], tile, result.blob)
         else:
             self._unsent = result.blob
 
@@ -178,7 +180,7 @@ class TileOwner:
 
     def _pass_on(self, part: Blob) -> None:
         stage = self._stage
-        stage.post(self._following, Part(stage.height, self._row, self._column), part, relay=True)
+        stage.outbox.post(self._following, Part(stage.height, self._row, self._column), part, relay=True)
 
     def _ask_attesters(self, tile: Signed, bundle: Blob) -> None:
         stage, ctx = self._stage, self._stage.ctx
@@ -190,7 +192,7 @@ class TileOwner:
         if not (hoped := following or self._more_attesters()):
             return
         self._asked |= dict.fromkeys(hoped, ctx.now)
-        stage.post(hoped, Inspect(stage.height, tile), None if following else bundle, relay=True)
+        stage.outbox.post(hoped, Inspect(stage.height, tile), None if following else bundle, relay=True)
         factor = SUSPECT_PATIENCE if any(map(ctx.suspects, hoped)) else ATTESTER_PATIENCE
         usual = ctx.pace.typical("attest", stage.exchanging)
         patience = JITTER_SECONDS + factor * usual + ctx.pace.typical("upload", 0)
@@ -214,7 +216,7 @@ class TileOwner:
         """The owner passes it on, since an attester behind NAT has no link to much of the committee."""
         stage, ctx = self._stage, self._stage.ctx
         if self._tile and attestation.tile == self._tile.digest and signed.signer in self._asked:
-            stage.verify(signed, attestation)
+            stage.signatures.verify(signed, attestation)
             asked = self._asked[signed.signer]
             if self._attesters.suffice(self._attestations):
                 return
@@ -224,6 +226,6 @@ class TileOwner:
                 members = stage.grid.column_members[self._column]
                 # To myself as well: the attester may have used up its own room in my column with false ones.
                 for word in self._attestations.values():
-                    stage.post(members, word)
+                    stage.outbox.post(members, word)
                 if self._unsent:
-                    stage.post(members, self._tile, self._unsent)
+                    stage.outbox.post(members, self._tile, self._unsent)

@@ -72,7 +72,7 @@ class Recovery:
 
     @property
     def doubt(self) -> int:
-        """For `Promises.doubt`, so that a second crash does not hide the loss."""
+        """For `WalRecord.doubt`, so that a second crash does not hide the loss."""
         return self._doubt if self._lost_disk else 0
 
     @property

@@ -76,8 +76,8 @@ class Phase(IntEnum):
     """A prevote for a step that is proposed again: I hold the aggregate on disk."""
     EMPTY = 2
     """A prevote for a block without a step."""
-    COMMIT = 3
-    WISH = 4
+    PRECOMMIT = 3
+    TIMEOUT = 4
     """I would like to leave this round. It binds the signer to nothing."""
 
 

@@ -247,11 +247,11 @@ class Vote(Statement, frozen=True):
     subject: Digest
     signature: BlsSignature
     lock: Certified | None = None
-    """Sent with a wish, so that the next leader learns of it."""
+    """Sent with a timeout vote, so that the next leader learns of it."""
 
     @property
     def slot(self) -> tuple[int, ...] | None:
-        return None if self.phase is Phase.WISH else (self.round, self.phase is Phase.COMMIT)
+        return None if self.phase is Phase.TIMEOUT else (self.round, self.phase is Phase.PRECOMMIT)
 
 
 class Charge(IntEnum):

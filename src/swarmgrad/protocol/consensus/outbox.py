@@ -1,0 +1,59 @@
+"""What I have sent during one height, kept so that a new link or a new leader gets it too."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.effects import Expire, expiry
+from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.messages import Message
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Statement
+
+
+class Outbox:
+    def __init__(
+        self, ctx: Context, router: Router, view: View, leader: Callable[[], PeerId], *, training: bool
+    ) -> None:
+        self._ctx, self._router, self._view = ctx, router, view
+        self._leader, self._training = leader, training
+        self._posted: defaultdict[PeerId, list[tuple[Message, Blob | None, int]]] = defaultdict(list)
+        self._for_leader: dict[tuple[type[Statement], int], Signed] = {}
+
+    def post(
+        self, to: Iterable[PeerId], message: Message, blob: Blob | None = None, *, relay: bool = False
+    ) -> None:
+        """Send now, and again to any of these peers that reconnects within the height."""
+        peers, expires = list(to), expiry(self._view.height, planned=False)
+        self._ctx.send(peers, message, blob, expires=expires if blob else None, relay=relay)
+        for peer in peers:
+            self._posted[peer].append((message, blob, expires))
+
+    def repost(self, peer: PeerId) -> None:
+        for message, blob, expires in self._posted.get(peer, ()):
+            self._ctx.send([peer], message, blob, expires=expires)
+
+    def stop_uploading_tiles(self) -> None:
+        self._ctx.effects.append(Expire(expiry(self._view.height, planned=True)))
+
+    def tell_leader(self, statement: Statement, column: int = 0) -> Signed:
+        """The latest statement of each type and column is repeated to a leader that is slow or new."""
+        signed = self._for_leader[type(statement), column] = self._ctx.sign(statement)
+        self._report(signed, detour=False)
+        return signed
+
+    def retell_leader(self, *, detour: bool) -> None:
+        for signed in self._for_leader.values():
+            self._report(signed, detour=detour)
+
+    def _report(self, signed: Signed, *, detour: bool) -> None:
+        ctx, leader = self._ctx, self._leader()
+        if self._training and not self._view.meshed and leader != ctx.me and leader not in ctx.links:
+            detour = detour or not any(map(ctx.has_spoken, self._router.relays(leader)))
+        self._router.to(leader, signed, detour=detour)
+
+    def close(self) -> None:
+        self._posted.clear()

@@ -1,0 +1,37 @@
+"""Checking one height's signatures, and catching whoever signs two versions of one statement."""
+
+from collections import Counter
+from collections.abc import Callable
+
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.blocks import Entry, Equivocation, Signed
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Statement
+
+REMEMBERED_PER_SIGNER = 64
+
+
+class Signatures:
+    def __init__(self, view: View, submit: Callable[[Entry], None]) -> None:
+        """`submit` takes a proof of equivocation to the ledger."""
+        self._view, self._submit = view, submit
+        self._signed: dict[tuple[object, ...], tuple[Signed, Statement]] = {}
+        self._remembered: Counter[PeerId] = Counter()
+
+    def verify(self, signed: Signed, statement: Statement) -> None:
+        """Check a signature, and report a second version of anything that may be signed only once."""
+        if statement.slot is None:
+            return self._view.check_signed(signed)
+        key = signed.signer, signed.nonce, signed.parent, type(statement), statement.slot
+        first = self._signed.get(key)
+        if first is None or first[0] != signed:
+            self._view.check_signed(signed)
+            if first and first[1] != statement:
+                self._submit(Equivocation(first[0], signed))
+            if first is None and self._remembered[signed.signer] < REMEMBERED_PER_SIGNER:
+                self._remembered[signed.signer] += 1
+                self._signed[key] = signed, statement
+        return None
+
+    def close(self) -> None:
+        self._signed.clear()
