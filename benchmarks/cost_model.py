@@ -21,9 +21,9 @@ from msgspec import Struct
 
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.rules.audits import MIN_EXPECTED_AUDITS
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.rules.grid import column_count, committee_count
-from swarmgrad.protocol.rules.view import MIN_EXPECTED_AUDITS
 from swarmgrad.protocol.types.run import Rules
 
 RUNS = Path(__file__).with_name("cost_runs.jsonl")

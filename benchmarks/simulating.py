@@ -23,8 +23,8 @@ from swarmgrad.node.compute.history import commits
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol import peer
-from swarmgrad.protocol.context import Pace
 from swarmgrad.protocol.effects import Effect, Note
+from swarmgrad.protocol.pace import Pace
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.grid import column_count, committee_count
 

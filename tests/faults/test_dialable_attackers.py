@@ -82,7 +82,7 @@ def serving_evidence_only(want):
         view = ctx.view
         shown = (evidence.exhibits(view, cases.accusation_of(case)) for case in view.state.cases.values())
         if ctx.me == 0 and any(digest == name for exhibits in shown for name, _ in exhibits):
-            ctx.release([digest])
+            ctx.blobs.release([digest])
         want(server, sender, digest)
 
     return choosy

@@ -202,7 +202,7 @@ def test_an_applicant_that_leaves_before_it_is_admitted_takes_no_seat(step_secon
     slow_down(swarm, step_seconds)
     swarm.advance(1, seconds=2000)
     applicant = swarm.join(Profile())
-    assert swarm.run_until(lambda: applicant.peer.ctx.applied_at, 2000)
+    assert swarm.run_until(lambda: applicant.peer.ctx.membership.applied_at, 2000)
     assert leave(swarm, [applicant], 60) < 35
     swarm.advance(8, seconds=30 * step_seconds)
     assert len(swarm.checker.view.state.members) == 2 and swarm.checker.view.grid.voters == {0}

@@ -49,7 +49,7 @@ def test_a_leader_cannot_blindfold_every_auditor(monkeypatch):
         if isinstance(effect, Perform) and isinstance(effect.job, Confirm) and (height := host.peer._height):
             stage = height.stage
             # An alert or a failed round sets more peers to work, but attackers can see those coming.
-            unseen = not (stage.round or stage.view.alert or host.number in stage.view.on_duty)
+            unseen = not (stage.round or stage.view.audits.alert or host.number in stage.view.audits.on_duty)
             if unseen and height.auditor.active:
                 doubters.add(host.number)
 

@@ -6,8 +6,9 @@ from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import Schedule
 from swarmgrad.protocol.consensus import agreement
 from swarmgrad.protocol.height import Height
-from swarmgrad.protocol.rules import cases, view
-from swarmgrad.protocol.rules.grid import majority
+from swarmgrad.protocol.rules import cases, certificates, view
+from swarmgrad.protocol.rules.certificates import Certificates
+from swarmgrad.protocol.rules.grid import majority, quorum
 from swarmgrad.protocol.sync import recovery
 from swarmgrad.protocol.sync.vault import Vault
 
@@ -29,6 +30,7 @@ def test_a_seed_repeats_exactly():
 
 def smaller_quorum(patch):
     patch.setattr(view, "quorum", majority)
+    patch.setattr(certificates, "quorum", majority)
 
 
 def vote_before_promise(patch):
@@ -54,7 +56,9 @@ def no_locks(patch):
 
 
 def no_column_majority(patch):
-    patch.setattr(view.View, "suffices", lambda self, phase, signers: len(signers) >= self.quorum)
+    patch.setattr(
+        Certificates, "suffices", lambda self, _, signers: len(signers) >= quorum(len(self.grid.voters))
+    )
 
 
 def resume_unasked(patch):

@@ -18,16 +18,18 @@ def auditors(view, me, **changes):
 
 def test_those_on_duty_audit_and_give_up_their_gradient_only_if_it_fills_the_step(court):
     view = court.view
-    assert auditors(view, IDLE) == auditors(view, COMPUTING) == view.on_duty
+    assert auditors(view, IDLE) == auditors(view, COMPUTING) == view.audits.on_duty
     assert not any(plan.replaces_gradient for plan in plans(view, IDLE).values())
-    assert {peer for peer, plan in plans(view, COMPUTING).items() if plan.replaces_gradient} == view.on_duty
+    assert {
+        peer for peer, plan in plans(view, COMPUTING).items() if plan.replaces_gradient
+    } == view.audits.on_duty
 
 
 def test_only_an_idle_machine_volunteers(court):
     view = court.view
     assert auditors(view, IDLE, lot=0.25) == view.grid.voters
-    assert auditors(view, IDLE, lot=0.25, machine_load=0.9) == view.on_duty
-    assert auditors(view, COMPUTING, lot=0.25) == view.on_duty
+    assert auditors(view, IDLE, lot=0.25, machine_load=0.9) == view.audits.on_duty
+    assert auditors(view, COMPUTING, lot=0.25) == view.audits.on_duty
 
 
 def test_failed_rounds_draw_everybody_in_the_end(court):
@@ -35,13 +37,13 @@ def test_failed_rounds_draw_everybody_in_the_end(court):
 
 
 def test_a_trial_excuses_a_volunteer_and_nobody_on_duty(court):
-    assert auditors(court.view, IDLE, lot=0.25, judging=True) == court.view.on_duty
+    assert auditors(court.view, IDLE, lot=0.25, judging=True) == court.view.audits.on_duty
 
 
 def test_a_holder_hears_early_of_no_audit_by_a_volunteer_or_a_secret_auditor(court):
     view = court.view
     volunteers = plans(view, IDLE, lot=0.29, fetches_batches=True)
-    assert {peer for peer, plan in volunteers.items() if plan.starts_early} == view.on_duty
+    assert {peer for peer, plan in volunteers.items() if plan.starts_early} == view.audits.on_duty
     for peer, plan in plans(view, COMPUTING, lot=0.01, fetches_batches=True).items():
-        assert plan.audits and plan.replaces_next_gradient == (peer not in view.on_duty)
-        assert plan.starts_early == plan.replaces_gradient == (peer in view.on_duty)
+        assert plan.audits and plan.replaces_next_gradient == (peer not in view.audits.on_duty)
+        assert plan.starts_early == plan.replaces_gradient == (peer in view.audits.on_duty)

@@ -7,8 +7,8 @@ import pytest
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Perform
+from swarmgrad.protocol.rules.audits import COVERT_SHARE, ticket_lot
 from swarmgrad.protocol.rules.grid import HOSTILE_PERCENT
-from swarmgrad.protocol.rules.view import COVERT_SHARE, ticket_lot
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.run import Rules
 from swarmgrad.protocol.types.statements import Accusation, Input, read, read_as
@@ -18,13 +18,13 @@ def test_those_on_duty_outnumber_the_hostile_and_change_with_every_block(court):
     rotas = set()
     for _ in range(8):
         court.commit()
-        assert len(court.view.on_duty) > 20 * HOSTILE_PERCENT // 100
-        rotas.add(court.view.on_duty)
+        assert len(court.view.audits.on_duty) > 20 * HOSTILE_PERCENT // 100
+        rotas.add(court.view.audits.on_duty)
     assert len(rotas) == 8
 
 
 def test_a_swarm_beyond_a_mesh_has_nobody_on_duty(large_court):
-    assert not large_court.view.on_duty
+    assert not large_court.view.audits.on_duty
 
 
 @pytest.mark.parametrize(("peers", "auditors"), [(4, 1), (8, 2), (16, 3), (32, 5)])
@@ -36,8 +36,8 @@ def test_where_gradients_dominate_nobody_computes_two(peers, auditors):
         if isinstance(effect, Perform) and isinstance(effect.job, jobs.Contribute | jobs.Recompute):
             view = host.peer.ctx.view
             computed[host.number, view.height] += 1
-            lot = ticket_lot(host.identity.bls_sign(view.ticket_message))
-            if auditors > 1 and lot < COVERT_SHARE and host.number not in view.on_duty:
+            lot = ticket_lot(host.identity.bls_sign(view.audits.ticket_message))
+            if auditors > 1 and lot < COVERT_SHARE and host.number not in view.audits.on_duty:
                 covert[view.height].add(host.number)
 
     skirmish.simulation.observers.append(count)

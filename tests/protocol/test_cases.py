@@ -340,14 +340,14 @@ def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(cou
 
 def test_a_fresh_gross_charge_vetoes_benches_and_alerts(court):
     assert vetoes(court, court.accusation(0, court.input(1)[0]))
-    assert court.view.benched == {1} and court.view.audit_share(0) == 1
+    assert court.view.benched == {1} and court.view.audits.audit_share(0) == 1
 
 
 def test_lesser_charges_veto_nothing(court):
     claim, recipe, _ = court.claim(3)
     small = court.accusation(0, court.input(1)[0], gross=False)
     assert not vetoes(court, small, challenge(court), court.accusation(2, claim, Charge.SLICE, recipe=recipe))
-    assert not court.view.benched and not court.view.alert
+    assert not court.view.benched and not court.view.audits.alert
     committed = court.input(1)[0]
     court.wait(2)
     court.state.step += 2
@@ -376,7 +376,7 @@ def test_a_veto_that_comes_to_nothing_ends_vetoes_for_a_while(court, finding):
     accusation = accuse(court)
     court.wait(cases.OVERDUE_BLOCKS) if finding is None else decide(court, accusation, finding)
     assert not vetoes(court, court.accusation(2, court.input(3)[0]))
-    assert 3 in court.view.benched and not court.view.alert
+    assert 3 in court.view.benched and not court.view.audits.alert
     court.wait(BRIEF_BENCH_BLOCKS)
     assert court.view.benched == court.state.suspended("contributor")
     court.wait(cases.WARY_BLOCKS)
@@ -386,7 +386,7 @@ def test_a_veto_that_comes_to_nothing_ends_vetoes_for_a_while(court, finding):
 def test_an_accusation_in_the_block_that_refutes_another_is_not_heeded(court):
     refutation = court.verdict(accuse(court), Finding.INNOCENT)
     assert not vetoes(court, refutation, court.accusation(2, court.input(3)[0]))
-    assert not court.view.alert
+    assert not court.view.audits.alert
 
 
 def test_only_the_conviction_that_starts_a_watch_brings_vetoes_back(court):
@@ -403,10 +403,10 @@ def test_only_the_conviction_that_starts_a_watch_brings_vetoes_back(court):
 def test_only_a_proved_lie_keeps_everybody_auditing(court):
     accusation = accuse(court)
     court.wait(1)
-    assert not court.view.alert
+    assert not court.view.audits.alert
     decide(court, accusation, Finding.GUILTY)
     court.wait(cases.ALERT_BLOCKS - 1)
-    assert court.view.alert
+    assert court.view.audits.alert
 
 
 def test_a_peer_that_has_lost_a_case_never_vetoes_or_benches_again(court):

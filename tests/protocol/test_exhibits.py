@@ -56,7 +56,7 @@ class Trial:
 
     def blobs(self):
         accuser = self.swarm.hosts[self.case.accuser]
-        return [accuser.peer.ctx.held(digest) or accuser.store.read(digest) for digest in self._digests]
+        return [accuser.peer.ctx.blobs.held(digest) or accuser.store.read(digest) for digest in self._digests]
 
     def restart_without_exhibits(self, host):
         """As if it had been killed between saving the ban and receiving them."""
@@ -201,7 +201,7 @@ def test_an_exhibit_that_nobody_has_holds_up_nothing_and_is_asked_for_ever_more_
     blob = archive.store.read(kept)
     for host in swarm.hosts:
         host.store.delete_packs("evidence", swarm.checker.view.height)
-        host.peer.ctx.release([lost, kept])
+        host.peer.ctx.blobs.release([lost, kept])
     others[0].store.write_pack("evidence", 0, [blob])
     wants = swarm.sent(Want)
     swarm.restart([archive])

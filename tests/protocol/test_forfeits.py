@@ -4,7 +4,7 @@ import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules.forfeits import excess
-from swarmgrad.protocol.rules.view import SPARE_TURNS
+from swarmgrad.protocol.rules.leaders import SPARE_TURNS
 
 
 @pytest.mark.parametrize(

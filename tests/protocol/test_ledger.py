@@ -98,9 +98,11 @@ def audit(chain, block, by=None, **changes):
 
 
 def undrawn(chain, block):
-    tickets = [identity.bls_sign(chain.view.ticket_message) for identity in chain.identities]
+    tickets = [identity.bls_sign(chain.view.audits.ticket_message) for identity in chain.identities]
     peer = next(
-        peer for peer, ticket in enumerate(tickets) if not chain.view.is_drawn(peer, ticket, block.round)
+        peer
+        for peer, ticket in enumerate(tickets)
+        if not chain.view.audits.is_drawn(peer, ticket, block.round)
     )
     return work(block, audits=(chain.sign(peer, AuditNote(block.height, tickets[peer], (peer + 1) % 8)),))
 
@@ -165,9 +167,9 @@ def test_a_commit_needs_both_of_its_proofs(second):
 def test_a_relay_cannot_attach_an_audit_to_a_lock():
     chain = Chain()
     lock = Certified(1, Phase.EMPTY, bytes(32), chain.certify(Phase.EMPTY, bytes(32)), None, 0)
-    chain.view.check_certified(lock)
+    chain.view.certificates.check_certified(lock)
     with pytest.raises(Invalid, match="needless proof"):
-        chain.view.check_certified(replace(lock, audit=lock.certificate))
+        chain.view.certificates.check_certified(replace(lock, audit=lock.certificate))
 
 
 def test_a_redraw_reseats_at_once_and_a_second_one_halves_the_columns():

@@ -18,7 +18,7 @@ def server_of(court):
 
 def test_only_neighbours_are_served_in_the_lane_of_the_step(large_court):
     ctx, server = server_of(large_court)
-    ctx.hold(BLOB, 1)
+    ctx.blobs.hold(BLOB, 1)
     for peer in ctx.links:
         server.want(peer, BLOB.digest)
     assert [send.blob for send in ctx.effects] == [BLOB] * len(ctx.links)
@@ -39,7 +39,7 @@ def test_a_request_that_would_be_refused_reads_nothing(court):
 def test_a_neighbour_gets_only_a_few_blobs_ahead_of_my_own_work(court):
     ctx, server = server_of(court)
     for blob in (Blob.of(bytes([number])) for number in range(5)):
-        ctx.hold(blob, 1)
+        ctx.blobs.hold(blob, 1)
         server.want(1, blob.digest)
     server.want(2, blob.digest)
     assert [send.urgency for send in ctx.effects] == ["step"] * 2 + ["background"] * 3 + ["step"]

@@ -144,7 +144,10 @@ class Checker:
         message = view.domain.vote(view.height, certificate.round, phase, subject)
         counted = view.grid.voters.intersection(signers)
         _expect(3 * len(counted) > 2 * len(view.grid.voters), f"block {view.height} has too few signers")
-        _expect(view.verify_bls(signers, message, certificate.signature), f"block {view.height} is forged")
+        _expect(
+            view.certificates.verify_bls(signers, message, certificate.signature),
+            f"block {view.height} is forged",
+        )
         return set(signers)
 
     def _watch_signing(self, host: Host, peer: Peer) -> None:

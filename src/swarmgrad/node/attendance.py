@@ -167,7 +167,7 @@ class Attendance:
         ctx = self._ctx
         self.shell.note("leaving", reason=self._break_reason)
         # The last voter keeps its seat, since only a voter can readmit the others.
-        if (ctx.me != NOBODY or ctx.applied_at) and ctx.view.grid.voters != {ctx.me}:
+        if (ctx.me != NOBODY or ctx.membership.applied_at) and ctx.view.grid.voters != {ctx.me}:
             self.shell.feed(fx.Leave(self._for_good))
             # Without links no block can come, but a peer that has only just started may get them yet.
             await self._until(lambda: self._departed or bool(ctx.links), QUIET_SECONDS)
@@ -186,7 +186,7 @@ class Attendance:
     def _recorded(self) -> bool:
         ctx = self._ctx
         return ctx.me == NOBODY or (
-            ctx.leaving and not changes_standing(ctx.view.state, ctx.me, ctx.presence)
+            ctx.membership.leaving and not changes_standing(ctx.view.state, ctx.me, ctx.membership.presence)
         )
 
     async def _linger(self) -> None:

@@ -6,15 +6,14 @@ import random
 from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from statistics import median
 from typing import Any, TypeVar
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.crypto.keys import Identity
+from swarmgrad.protocol.blobs import BlobCache
 from swarmgrad.protocol.detector import FailureDetector
 from swarmgrad.protocol.effects import (
     Effect,
-    Issued,
     Milestone,
     Note,
     Perform,
@@ -24,12 +23,14 @@ from swarmgrad.protocol.effects import (
     Urgency,
 )
 from swarmgrad.protocol.jobs import Job, Queue
+from swarmgrad.protocol.own_membership import OwnMembership
+from swarmgrad.protocol.pace import Pace
 from swarmgrad.protocol.rules.clock import Stopwatch
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed
 from swarmgrad.protocol.types.messages import Apply, CallBack, Lack, Message, Refusal, Status, Want
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
-from swarmgrad.protocol.types.statements import Presence, Statement
+from swarmgrad.protocol.types.statements import Statement
 
 R = TypeVar("R")
 _FOR_ANYBODY = Status | Want | Lack | Apply | Refusal | CallBack
@@ -55,26 +56,6 @@ class Options:
     """The room for training data, if it is limited."""
 
 
-class Pace:
-    """How long things have lately taken here. Every timeout is a multiple of one of these."""
-
-    def __init__(self) -> None:
-        self._samples: dict[str, deque[float]] = {}
-
-    def record(self, name: str, seconds: float) -> None:
-        self._samples.setdefault(name, deque(maxlen=9)).append(seconds)
-
-    def forget(self, name: str) -> None:
-        self._samples.pop(name, None)
-
-    def last(self, name: str) -> float:
-        return self._samples.get(name, (0.0,))[-1]
-
-    def typical(self, name: str, default: float, fewest_samples: int = 1) -> float:
-        samples = self._samples.get(name, ())
-        return median(samples) if len(samples) >= fewest_samples else default
-
-
 class Context:
     def __init__(self, options: Options, view: View) -> None:
         self.options = options
@@ -95,19 +76,12 @@ class Context:
         self.random = random.Random(derive("choices", options.secret))
         self.pace = Pace()
         self.stopwatch = Stopwatch()
-        self.leaving = self.for_good = False
-        self.issued = Issued()
-        self.applied_at: float | None = None
-        """When I last handed my application to a voter."""
+        self.membership = OwnMembership(self)
         self.busy = 0.0
         """As the last `Load` gave it."""
         self.links: set[PeerId] = set()
         self.admitted: set[PeerId] = set()
         """The guests that I serve."""
-        self.reached: bool | None = None
-        """Whether others can dial the address in my options, once I know."""
-        self.punches: bool | None = None
-        """Whether I can punch links to enough of the members behind NAT, once I know."""
         self.linked: dict[PeerId, int] = {}
         """The height at which each link came up."""
         self.down: set[PeerId] = set()
@@ -119,9 +93,7 @@ class Context:
         self.nonce = derive("nonce", options.secret)[:8]
         self.timers: list[tuple[float, int, Scope, Callable[[], None]]] = []
         self._order = itertools.count()
-        self._blobs: dict[bytes, tuple[Blob, int]] = {}
-        self.unhurried: set[bytes] = set()
-        """Held blobs for which no step waits."""
+        self.blobs = BlobCache()
         self.forever = Scope(self)
         self.submit: Callable[[Perform], None] = lambda request: self.effects.append(request)
         """Hands a job to the host. A peer puts its `Loader` in between."""
@@ -134,30 +106,6 @@ class Context:
 
     def serves(self, peer: PeerId) -> bool:
         return peer >= 0 or peer in self.admitted
-
-    @property
-    def address(self) -> str:
-        """Where I am known to take calls."""
-        if self.reached is None and self.options.address and self.me != NOBODY:
-            return self.view.state.members[self.me].address
-        return self.options.address if self.reached else ""
-
-    @property
-    def offering(self) -> bool:
-        """Whether I offer to own tiles although I cannot be dialled."""
-        known = self.me in self.view.state.offering if self.punches is None else self.punches
-        return known and not self.address
-
-    def application(self, address: str) -> Application | None:
-        given = self.options.application
-        return given and self.view.domain.application_with(self.options.identity, address, given.invitation)
-
-    @property
-    def presence(self) -> Presence:
-        """What I would have the ledger say of me."""
-        return Presence(
-            self.view.height, self.address, self.leaving, self.for_good, self.offering, self.options.name
-        )
 
     @property
     def data_share(self) -> float:
@@ -247,24 +195,11 @@ class Context:
     def note(self, event: str, **fields: Any) -> None:
         self.effects.append(Note(event, fields))
 
-    def hold(self, blob: Blob, until: int) -> None:
-        """Keep a blob in memory until height `until` is committed."""
-        self._blobs[blob.digest] = blob, max(until, self._blobs.get(blob.digest, (blob, 0))[1])
-
-    def held(self, digest: bytes) -> Blob | None:
-        entry = self._blobs.get(digest)
-        return entry[0] if entry else None
-
-    def release(self, digests: Iterable[bytes]) -> None:
-        for digest in digests:
-            self._blobs.pop(digest, None)
-
     def sweep(self) -> None:
         """Forget what the last commit made useless."""
         self.committed_at = self.now
-        self._blobs = {digest: entry for digest, entry in self._blobs.items() if entry[1] >= self.view.height}
+        self.blobs.sweep(self.view.height)
         self.detector.forget(self.view.height)
-        self.unhurried &= self._blobs.keys()
         self.timers = [timer for timer in self.timers if timer[2].open]
         heapq.heapify(self.timers)
 

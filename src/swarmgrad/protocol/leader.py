@@ -84,7 +84,7 @@ class Leader:
 
     def on_note(self, signed: Signed, note: AuditNote) -> None:
         stage = self._stage
-        drawn = stage.view.is_drawn(signed.signer, note.ticket, stage.setbacks + 1)
+        drawn = stage.view.audits.is_drawn(signed.signer, note.ticket, stage.setbacks + 1)
         if drawn and signed.signer not in self._notes:
             stage.signatures.verify(signed, note)
             self._notes[signed.signer] = signed, note
@@ -234,28 +234,28 @@ class Leader:
     def _audits(self) -> tuple[Signed, ...]:
         """The notes that the block needs. I give more audits than that a moment, as one may stop the step."""
         stage, view = self._stage, self._stage.view
-        hoped = view.audit_share(0) * len(stage.grid.voters) * (0.7 if view.alert else 0.5)
-        if view.on_duty and not view.alert:
-            hoped = min(hoped, len(view.on_duty))
+        hoped = view.audits.audit_share(0) * len(stage.grid.voters) * (0.7 if view.audits.alert else 0.5)
+        if view.audits.on_duty and not view.audits.alert:
+            hoped = min(hoped, len(view.audits.on_duty))
         if len(self._notes) < hoped:
             if self._audits_due is None:
                 delay = JITTER_SECONDS + AUDIT_SLACK * (stage.elapsed - stage.marks.get("inputs", 0))
                 self._audits_due = stage.ctx.now + delay
                 stage.scope.after(delay, self.review)
-            if stage.ctx.now < self._audits_due or len(self._notes) < view.min_audits:
+            if stage.ctx.now < self._audits_due or len(self._notes) < view.audits.min_audits:
                 return ()
         chosen: list[Signed] = []
         for signed, note in sorted(
             self._notes.values(), key=lambda item: item[1].target in stage.grid.voters
         ):
-            if len(chosen) >= (view.min_audits if note.target in stage.grid.voters else 8):
+            if len(chosen) >= (view.audits.min_audits if note.target in stage.grid.voters else 8):
                 break
             try:
-                view.check_audits([signed], stage.setbacks)
+                view.audits.check_audits([signed], stage.setbacks)
                 chosen.append(signed)
             except Invalid:
                 continue
-        return tuple(chosen) if len(chosen) >= view.min_audits else ()
+        return tuple(chosen) if len(chosen) >= view.audits.min_audits else ()
 
     def _lead_idly(self) -> None:
         """Without training, blocks still publish the last hash, seat newcomers and end trials."""

@@ -28,8 +28,9 @@ from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.reachability import Reachability
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.rules.certificates import Forged
 from swarmgrad.protocol.rules.state import State
-from swarmgrad.protocol.rules.view import Forged, View
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.step.auditor import Auditor
 from swarmgrad.protocol.step.contributor import Contributor
@@ -188,11 +189,11 @@ class Peer:
             case fx.Load(busy):
                 ctx.busy = busy
             case fx.Leave(for_good):
-                ctx.leaving, ctx.for_good = True, for_good
+                ctx.membership.leaving, ctx.membership.for_good = True, for_good
                 self._review_departures()
                 self._docket_changed()
             case fx.Issued():
-                ctx.issued = event
+                ctx.membership.issued = event
                 self._docket_changed()
             case fx.Start():
                 ctx.stopwatch.restart(ctx.now, exact=False)

@@ -108,7 +108,7 @@ class CryWolf(_Petitioner):
         if self._hoard and self._hoard[-1][0] == height:
             return
         if blob:
-            self.ctx.hold(blob, height + self.age + KEPT_BLOCKS)
+            self.ctx.blobs.hold(blob, height + self.age + KEPT_BLOCKS)
         self._hoard.append((height, signed))
         if height - self._hoard[0][0] >= self.age:
             self.petition(self.accusation(Charge.GRADIENT, self._hoard[0][1], gross=self.gross))

@@ -358,7 +358,7 @@ class Coalition:
         if (spy := self._spy(view, column, tiles)) is None:
             return tiles
         held: dict[int, HeldTile] = {row: spy.tiles[name] for row, name in tiles}
-        blobs = {row: spy._stage.ctx.held(item.tile.outcome.digest) for row, item in held.items()}
+        blobs = {row: spy._stage.ctx.blobs.held(item.tile.outcome.digest) for row, item in held.items()}
         sizes = {row: len(item.tile.inputs) for row, item in held.items()}
         means = {row: sight.along("tile", column, blob.data if blob else None) for row, blob in blobs.items()}
         worths = {

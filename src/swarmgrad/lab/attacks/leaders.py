@@ -93,7 +93,7 @@ class TwoBlocks(Attack):
         if _leader_phase(send, ctx.me) != 1 or not isinstance(proposal, Proposal):
             return [send]
         block = decode_block(proposal.block)
-        leaving = ctx.sign(Presence(block.height, ctx.address, leaving=True))
+        leaving = ctx.sign(Presence(block.height, ctx.membership.address, leaving=True))
         rival = encode(structs.replace(block, entries=(*block.entries, leaving)))
         second, self.lied = self.second_signature(structs.replace(proposal, block=rival)), True
         return [

@@ -67,7 +67,7 @@ class Misfit(Attack):
 
 
 def _is_off_duty(view: View, column: int, allies: frozenset[PeerId]) -> bool:
-    return view.on_duty.intersection(view.grid.column_members[column]) <= allies
+    return view.audits.on_duty.intersection(view.grid.column_members[column]) <= allies
 
 
 class Shade(Attack):
@@ -86,7 +86,7 @@ class Blindfold(Shade):
 
     def sends(self, send: Send) -> Iterable[Send]:
         if isinstance(plan := statement_in(send.message), Plan):
-            watchers = self.view_at(plan.height).on_duty - self.allies
+            watchers = self.view_at(plan.height).audits.on_duty - self.allies
             return [replace(send, to=[peer for peer in send.to if peer not in watchers])]
         return [send]
 

@@ -118,7 +118,7 @@ class Decoy(_OwnTileLiar):
 
     def _clean_version(self, tile: Tile) -> tuple[Signed, Blob] | None:
         ctx, signers = self.ctx, [given.signer for given in tile.inputs]
-        bundle, view = ctx.held(tile.bundle), self.view_at(tile.height)
+        bundle, view = ctx.blobs.held(tile.bundle), self.view_at(tile.height)
         if ctx.me not in signers or not bundle or not self.true_input or tile.height != view.height:
             return None
         given, carry = evidence.split(view.codec(), bundle.data, len(signers))
@@ -128,7 +128,7 @@ class Decoy(_OwnTileLiar):
         inputs[mine] = self.sign_as_twin(structs.replace(read_as(inputs[mine], Input), digest=clean.digest))
         bundle = Blob.of(b"".join([*parts, carry or b""]))
         for blob in bundle, clean:
-            ctx.hold(blob, tile.height + 4)
+            ctx.blobs.hold(blob, tile.height + 4)
         place = tile.height, tile.row, tile.column
         clipped = evidence.clip(view.codec(), place, parts, tile.radius, carry)
         outcome = evidence.outcome_of(clipped)

@@ -102,7 +102,7 @@ class Sift(Attack):
     def hears(self, received: Received) -> bool:
         given, view, blob = statement_in(received.message), self.ctx.view, received.blob
         codec = view.codec()
-        blob = blob or (self.ctx.held(given.digest) if isinstance(given, Input) else None)
+        blob = blob or (self.ctx.blobs.held(given.digest) if isinstance(given, Input) else None)
         if not (isinstance(given, Input) and blob and blob.size == codec.size("input") and self.ctx.seated):
             return True
         column = given.column % codec.columns

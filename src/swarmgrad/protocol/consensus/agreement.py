@@ -139,7 +139,7 @@ class Agreement:
         if proof := proposal.justification:
             require(proof.subject == subject and proof.round < proposal.round, "a stray justification")
             require(proof.phase < Phase.PRECOMMIT, "a justification that is no prepare certificate")
-            view.check_certified(proof)
+            view.certificates.check_certified(proof)
             self.on_certified(proof)
         else:
             require(block.round == proposal.round, "a new block from another round")
@@ -158,7 +158,7 @@ class Agreement:
             news = self.lock is None or certified.round > self.lock.round
         if not news:
             return
-        self._view.check_certified(certified)
+        self._view.certificates.check_certified(certified)
         if phase is Phase.PRECOMMIT:
             self.decided = certified
         elif phase is not Phase.TIMEOUT:

@@ -103,7 +103,7 @@ class Departures:
             self._due_since = ctx.now
         if self._due_since is not None or ctx.view.handing_over:
             self._on_change()
-        if ctx.leaving:
+        if ctx.membership.leaving:
             self._give_notice()
             if not self._departed and self._is_free(paused=paused):
                 self._departed = True
@@ -114,7 +114,7 @@ class Departures:
         if ctx.me != NOBODY and (ctx.links or ctx.view.grid.voters == {ctx.me}):
             self._told_at = ctx.now if self._told_at is None else self._told_at
             self._notices.pop(ctx.me, None)
-            self.hear(signed := ctx.sign(ctx.presence), ctx.presence)
+            self.hear(signed := ctx.sign(ctx.membership.presence), ctx.membership.presence)
             if ctx.me in self._notices and not ctx.seated:
                 ctx.send(sorted(ctx.member_links), signed)
 
@@ -123,10 +123,12 @@ class Departures:
         ctx, view = self._ctx, self._ctx.view
         if ctx.me == NOBODY:
             # A block that admits me any sooner takes my application as a sign that I am there.
-            return ctx.applied_at is None or ctx.now >= ctx.applied_at + MIN_TICK_SECONDS
+            return (
+                ctx.membership.applied_at is None or ctx.now >= ctx.membership.applied_at + MIN_TICK_SECONDS
+            )
         if ctx.me in view.state.banned:
             return True
-        recorded = not membership.changes_standing(view.state, ctx.me, ctx.presence)
+        recorded = not membership.changes_standing(view.state, ctx.me, ctx.membership.presence)
         counted = ctx.me in view.grid.voters or membership.is_due_a_seat(view.state, ctx.me)
         if recorded and not counted:
             return True

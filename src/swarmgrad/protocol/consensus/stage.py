@@ -58,7 +58,7 @@ class Stage:
     def _has_yet_to_declare_invitations(self) -> bool:
         """A lone organizer first says how many it has invited, since the first step may wait for them."""
         state, alone = self.view.state, self.grid.voters == {self.ctx.me}
-        return alone and not state.first_step and self.ctx.issued.count > state.issued_invitations
+        return alone and not state.first_step and self.ctx.membership.issued.count > state.issued_invitations
 
     @property
     def leader(self) -> PeerId:

@@ -39,7 +39,9 @@ class Tally:
     def _combine(self, voters: list[PeerId]) -> bytes | None:
         view = self._ctx.view
         combined = view.verifier.bls_combine([self._signatures[voter] for voter in voters])
-        return combined if combined and view.verify_bls(voters, self._message, combined) else None
+        return (
+            combined if combined and view.certificates.verify_bls(voters, self._message, combined) else None
+        )
 
     def _weed(self, voters: list[PeerId]) -> None:
         """Drop at least one bad signature from a group whose sum is bad."""

@@ -101,7 +101,7 @@ class Voter:
             self._tallies = {old: tally for old, tally in self._tallies.items() if old[0] == stage.round}
             message, enough = (
                 stage.view.domain.vote(stage.height, *key, subject),
-                partial(stage.view.suffices, phase),
+                partial(stage.view.certificates.suffices, phase),
             )
             self._tallies[key] = Tally(stage.ctx, message, stage.round, enough)
         return self._tallies[key]

@@ -48,7 +48,7 @@ class Court:
                 made = replace(accusation, gross=finding is Finding.GUILTY)
                 # Jurors will come for the exhibits, and a case without them counts against me.
                 for blob in blobs:
-                    ctx.hold(blob, ctx.view.height + 2)
+                    ctx.blobs.hold(blob, ctx.view.height + 2)
                 if blobs:
                     ctx.forever.run(SaveBlobs("evidence", ctx.view.height, blobs), lambda _: self.file(made))
                 else:

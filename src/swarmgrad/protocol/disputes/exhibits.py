@@ -73,8 +73,8 @@ class Exhibits:
         for case in ctx.view.state.cases.values():
             if ctx.me in (case.accuser, *case.accused):
                 for digest, _ in evidence.exhibits(ctx.view, cases.accusation_of(case)):
-                    if blob := ctx.held(digest):
-                        ctx.hold(blob, ctx.view.height + cases.CHALLENGE_BLOCKS)
+                    if blob := ctx.blobs.held(digest):
+                        ctx.blobs.hold(blob, ctx.view.height + cases.CHALLENGE_BLOCKS)
 
     def record(self, news: Iterable[News], ended: Callable[[Case, bool], None]) -> None:
         """Collect the exhibits behind the last block's bans, for `swarmgrad verify`."""

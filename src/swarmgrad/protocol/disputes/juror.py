@@ -126,7 +126,7 @@ class Juror:
         # After a veto my own gradient is ready, so there is time for another.
         if not one_gradient_fits or view.state.vetoes or len(view.grid.voters) < MIN_ROTA_VOTERS:
             # Three gradients would make me late, so an audit that I owe puts a trial off by one block.
-            owes_audit = self._ctx.me in view.on_duty and not (self._overdue or view.state.vetoes)
+            owes_audit = self._ctx.me in view.audits.on_duty and not (self._overdue or view.state.vetoes)
             self._overdue = owes_audit and trial is not None and not self._is_urgent(trial)
             self._may_work = not self._overdue
             # If I gave it up before the veto, it would now come too late.

@@ -70,27 +70,34 @@ class Petitions:
     def _own(self) -> list[Entry]:
         ctx = self._ctx
         if ctx.me == NOBODY:
-            return [application] if (application := ctx.application(ctx.address)) and not ctx.leaving else []
+            return (
+                [application]
+                if (application := ctx.membership.application(ctx.membership.address))
+                and not ctx.membership.leaving
+                else []
+            )
         if ctx.me in ctx.view.state.banned:
             return []
-        statements = [ctx.presence if self._owes_presence() else None, self._news_of_invitations()]
+        statements = [ctx.membership.presence if self._owes_presence() else None, self._news_of_invitations()]
         return [ctx.sign(statement) for statement in statements if statement]
 
     def _owes_presence(self) -> bool:
         ctx, view, state = self._ctx, self._ctx.view, self._ctx.view.state
         unseen = state.height - state.seen[ctx.me] >= clock.absence_blocks(view.run.rules, state) // 2
         return (
-            membership.changes_terms(state, ctx.me, ctx.presence)
-            or membership.changes_standing(state, ctx.me, ctx.presence)
+            membership.changes_terms(state, ctx.me, ctx.membership.presence)
+            or membership.changes_standing(state, ctx.me, ctx.membership.presence)
             or membership.owes_answer(view, ctx.me)
-            or (unseen and not ctx.leaving and ctx.me not in state.waiting)
+            or (unseen and not ctx.membership.leaving and ctx.me not in state.waiting)
         )
 
     def _news_of_invitations(self) -> Invitations | None:
         ctx, state = self._ctx, self._ctx.view.state
-        withdrawn = sorted(ctx.issued.withdrawn - state.withdrawn - state.invitations)[:MAX_ENTRIES]
-        if withdrawn or ctx.issued.count > state.issued_invitations:
-            return Invitations(ctx.view.height, ctx.issued.count, tuple(withdrawn))
+        withdrawn = sorted(ctx.membership.issued.withdrawn - state.withdrawn - state.invitations)[
+            :MAX_ENTRIES
+        ]
+        if withdrawn or ctx.membership.issued.count > state.issued_invitations:
+            return Invitations(ctx.view.height, ctx.membership.issued.count, tuple(withdrawn))
         return None
 
     def knock(self, *, ready: bool) -> None:
@@ -109,6 +116,6 @@ class Petitions:
             self._refusal = refusal
             if ready and not refusal:
                 self._knocked = ctx.view.height, ctx.now
-                ctx.applied_at = ctx.now if ctx.me == NOBODY else None
+                ctx.membership.applied_at = ctx.now if ctx.me == NOBODY else None
                 voters = sorted(ctx.links & ctx.view.grid.voters)
                 ctx.send(ctx.random.sample(voters, min(3, len(voters))), Submit(entry))

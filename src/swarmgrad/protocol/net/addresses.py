@@ -27,8 +27,8 @@ class Addresses:
 
     def tell(self, peer: PeerId) -> None:
         ctx = self._ctx
-        if ctx.me >= 0 and ctx.view.state.members[ctx.me].address != ctx.address:
-            ctx.send([peer], ctx.sign(Presence(ctx.view.height, ctx.address)))
+        if ctx.me >= 0 and ctx.view.state.members[ctx.me].address != ctx.membership.address:
+            ctx.send([peer], ctx.sign(Presence(ctx.view.height, ctx.membership.address)))
         for mover, moves in self._moves.items():
             if mover != peer:
                 ctx.send([peer], moves[-1][0])

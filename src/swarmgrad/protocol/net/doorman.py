@@ -17,7 +17,7 @@ class Doorman:
 
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
-        self._application = ctx.application("")
+        self._application = ctx.membership.application("")
         """Strangers see it, so it has no address."""
         self._keys: dict[PeerId, bytes] = {}
         self._shown: dict[PeerId, Application] = {}

@@ -81,7 +81,7 @@ class Fetcher:
         `ranked` asks `preferred` in order, the lately silent last, and then every other link.
         """
         sizes = size if isinstance(size, range) else range(size, size + 1)
-        if (blob := self._ctx.held(digest)) and blob.size in sizes:
+        if (blob := self._ctx.blobs.held(digest)) and blob.size in sizes:
             return then(blob)
         pull = _Pull(digest, sizes, scope, then, preferred, exclusive, bulk, givers, ranked, patience)
         self._pulls.setdefault(digest, []).append(pull)
@@ -96,7 +96,7 @@ class Fetcher:
     ) -> None:
         """For blobs that are kept together. Only one is searched for: whoever has that has the rest."""
         sizes, givers = dict(wanted), set[PeerId]()
-        held = filter(None, map(self._ctx.held, sizes))
+        held = filter(None, map(self._ctx.blobs.held, sizes))
         blobs = {blob.digest: blob for blob in held if blob.size == sizes[blob.digest]}
         unasked = deque(digest for digest in sizes if digest not in blobs)
 

@@ -43,7 +43,7 @@ class _Partner:
 
 class Puncher:
     def __init__(self, ctx: Context, courier: Courier, on_offer: Callable[[], None]) -> None:
-        """`on_offer` follows a change of `ctx.offering`."""
+        """`on_offer` follows a change of `ctx.membership.offering`."""
         self._ctx, self._courier, self._on_offer = ctx, courier, on_offer
         self._partners: dict[PeerId, _Partner] = {}
         self._linked_at = inf
@@ -72,15 +72,15 @@ class Puncher:
         self._review_offer()
 
     def _review_offer(self) -> None:
-        ctx, before = self._ctx, self._ctx.offering
+        ctx, before = self._ctx, self._ctx.membership.offering
         linked, partners = len(self._partners.keys() & ctx.links), len(self._partners)
         if linked >= WITHDRAW_SHARE * partners or self._linked_at == inf:
             self._linked_at = ctx.now
         if linked and linked >= OFFER_SHARE * partners:
-            ctx.punches = True
+            ctx.membership.punches = True
         elif ctx.now > self._linked_at + WITHDRAW_SECONDS:
-            ctx.punches = False
-        if ctx.offering != before:
+            ctx.membership.punches = False
+        if ctx.membership.offering != before:
             self._on_offer()
 
     def _abandon(self, partner: _Partner) -> None:

@@ -25,7 +25,7 @@ class Reachability:
     @property
     def checking(self) -> bool:
         """The first call is likely to come in a moment."""
-        return bool(self._ctx.options.address) and self._ctx.reached is None and self._rounds < 2
+        return bool(self._ctx.options.address) and self._ctx.membership.reached is None and self._rounds < 2
 
     def link_up(self, link: LinkUp) -> None:
         ctx = self._ctx
@@ -33,7 +33,7 @@ class Reachability:
             return self.review()
         self._callers.add(link.peer)
         # A call back comes under a key of its own. A member may have dialled an older address of mine.
-        if ctx.address == ctx.options.address or (link.peer < 0 and self._rounds):
+        if ctx.membership.address == ctx.options.address or (link.peer < 0 and self._rounds):
             self._rounds, self._due = 0, ctx.now + LONGEST_SECONDS
             self._conclude(reached=True)
         return None
@@ -44,13 +44,13 @@ class Reachability:
     def review(self) -> None:
         """Call on each heartbeat."""
         ctx = self._ctx
-        if not ctx.options.address or ctx.now < self._due or (ctx.reached and self._callers):
+        if not ctx.options.address or ctx.now < self._due or (ctx.membership.reached and self._callers):
             return
         if not ctx.links:
             self._rounds = 0
             return
         # Until I have a seat, only those that I dial could call, and they may all be hostile.
-        if self._rounds >= CLOSED_AFTER and (ctx.seated or not ctx.address):
+        if self._rounds >= CLOSED_AFTER and (ctx.seated or not ctx.membership.address):
             self._conclude(reached=False)
         links = sorted(ctx.member_links if ctx.seated else ctx.links)
         asked = ctx.random.sample(links, min(len(links), 2 ** min(self._rounds, MAX_ASKED), MAX_ASKED))
@@ -59,8 +59,8 @@ class Reachability:
         self._rounds += 1
 
     def _conclude(self, *, reached: bool) -> None:
-        ctx, before = self._ctx, self._ctx.address
-        news, ctx.reached = ctx.reached is not reached, reached
-        if news and (ctx.address != before or not reached):
+        ctx, before = self._ctx, self._ctx.membership.address
+        news, ctx.membership.reached = ctx.membership.reached is not reached, reached
+        if news and (ctx.membership.address != before or not reached):
             ctx.note("reached" if reached else "closed", address=ctx.options.address)
             self._on_change()

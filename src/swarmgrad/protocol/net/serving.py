@@ -92,8 +92,8 @@ class Server:
             self._reading -= Counter([sender])
             answer(blobs[0], fresh=False)
 
-        if (blob := ctx.held(digest)) or self._reading[sender] >= READS_PER_PEER:
-            answer(blob, fresh=self._is_neighbour(sender) and digest not in ctx.unhurried)
+        if (blob := ctx.blobs.held(digest)) or self._reading[sender] >= READS_PER_PEER:
+            answer(blob, fresh=self._is_neighbour(sender) and digest not in ctx.blobs.unhurried)
         elif not self._has_ration(sender) or (
             not repeatable and self._served[sender, digest] >= REPEATS and not self.allow(sender, digest)
         ):

@@ -185,7 +185,9 @@ def rule(view: View, state: State, verdict: Verdict) -> list[News]:
     require(
         signers <= juries.judges(case) and juries.decides(case, signers), "a verdict without enough jurors"
     )
-    view.check_bls(signers, view.domain.ballot(verdict.case, verdict.finding), verdict.certificate.signature)
+    view.certificates.check_bls(
+        signers, view.domain.ballot(verdict.case, verdict.finding), verdict.certificate.signature
+    )
 
     if not verdict.final:
         state.cases[verdict.case] = replace(case, hearing=verdict.finding, examiners=())
@@ -204,7 +206,7 @@ def rule(view: View, state: State, verdict: Verdict) -> list[News]:
     elif case.charge is not Charge.SLICE:
         # An old lie counts for less, or a line of trials would keep everybody auditing while it drains.
         state.alert_until = max(state.alert_until, min(state.height, dated + OVERDUE_BLOCKS) + ALERT_BLOCKS)
-        if not view.watching:
+        if not view.audits.watching:
             # A sham may have been meant to cover these lies. Once in a watch, vetoes get another chance.
             state.wary_until = min(state.wary_until, view.state.height)
         state.watch_until = state.height + WATCH_BLOCKS

@@ -28,11 +28,13 @@ def check(view: View, entry: Confirmed) -> Known:
         raise Invalid("a round of a peer that does not train")
     require(len(entry.digests) in (0, DIGEST_BYTES * view.grid.columns), "a round for another grid")
     name = name_of(gradients.due(view, entry.trainer, entry.state_hash), view.grid.columns)
-    if entry not in view.proven_rounds:
+    if entry not in view.certificates.proven_rounds:
         require(signers <= lineup.checkers, "a round confirmed by a peer that may not")
         require(lineup.confirms(entry.trainer, signers), "a round that too few have confirmed")
-        view.check_bls(signers, view.domain.round(name, entry.digests), entry.certificate.signature)
-        view.proven_rounds.add(entry)
+        view.certificates.check_bls(
+            signers, view.domain.round(name, entry.digests), entry.certificate.signature
+        )
+        view.certificates.proven_rounds.add(entry)
     return {name: TrueRound(entry.trainer, view.state.step + 1, entry.digests)}
 
 

@@ -21,8 +21,9 @@ from swarmgrad.protocol.rules import (
 from swarmgrad.protocol.rules.carries import Carries
 from swarmgrad.protocol.rules.debts import LANES, NOTHING_OWED
 from swarmgrad.protocol.rules.grid import Layout
+from swarmgrad.protocol.rules.leaders import FAVOURED_ROUNDS
 from swarmgrad.protocol.rules.state import News, State
-from swarmgrad.protocol.rules.view import FAVOURED_ROUNDS, View
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import (
     MAX_BLOCK_BYTES,
@@ -185,7 +186,7 @@ def _check_parent(view: View, block: Block, *, vouched: bool) -> None:
             len(signers) >= state.quorum and signers[-1] < len(state.members), "a thin parent certificate"
         )
         message = view.domain.vote(state.height, certificate.round, Phase.PRECOMMIT, state.tip)
-        view.check_bls(signers, message, certificate.signature)
+        view.certificates.check_bls(signers, message, certificate.signature)
 
 
 def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: bool) -> list[News]:
@@ -199,10 +200,13 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
         )
         require(int.from_bytes(result.rows, "little") >> grid.rows == 0, "a tile from no row")
     require(
-        len({audit.signer for audit in work.audits}) == len(work.audits) >= view.min_audits, "too few audits"
+        len({audit.signer for audit in work.audits}) == len(work.audits) >= view.audits.min_audits,
+        "too few audits",
     )
     audits = work.audits
-    notes = [read_as(a, AuditNote) for a in audits] if vouched else view.check_audits(audits, block.round)
+    notes = (
+        [read_as(a, AuditNote) for a in audits] if vouched else view.audits.check_audits(audits, block.round)
+    )
     targets = {note.target for note in notes}
     if view.lineup:
         require(
@@ -221,7 +225,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     forfeits.count(state.waivers, sorted(waived))
     batches.strike_off(state, view.dues, view.picks)
     confirmations.prune(state, work)
-    excused = view.on_duty | view.benched
+    excused = view.audits.on_duty | view.benched
     state.speeds = state.speeds.after(state.step, state.step - view.run.start, view.dues, work, excused)
     resting.note_deliveries(view, state, work)
     return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
@@ -245,7 +249,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     require(not block.handover or not (block.work or block.redraw), "a handover in a block with another use")
     _check_parent(view, block, vouched=vouched)
     if not vouched:
-        view.check_bls(
+        view.certificates.check_bls(
             [view.leader(block.round)], view.domain.beacon(block.height, state.beacon), block.beacon
         )
 
@@ -280,7 +284,9 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     batches.deal(view.run, state)
     if state.layout_since == state.height:
         state.carries = Carries() if block.redraw else state.carries.for_new_layout()
-    after = View(view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.proven)
+    after = View(
+        view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.certificates.proven
+    )
     view.successors[tip] = after
     return after
 
@@ -288,10 +294,10 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
 def accept(view: View, commit: Commit, *, vouched: bool = False) -> tuple[Block, View]:
     """Check a committed block with its proofs of agreement and of audit."""
     subject = digest(commit.block)
-    view.check_certificate(Phase.PRECOMMIT, subject, commit.certificate)
+    view.certificates.check_certificate(Phase.PRECOMMIT, subject, commit.certificate)
     block = decode_block(commit.block)
     if block.work:
-        view.check_certificate(Phase.AUDITED, subject, commit.audit)
+        view.certificates.check_certificate(Phase.AUDITED, subject, commit.audit)
     else:
         require(commit.audit is None, "an audit of nothing")
     return block, extend(view, commit.block, vouched=vouched)

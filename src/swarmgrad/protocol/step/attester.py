@@ -62,7 +62,7 @@ class Attester:
         self._requests[place] += 1
         if self._requests[place] > VERSIONS:
             return
-        kept = stage.ctx.held(tile.carry) if tile.carry and stage.view.lineup else None
+        kept = stage.ctx.blobs.held(tile.carry) if tile.carry and stage.view.lineup else None
         if bundle:
             self._check(signed, tile, bundle)
         elif tile.carry and stage.view.lineup and not kept:
@@ -102,10 +102,10 @@ class Attester:
         # Auditors ask me as well, so an owner can neither hide these inputs nor lose them in a crash.
         parts, carry = split(stage.codec, bundle.data, len(tile.inputs))
         for given, part in zip(tile.inputs, parts, strict=True):
-            ctx.hold(Blob(read_as(given, Input).digest, part), stage.height)
+            ctx.blobs.hold(Blob(read_as(given, Input).digest, part), stage.height)
         if len(parts) > 1 or carry:
-            ctx.hold(bundle, stage.height)
-            ctx.unhurried.add(bundle.digest)
+            ctx.blobs.hold(bundle, stage.height)
+            ctx.blobs.unhurried.add(bundle.digest)
         attestation = Attestation(stage.height, tile.row, tile.column, signed.digest)
         stage.outbox.post([signed.signer], ctx.sign(attestation), relay=True)
 

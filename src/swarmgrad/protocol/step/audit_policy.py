@@ -3,7 +3,8 @@
 from dataclasses import dataclass
 
 from swarmgrad.protocol.rules import juries
-from swarmgrad.protocol.rules.view import COVERT_SHARE, MIN_EXPECTED_AUDITS, SAFE_DUTY, View
+from swarmgrad.protocol.rules.audits import COVERT_SHARE, MIN_EXPECTED_AUDITS, SAFE_DUTY
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 
 VOLUNTEER_SHARE, WATCHFUL_VOLUNTEER_SHARE = 0.3, 0.6
@@ -73,22 +74,22 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
         drawn = not view.lineup.is_certain and me.lot < view.run.rules.audit_rate
         audits = drawn and view.lineup.has_least_work(me.peer)
         return AuditPlan(audits, starts_early=True, all_columns=True, tile_chance=1.0)
-    voters, on_duty = view.grid.voters, me.peer in view.on_duty
+    voters, on_duty = view.grid.voters, me.peer in view.audits.on_duty
     slow = view.effort(me.peer) < FULL_EFFORT
 
     def is_drawn(failed_rounds: int) -> bool:
-        return me.peer in voters and (on_duty or me.lot < view.audit_share(failed_rounds))
+        return me.peer in voters and (on_duty or me.lot < view.audits.audit_share(failed_rounds))
 
     # Whether the step counts on it. Where only one is on duty, the swarm is too small for a hostile member.
-    secretly_on_duty = len(view.on_duty) > 1 and me.lot < COVERT_SHARE and is_drawn(0)
+    secretly_on_duty = len(view.audits.on_duty) > 1 and me.lot < COVERT_SHARE and is_drawn(0)
     counted_on = not slow and ((on_duty or secretly_on_duty) if view.meshed else is_drawn(0))
 
     # What its time allows.
-    few_drawn = len(voters) >= SMALL_VOTERS and (view.alert or view.audit_share(0) < 0.5)
+    few_drawn = len(voters) >= SMALL_VOTERS and (view.audits.alert or view.audits.audit_share(0) < 0.5)
     one_gradient_fits = me.gradient_outlasts_exchange if few_drawn else me.gradient_fills_step
     # A step waits for its lone auditor, so until that has timed a gradient it does not risk two.
-    one_gradient_fits |= not me.timed and len(view.on_duty) == 1 and len(voters) > 3
-    keeps_to_one = slow or (one_gradient_fits and not view.alert)
+    one_gradient_fits |= not me.timed and len(view.audits.on_duty) == 1 and len(voters) > 3
+    keeps_to_one = slow or (one_gradient_fits and not view.audits.alert)
     may_overrun = not keeps_to_one or me.failed_rounds > (1 if slow else 0)
     short_step = one_gradient_fits and view.redoing
     idle = me.machine_load < BUSY_SHARE and not (keeps_to_one or me.gradient_outlasts_exchange)
@@ -108,22 +109,22 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     replaces_gradient = (costs_gradient and starts_early) or too_late
 
     # Whether it audits.
-    duty_is_safe = len(view.on_duty) >= SAFE_DUTY
+    duty_is_safe = len(view.audits.on_duty) >= SAFE_DUTY
     volunteers = idle and me.peer in voters and me.lot < _volunteer_share(view)
     reinforces = may_overrun and is_drawn(me.failed_rounds) and bool(
-        not duty_is_safe or view.alert or me.failed_rounds
+        not duty_is_safe or view.audits.alert or me.failed_rounds
     )  # fmt: skip
     busy_judging = me.judging and not me.failed_rounds and (short_step or not on_duty)
 
     # How much it checks.
-    has_memory = costs_gradient or view.watching or view.run.calibration.floats <= SMALL_MODEL_FLOATS
+    has_memory = costs_gradient or view.audits.watching or view.run.calibration.floats <= SMALL_MODEL_FLOATS
     if view.meshed:
         # With hardly any volunteers, a column without an auditor on duty would be known to be safe.
         few_volunteers = (duty_is_safe and not idle) or len(voters) >= LARGE_VOTERS
         all_columns = counted_on and (has_memory or few_volunteers)
     else:
         all_columns = has_memory and (
-            unannounced or me.lot < min(view.audit_share(0) / 3, MAX_ALL_COLUMNS_SHARE)
+            unannounced or me.lot < min(view.audits.audit_share(0) / 3, MAX_ALL_COLUMNS_SHARE)
         )
 
     return AuditPlan(
@@ -144,19 +145,21 @@ def _volunteer_share(view: View) -> float:
     voters = len(view.grid.voters)
     if any(juries.is_urgent(view.state, case) for case in view.state.cases.values()):
         return 1.0
-    if view.watching:
+    if view.audits.watching:
         return WATCHFUL_VOLUNTEER_SHARE
     # A sham case switches vetoes off, which is worth doing only if lies are to follow.
     calm_and_large = voters >= LARGE_VOTERS and view.trusting
-    return LARGE_SWARM_SHARE - len(view.on_duty) / voters if calm_and_large else VOLUNTEER_SHARE
+    return LARGE_SWARM_SHARE - len(view.audits.on_duty) / voters if calm_and_large else VOLUNTEER_SHARE
 
 
 def _tile_chance(view: View, lot: float, *, counted_on: bool) -> float:
-    if view.alert:
+    if view.audits.alert:
         return 0.25
     if counted_on:
-        return 0.75 if view.watching else 0.5
+        return 0.75 if view.audits.watching else 0.5
     # Those on duty may check only their own columns, and then the rest is up to volunteers.
-    if lot < view.audit_share(0) or (len(view.on_duty) >= SAFE_DUTY and not view.watching):
+    if lot < view.audits.audit_share(0) or (
+        len(view.audits.on_duty) >= SAFE_DUTY and not view.audits.watching
+    ):
         return 0.25
-    return 0.1 if view.watching else 0
+    return 0.1 if view.audits.watching else 0

@@ -8,7 +8,7 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.rules.view import ticket_lot
+from swarmgrad.protocol.rules.audits import ticket_lot
 from swarmgrad.protocol.step.audit import Audit
 from swarmgrad.protocol.step.audit_policy import AuditPlan, Circumstances, audit_plan
 from swarmgrad.protocol.step.column import Column, HeldTile, well_formed
@@ -43,7 +43,7 @@ class Auditor:
         self._inspected: set[bytes] = set()
         ctx, view = stage.ctx, stage.view
         self._scope = ctx.forever.child()
-        self._ticket = ctx.options.identity.bls_sign(view.ticket_message)
+        self._ticket = ctx.options.identity.bls_sign(view.audits.ticket_message)
         self._secret = derive("audit", ctx.options.secret, stage.height)
         self._audits: list[Audit] = []
         self._followed: set[object] = set()
@@ -111,7 +111,7 @@ class Auditor:
         unlikely = stage.ctx.down | stage.view.quiet
         # A laggard is usually in time after all, and its audit would then be a second gradient.
         unlikely |= stage.view.state.speeds.laggards if self.may_overrun else set()
-        unlikely |= stage.view.on_duty if self.plan.replaces_gradient else set()
+        unlikely |= stage.view.audits.on_duty if self.plan.replaces_gradient else set()
         target = self._choose(peers)
         if target is not None and target in unlikely:
             # It must not be safe for that peer to contribute after all, so it is audited if it does.
@@ -122,7 +122,7 @@ class Auditor:
 
     def _choose(self, peers: set[PeerId]) -> PeerId | None:
         stage, me = self._stage, self._stage.ctx.me
-        choices = sorted(peers if stage.view.allows_self_audit and peers == {me} else peers - {me})
+        choices = sorted(peers if stage.view.audits.allows_self_audit and peers == {me} else peers - {me})
         secret = derive("target", self._secret, len(self._audits))
         newcomers = [peer for peer in choices if peer in stage.view.state.probation]
         if newcomers and draws.below(2, derive("newcomer", secret)):

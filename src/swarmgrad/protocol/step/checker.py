@@ -168,7 +168,7 @@ class Checker:
                 )
             if certificate := self._tallies[key].add(checker, result.signature):
                 entry = Confirmed(trainer, stage.model.state_hash, digests, certificate)
-                stage.view.proven_rounds.add(entry)
+                stage.view.certificates.proven_rounds.add(entry)
                 self._learn(entry)
 
     def _expose(self, trainer: PeerId) -> None:

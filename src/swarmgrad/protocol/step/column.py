@@ -123,7 +123,7 @@ class Column:
     def _on_carry(self, blob: Blob) -> None:
         """I have the last slice's residue at once, unless I did not compute that slice."""
         stage = self._stage
-        stage.ctx.hold(blob, stage.height + 1)
+        stage.ctx.blobs.hold(blob, stage.height + 1)
         if stage.ctx.options.archive:
             stage.ctx.forever.run(SaveBlobs("residue", stage.step, [blob]))
         self._compute()
@@ -142,7 +142,7 @@ class Column:
         stage.signatures.verify(signed, tile)
         fits = blob.digest == tile.outcome.digest and blob.size == stage.codec.size("tile")
         if fits and self._has_room("tile", tile.row, fingerprint):
-            stage.ctx.hold(blob, stage.height)
+            stage.ctx.blobs.hold(blob, stage.height)
             self.tiles[fingerprint] = HeldTile(signed, tile)
             self._complete(fingerprint)
 
@@ -246,7 +246,7 @@ class Column:
     def _refresh_report(self) -> None:
         stage = self._stage
         carry = stage.view.state.carries.of_slice(self.index)
-        lacking = bool(carry and not stage.ctx.held(carry))
+        lacking = bool(carry and not stage.ctx.blobs.held(carry))
         stage.outbox.tell_leader(Holdings(stage.height, self.index, self._holdings, lacking), self.index)
         self._compute()
 
@@ -314,7 +314,7 @@ class Column:
         if held := self._attested.get(fingerprint):
             for attestation in self._attestations_of(held):
                 ctx.send([peer], attestation)
-            ctx.send([peer], held.signed, ctx.held(held.tile.outcome.digest), lane, self._stage.expiry)
+            ctx.send([peer], held.signed, ctx.blobs.held(held.tile.outcome.digest), lane, self._stage.expiry)
 
     @property
     def _aim(self) -> tuple[TileList, bool] | None:
@@ -333,7 +333,12 @@ class Column:
             self._claimed = key
             stage.outbox.tell_leader(Claim(stage.height, self.index, key, made[1]), self.index)
         likely = made and (self._order or len(made[0].tiles) + len(self._lost) >= stage.grid.rows)
-        if made and likely and key != self._published and (blob := stage.ctx.held(made[1].outcome.digest)):
+        if (
+            made
+            and likely
+            and key != self._published
+            and (blob := stage.ctx.blobs.held(made[1].outcome.digest))
+        ):
             self._published = key
             self._publish(self.index, blob)
 
@@ -352,14 +357,14 @@ class Column:
         if len(tiles) < len(plan):
             return
         recipe = recipe_for(stage.view, tiles, afresh=afresh)
-        if recipe.carry and not ctx.held(recipe.carry):
+        if recipe.carry and not ctx.blobs.held(recipe.carry):
             return
         self.results[key] = None
 
         def claim(clipping: Clipping) -> None:
             blob, outcome = clipping.blob, clipping.outcome
             if clipping.residue and outcome.residue:
-                ctx.hold(Blob(outcome.residue, clipping.residue), stage.height + 1)
+                ctx.blobs.hold(Blob(outcome.residue, clipping.residue), stage.height + 1)
             residues = b"".join((tile.outcome.residue or b"")[:FINGERPRINT_BYTES] for tile in tiles)
             bare = bitmap.pack(tile.row for tile in tiles if not tile.carry)
             rows = bitmap.pack(tile.row for tile in tiles)
@@ -374,7 +379,7 @@ class Column:
                 inputs, timings,
             )  # fmt: skip
             self.results[key] = recipe, result
-            ctx.hold(blob, stage.height)
+            ctx.blobs.hold(blob, stage.height)
             stage.mark("slice")
             self._compute()
             self._on_change()
@@ -382,7 +387,7 @@ class Column:
         stage.scope.run(ClipSlice(stage.view, recipe, self._blobs(recipe)), claim)
 
     def _blobs(self, recipe: Recipe) -> list[Blob]:
-        return [blob for digest in recipe.parts if (blob := self._stage.ctx.held(digest))]
+        return [blob for digest in recipe.parts if (blob := self._stage.ctx.blobs.held(digest))]
 
     def confirms(self, result: SliceResult) -> bool:
         return any(mine and mine[1] == result for mine in self.results.values())

@@ -81,7 +81,7 @@ class Deliveries:
         viable = self._inputs.total() >= view.min_contributors
         # Judges may give up their gradients, and then with the auditors are most of some rows.
         judges = {peer for case in view.state.cases.values() for peer in juries.called(case)}
-        excused = view.benched.union(view.quiet, ctx.down, judges, view.on_duty if judges else ())
+        excused = view.benched.union(view.quiet, ctx.down, judges, view.audits.on_duty if judges else ())
         short = self._falling_short(excused if viable else view.benched)
         for owner in self._owners:
             (ctx.detector.blame if owner in short else ctx.detector.clear)(

@@ -55,7 +55,7 @@ class Deposits:
         ctx, digests = self._ctx, {blob.digest for blob in slices}
         oldest = ctx.view.height - KEPT_HEIGHTS
         self._left = {k: left for k, left in self._left.items() if k[0] in digests and left.height > oldest}
-        self._kept = {digest: sender for digest, sender in self._kept.items() if ctx.held(digest)}
+        self._kept = {digest: sender for digest, sender in self._kept.items() if ctx.blobs.held(digest)}
         self._awaited = {key: waiter for key, waiter in self._awaited.items() if waiter[0].open}
 
     def keep(self, sender: PeerId, blob: Blob) -> None:
@@ -67,7 +67,7 @@ class Deposits:
         room = Counter(self._kept.values())[sender] < tiles * KEPT_HEIGHTS
         if room and blob.size == view.codec().size("input") and blob.digest not in self._kept:
             self._kept[blob.digest] = sender
-            ctx.hold(blob, view.height + KEPT_HEIGHTS)
+            ctx.blobs.hold(blob, view.height + KEPT_HEIGHTS)
             ctx.send([sender], Kept(blob.digest), relay=True)
         scope, then = self._awaited.pop((sender, blob.digest), (None, None))
         if scope and then and scope.open:
@@ -75,7 +75,7 @@ class Deposits:
 
     def withdraw(self, sender: PeerId, digest: bytes, scope: Scope, then: Callable[[Blob], None]) -> None:
         """Call `then` with a deposit, now or when it comes."""
-        if blob := self._ctx.held(digest):
+        if blob := self._ctx.blobs.held(digest):
             then(blob)
         else:
             self._awaited[sender, digest] = scope, then

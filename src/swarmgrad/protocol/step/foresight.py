@@ -19,7 +19,7 @@ class Foresight:
         if work is None or work.digests == self._previewed or not stage.model_matches(candidate.block):
             return
         # Nobody has vouched for these digests yet, and the leader may have named any blob that I hold.
-        held, size = map(stage.ctx.held, work.digests), stage.codec.size("slice")
+        held, size = map(stage.ctx.blobs.held, work.digests), stage.codec.size("slice")
         slices = [blob for blob in held if blob and blob.size == size]
         if len(slices) < len(work.slices):
             return

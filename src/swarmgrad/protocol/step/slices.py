@@ -115,7 +115,7 @@ class Slices:
         if self._sources.get(column) == sender and blob.size == stage.codec.size("slice"):
             self._pushes[column] += 1
             if self._pushes[column] <= VERSIONS:
-                stage.ctx.hold(blob, stage.height)
+                stage.ctx.blobs.hold(blob, stage.height)
                 # It may have come before its height, when nothing waited for it.
                 self._fetcher.arrived(sender, blob)
                 self._seconds[blob.digest] = stage.ctx.now - self._begin()

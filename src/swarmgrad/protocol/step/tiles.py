@@ -30,7 +30,9 @@ SMALL_TILE_BYTES = 16 << 10
 def keep_residue(stage: Stage, outcome: Outcome, residue: Buffer | None) -> None:
     """For the next tile. The ledger will know it by its fingerprint alone."""
     if residue and outcome.residue:
-        stage.ctx.hold(Blob(outcome.residue[:FINGERPRINT_BYTES], residue), stage.height + CHALLENGE_BLOCKS)
+        stage.ctx.blobs.hold(
+            Blob(outcome.residue[:FINGERPRINT_BYTES], residue), stage.height + CHALLENGE_BLOCKS
+        )
 
 
 class TileOwner:
@@ -61,14 +63,14 @@ class TileOwner:
         self._attestations: dict[PeerId, Signed] = {}
         carries = stage.view.state.carries
         due = carries.of_tile(ctx.me, row, column)
-        self._carry = ctx.held(due) if due else None
+        self._carry = ctx.blobs.held(due) if due else None
         self._barred = not (self._carry or carries.admits(ctx.me, row, column, None))
         """I have lost a second residue too soon, so the column would refuse my tile."""
         slow_links = stage.view.lineup or ctx.pace.typical("upload", 0) > STREAMING_SHARE * ctx.step_seconds
         self._following = self._more_attesters() if slow_links and not self._barred else []
         """The attesters that get each part of the bundle as I do."""
         if self._carry:
-            ctx.hold(self._carry, stage.height + CHALLENGE_BLOCKS)
+            ctx.blobs.hold(self._carry, stage.height + CHALLENGE_BLOCKS)
             if not stage.view.lineup:  # There the same members attest at each step, and keep the residue.
                 self._pass_on(self._carry)
         elif self._barred:
@@ -137,9 +139,9 @@ class TileOwner:
         def publish(result: Clipping) -> None:
             bundle = result.parts[0]
             if len(inputs) > 1:
-                ctx.unhurried.add(bundle.digest)
+                ctx.blobs.unhurried.add(bundle.digest)
             for part in result.parts:
-                ctx.hold(part, stage.height + CHALLENGE_BLOCKS)
+                ctx.blobs.hold(part, stage.height + CHALLENGE_BLOCKS)
             keep_residue(stage, result.outcome, result.residue)
             radius = stage.view.reaches[self._column]
             tile = Tile(

@@ -5,9 +5,9 @@ from collections.abc import Callable, Collection
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.rules import membership
+from swarmgrad.protocol.rules.certificates import Forged
 from swarmgrad.protocol.rules.grid import majority, quorum, tolerated
 from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
-from swarmgrad.protocol.rules.view import Forged
 from swarmgrad.protocol.sync.census import Census
 from swarmgrad.protocol.types.blocks import Phase
 from swarmgrad.protocol.types.messages import Status
@@ -127,7 +127,7 @@ class Recovery:
         for proof in (proof for status in statuses for proof in status.proofs):
             if proof.phase is Phase.EMPTY and proof.round >= REDRAW_ROUND and proof not in self._forged:
                 try:
-                    view.check_certified(proof)
+                    view.certificates.check_certified(proof)
                     return True
                 except Forged:
                     self._forged.add(proof)

@@ -186,7 +186,7 @@ class Replica:
         ctx, scope, self._busy = self._ctx, self._scope.child(), True
         for step in range(first, self._held + 1):
             work, last = self._works[step], step == self._held or bool(stripes.due(ctx.view.run, step))
-            job = Apply(step, work, [ctx.held(digest) for digest in work.digests])
+            job = Apply(step, work, [ctx.blobs.held(digest) for digest in work.digests])
             scope.run(job, partial(self._applied, scope, job, last))
             if last:
                 break

@@ -50,7 +50,7 @@ class Vault:
         def collect(blob: Blob) -> None:
             deposit.blobs[blob.digest] = blob
             if step >= ctx.view.state.step:
-                ctx.hold(blob, ctx.view.height + 1)
+                ctx.blobs.hold(blob, ctx.view.height + 1)
             if len(deposit.blobs) == len(columns):
                 deposit.scope.run(SaveBlobs("aggregate", step, list(deposit.blobs.values())), finish)
 
@@ -61,7 +61,9 @@ class Vault:
             size = ctx.view.codec(len(work.slices)).size("slice")
             behind = step <= ctx.view.state.step
             for digest in [digest for digest in columns if digest not in deposit.blobs]:
-                sources, delay = hint(columns[digest], digest) if hint and not ctx.held(digest) else ([], 0)
+                sources, delay = (
+                    hint(columns[digest], digest) if hint and not ctx.blobs.held(digest) else ([], 0)
+                )
                 self._fetcher.get(digest, size, deposit.scope, collect, sources, delay=delay, bulk=behind)
             return None
 

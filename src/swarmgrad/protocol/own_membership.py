@@ -1,0 +1,56 @@
+"""What a peer would have the ledger say of it: its application, its address, and whether it is leaving."""
+
+from typing import TYPE_CHECKING
+
+from swarmgrad.protocol.effects import (
+    Issued,
+)
+from swarmgrad.protocol.types.blocks import Application
+from swarmgrad.protocol.types.statements import Presence
+
+if TYPE_CHECKING:
+    from swarmgrad.protocol.context import Context
+
+
+class OwnMembership:
+    def __init__(self, ctx: "Context") -> None:
+        self._ctx = ctx
+        self.leaving = self.for_good = False
+        self.issued = Issued()
+        self.applied_at: float | None = None
+        """When I last handed my application to a voter."""
+        self.reached: bool | None = None
+        """Whether others can dial the address in my options, once I know."""
+        self.punches: bool | None = None
+        """Whether I can punch links to enough of the members behind NAT, once I know."""
+
+    @property
+    def address(self) -> str:
+        """Where I am known to take calls."""
+        if self.reached is None and self._ctx.options.address and self._ctx.me >= 0:
+            return self._ctx.view.state.members[self._ctx.me].address
+        return self._ctx.options.address if self.reached else ""
+
+    @property
+    def offering(self) -> bool:
+        """Whether I offer to own tiles although I cannot be dialled."""
+        known = self._ctx.me in self._ctx.view.state.offering if self.punches is None else self.punches
+        return known and not self.address
+
+    def application(self, address: str) -> Application | None:
+        given = self._ctx.options.application
+        return given and self._ctx.view.domain.application_with(
+            self._ctx.options.identity, address, given.invitation
+        )
+
+    @property
+    def presence(self) -> Presence:
+        """What I would have the ledger say of me."""
+        return Presence(
+            self._ctx.view.height,
+            self.address,
+            self.leaving,
+            self.for_good,
+            self.offering,
+            self._ctx.options.name,
+        )

@@ -1,0 +1,24 @@
+"""The measured durations from which a peer derives its timeouts."""
+
+from collections import deque
+from statistics import median
+
+
+class Pace:
+    """How long things have lately taken here. Every timeout is a multiple of one of these."""
+
+    def __init__(self) -> None:
+        self._samples: dict[str, deque[float]] = {}
+
+    def record(self, name: str, seconds: float) -> None:
+        self._samples.setdefault(name, deque(maxlen=9)).append(seconds)
+
+    def forget(self, name: str) -> None:
+        self._samples.pop(name, None)
+
+    def last(self, name: str) -> float:
+        return self._samples.get(name, (0.0,))[-1]
+
+    def typical(self, name: str, default: float, fewest_samples: int = 1) -> float:
+        samples = self._samples.get(name, ())
+        return median(samples) if len(samples) >= fewest_samples else default
