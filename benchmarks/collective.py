@@ -24,7 +24,7 @@ from swarmgrad.node.events import Event, parse_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 
-ATTACKS = "purge", "lurk", "sign-flip", "purge", "lurk", "swarmgrad.lab.attacks.coup:Coup"
+ATTACKS = "purge", "lurk", "sign-flip", "purge", "lurk", "swarmgrad.lab.attacks.trials:Coup"
 DIALABLE_SHARE = 0.15
 RUN = """\
 name = "collective"

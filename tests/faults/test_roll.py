@@ -8,7 +8,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import clock, roll
 
-COUP = "swarmgrad.lab.attacks.coup:Coup"
+COUP = "swarmgrad.lab.attacks.trials:Coup"
 
 
 def join_hostile(swarm, count, attack=COUP):

@@ -17,7 +17,7 @@ from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.run import Rules
 
 SIZES = 4, 5, 7, 8, 10, 14, 16, 20
-COUP = "swarmgrad.lab.attacks.coup:Coup"
+COUP = "swarmgrad.lab.attacks.trials:Coup"
 ATTACKS = COUP, COUP, "purge", "purge", "censor", "stall", "lurk", "silent", "sign-flip", ""
 ABSENCE_BLOCKS = 16
 EXPIRY_SECONDS = 120

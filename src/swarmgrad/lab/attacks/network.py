@@ -11,10 +11,13 @@ from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.jobs import CHUNK_BYTES
+from swarmgrad.protocol.jobs import (
+    CHUNK_BYTES,
+)
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types.blocks import (
+    MAX_BLOCK_BYTES,
     Certificate,
     Commit,
     Equivocation,
@@ -23,7 +26,15 @@ from swarmgrad.protocol.types.blocks import (
     decode_block,
     encode,
 )
-from swarmgrad.protocol.types.statements import Certified, Docket, Input, Tile, Vote
+from swarmgrad.protocol.types.messages import Locked, Routed, WantTile
+from swarmgrad.protocol.types.statements import (
+    FINGERPRINT_BYTES,
+    Certified,
+    Docket,
+    Input,
+    Tile,
+    Vote,
+)
 
 
 class _Unprovable(Attack):
@@ -190,3 +201,17 @@ class FalseHistory(_Persistent):
 def _with_another_hash(commit: Commit) -> Commit:
     block = structs.replace(decode_block(commit.block), state_hash=bytes(32))
     return structs.replace(commit, block=encode(block))
+
+
+class Ballast(Attack):
+    """Sends junk that others would keep for later, keep count of, or pass on ahead of their own votes."""
+
+    punishable: ClassVar[bool] = False
+    count: int = 24
+
+    def on_height(self) -> None:
+        ctx, junk, victims = self.ctx, bytes(MAX_BLOCK_BYTES), self.victims
+        for _ in range(self.count if victims else 0):
+            self.send(victims[:1], WantTile(ctx.view.height, 0, 0, ctx.random.randbytes(FINGERPRINT_BYTES)))
+            self.send(victims[:1], Locked(ctx.view.height + 1, junk))
+            self.send(victims[:1], Routed(victims[-1], Signed(ctx.me, ctx.nonce, junk, bytes(64))))

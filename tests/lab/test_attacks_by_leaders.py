@@ -1,4 +1,4 @@
-"""Each attack aims at one rule. journal/protocol-review.md has what it achieves without that rule."""
+"""Plans, blocks and junk that would cost honest peers time or memory."""
 
 from collections import Counter
 
@@ -6,14 +6,24 @@ from swarmgrad.lab.attacks import parts_for, statement_in
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, encode
-from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, Inspect, WantTile
-from swarmgrad.protocol.types.statements import Attestation, Plan
+from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Phase, encode
+from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, WantTile
+from swarmgrad.protocol.types.statements import Certified, Plan
 
-EXPLOIT = "swarmgrad.lab.attacks.exploits:"
-PEERS = 14
+
+def test_a_commit_without_its_audit_is_completed_and_passed_on_once():
+    swarm = WatchedSwarm(14, hostile=[12, 13], attack="swarmgrad.lab.attacks.proposals:Stripper")
+    certificates = swarm.sent(Certified)
+    swarm.advance(40)
+    stripped = [
+        (host.number, commit.height)
+        for host, _, commit in certificates
+        if commit.phase is Phase.PRECOMMIT and commit.audit is None and host.number < 12
+    ]
+    assert 0 < len(stripped) == len(set(stripped))
+    assert not swarm.noted("round")
 
 
 def count_honest_sends(skirmish, weigh):
@@ -32,22 +42,12 @@ def urgent_bytes(send):
     return len(encode(send.message)) if send.urgency == "control" else 0
 
 
-def test_a_bulky_proof_does_not_silence_its_carriers():
-    skirmish = Skirmish(EXPLOIT + "BulkyProof", PEERS, steps=100).run_until_caught()
-    assert skirmish.banned.keys() == skirmish.attackers
-
-
-def test_presences_do_not_crowd_out_accusations(monkeypatch):
-    """At 1,000 peers, 15% are enough to fill every block. Here the block is scaled down instead."""
-    monkeypatch.setattr(ledger, "MAX_ENTRIES", 2)
-    skirmish = Skirmish(EXPLOIT + "Filibuster", PEERS, steps=100).run_until_caught()
-    assert skirmish.banned.keys() == skirmish.attackers
-
-
 def test_hostile_leaders_cannot_choose_their_successors():
     hostile, profiles = [3, 10, 17, 24, 31, 38], [Profile() for _ in range(40)]
     for peer in hostile:
-        profiles[peer].parts = parts_for(EXPLOIT + "Dynasty", first_step=2, settings={}, allies=hostile)
+        profiles[peer].parts = parts_for(
+            "swarmgrad.lab.attacks.proposals:Dynasty", first_step=2, settings={}, allies=hostile
+        )
     simulation = Simulation(profiles, steps=60)
     checker, leaders = Checker(simulation, frozenset(hostile)), {}
 
@@ -60,7 +60,7 @@ def test_hostile_leaders_cannot_choose_their_successors():
 
 
 def test_a_plan_of_phantom_tiles_sets_off_no_storm_of_requests():
-    skirmish = Skirmish(EXPLOIT + "Sprawl", PEERS, steps=20)
+    skirmish = Skirmish("swarmgrad.lab.attacks.proposals:Sprawl", 14, steps=20)
     requests = count_honest_sends(skirmish, lambda send: isinstance(send.message, WantTile))
     plans = []
     skirmish.simulation.observers.append(
@@ -72,7 +72,7 @@ def test_a_plan_of_phantom_tiles_sets_off_no_storm_of_requests():
 
 
 def test_ballast_is_neither_kept_nor_passed_on():
-    skirmish, kept = Skirmish(EXPLOIT + "Ballast", 8, steps=6), []
+    skirmish, kept = Skirmish("swarmgrad.lab.attacks.network:Ballast", 8, steps=6), []
     sent, victim = count_honest_sends(skirmish, urgent_bytes), skirmish.simulation.hosts[0].peer
 
     def weigh_queue(*_):
@@ -95,26 +95,8 @@ def test_old_blocks_do_not_overtake_the_step():
     assert totals[1].total() < 2 * totals[0].total()
 
 
-def test_copies_of_a_request_do_not_put_off_the_second_auditor():
-    skirmish, asked, attested = Skirmish(EXPLOIT + "Echo", 27, steps=30), {}, set()
-
-    def observe(host, effect):
-        if host.number not in skirmish.attackers and isinstance(effect, Send):
-            if isinstance(effect.message, Inspect):
-                asked.setdefault(effect.message.tile.digest, []).extend(effect.to)
-                attested.discard(effect.message.tile.digest)  # An owner heeds only an answer to its request.
-            elif isinstance(attestation := statement_in(effect.message), Attestation):
-                attested.add(attestation.tile)
-
-    skirmish.simulation.observers.append(observe)
-    skirmish.run()
-    bad = skirmish.attackers
-    passed_on = {tile for tile, (first, *rest) in asked.items() if first in bad and set(rest) - bad}
-    assert len(passed_on) > 10 and passed_on <= attested
-
-
 def test_a_spoiled_plan_costs_its_authors_round_and_not_its_successors():
-    skirmish, views = Skirmish(EXPLOIT + "Bequest", 32, steps=40), {}
+    skirmish, views = Skirmish("swarmgrad.lab.attacks.proposals:Bequest", 32, steps=40), {}
     checker = skirmish.checker
     skirmish.simulation.observers.append(lambda *_: views.setdefault(checker.view.height, checker.view))
     skirmish.run()
@@ -124,3 +106,8 @@ def test_a_spoiled_plan_costs_its_authors_round_and_not_its_successors():
         if [views[block.height].leader(round) in skirmish.attackers for round in (0, 1)] == [True, False]
     ]
     assert set(spoiled) == {1}
+
+
+def test_a_proposal_that_names_blobs_of_another_size_crashes_nobody():
+    skirmish = Skirmish("swarmgrad.lab.attacks.proposals:Misfit", 14, steps=20).run()
+    assert any(block.round for block in skirmish.checker.blocks)

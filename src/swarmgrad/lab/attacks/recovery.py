@@ -1,20 +1,21 @@
-"""Attacks that made an honest peer act on their word. journal/third-protocol-review.md has the figures."""
+"""Attacks on catching up and recovery: false claims about where a peer stands."""
 
 from collections.abc import Iterable
 from typing import ClassVar
 
-from msgspec import structs
-
 from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.lab.attacks.network import TwoVersions
-from swarmgrad.protocol.disputes.petitions import MAX_WAITING
 from swarmgrad.protocol.effects import Connect, Send
 from swarmgrad.protocol.net.routing import RELAY_QUOTA
-from swarmgrad.protocol.types.blocks import Phase
-from swarmgrad.protocol.types.messages import Poll, Routed, Status, Submit
+from swarmgrad.protocol.types.blocks import (
+    Phase,
+)
+from swarmgrad.protocol.types.messages import Poll, Routed, Status
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Certified, Claim, Presence, Tile, Vote
+from swarmgrad.protocol.types.statements import (
+    Claim,
+    Vote,
+)
 
 FOR_EVER = 1 << 40
 
@@ -67,17 +68,6 @@ class Mirage(_Caller):
         return [send] if isinstance(send.message, Status) and send.message.mode == "ask" else []
 
 
-class Doorstop(TwoVersions):
-    """Signs two versions of its tile, but first fills each witness's room for entries with presences."""
-
-    def sends(self, send: Send) -> Iterable[Send]:
-        ctx = self.ctx
-        if not isinstance(statement_in(send.message), Tile):
-            return [send]
-        moves = (Presence(ctx.view.height, f"nowhere{ctx.view.height}:{port}") for port in range(MAX_WAITING))
-        return [*(Send(send.to, Submit(ctx.sign(move))) for move in moves), *super().sends(send)]
-
-
 class Canvass(_Caller):
     """Polls voters through their relays to the leader, until answers leave no room there for votes."""
 
@@ -95,36 +85,3 @@ class Canvass(_Caller):
 
     def sends(self, send: Send) -> Iterable[Send]:
         return [] if isinstance(statement_in(send.message), Vote) else [send]
-
-
-class Stripper(Attack):
-    """As leader, sends its commit without the proof of audit, many times over and in each receiver's name."""
-
-    punishable: ClassVar[bool] = False
-    copies: int = 20
-
-    def sends(self, send: Send) -> Iterable[Send]:
-        commit = send.message
-        if not isinstance(commit, Certified) or commit.phase is not Phase.PRECOMMIT or commit.audit is None:
-            return [send]
-        stripped = [Send([p], structs.replace(commit, audit=None, origin=p)) for p in send.to]
-        return stripped * self.copies
-
-
-class Wanderer(Attack):
-    """Announces new addresses for every past height, which a paused swarm would gossip to all its links."""
-
-    punishable: ClassVar[bool] = False
-
-    def start(self) -> None:
-        self._wait(0)
-
-    def _wait(self, height: int) -> None:
-        ctx = self.ctx
-        if height != ctx.view.height:
-            height = ctx.view.height
-            return ctx.forever.after(5, lambda: self._wait(height))
-        for past in range(1, height):
-            for port in range(4):
-                self.send(self.victims[:1], ctx.sign(Presence(past, f"nowhere:{port}")))
-        return None

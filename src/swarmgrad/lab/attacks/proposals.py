@@ -1,36 +1,33 @@
-"""Attacks that each aim at one rule of the protocol. journal/protocol-review.md gives the rule's reason."""
+"""Attacks by a leader on what its plan, block or certificate holds."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from itertools import islice
 from typing import ClassVar
 
 from msgspec import structs
 
 from swarmgrad.lab.attacks.base import Attack
-from swarmgrad.lab.attacks.gradients import SignFlip
 from swarmgrad.lab.attacks.harness import statement_in
-from swarmgrad.protocol.effects import Received
+from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.step.column import VERSIONS
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import (
-    MAX_BLOCK_BYTES,
     Block,
     Certificate,
-    Equivocation,
     Phase,
     Signed,
     decode_block,
     encode,
 )
-from swarmgrad.protocol.types.messages import Inspect, Locked, Routed, Submit, WantTile
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
+    Certified,
     Docket,
+    Input,
     Plan,
-    Presence,
     Proposal,
     Statement,
     Tile,
@@ -42,17 +39,18 @@ from swarmgrad.protocol.types.statements import (
 TRIES = 200
 
 
-class BulkyProof(SignFlip):
-    """Lies, and hands every peer a true proof against itself that is too large for any block.
+class Stripper(Attack):
+    """As leader, sends its commit without the proof of audit, many times over and in each receiver's name."""
 
-    A peer that carried it to the leader would have its accusations and ballots refused along with it.
-    """
+    punishable: ClassVar[bool] = False
+    copies: int = 20
 
-    def on_height(self) -> None:
-        first, second = (
-            self.ctx.sign(Proposal(0, 0, bytes([fill]) * (MAX_BLOCK_BYTES // 4), None)) for fill in (0, 1)
-        )
-        self.send(self.victims, Submit(Equivocation(first, second)))
+    def sends(self, send: Send) -> Iterable[Send]:
+        commit = send.message
+        if not isinstance(commit, Certified) or commit.phase is not Phase.PRECOMMIT or commit.audit is None:
+            return [send]
+        stripped = [Send([p], structs.replace(commit, audit=None, origin=p)) for p in send.to]
+        return stripped * self.copies
 
 
 class Dynasty(Attack):
@@ -107,20 +105,6 @@ class Dynasty(Attack):
             yield structs.replace(block, parent_certificate=certificate)
 
 
-class Filibuster(SignFlip):
-    """Lies, and announces a new address ahead of each block, so that blocks have no room for accusations."""
-
-    def statement(self, statement: Statement) -> Statement:
-        if isinstance(statement, Presence):
-            return structs.replace(statement, address=f"nowhere:{statement.height}")
-        return statement
-
-    def on_height(self) -> None:
-        height = self.ctx.view.height + 1
-        docket = self.ctx.sign(Docket(height, (self.ctx.sign(Presence(height, "")),), ()))
-        self.send(self.victims, docket)
-
-
 class Sprawl(Attack):
     """As leader, plans thousands of tiles that do not exist, for its followers to ask each other for."""
 
@@ -133,38 +117,6 @@ class Sprawl(Attack):
         return structs.replace(statement, columns=(phantoms,) * len(statement.columns))
 
 
-class Ballast(Attack):
-    """Sends junk that others would keep for later, keep count of, or pass on ahead of their own votes."""
-
-    punishable: ClassVar[bool] = False
-    count: int = 24
-
-    def on_height(self) -> None:
-        ctx, junk, victims = self.ctx, bytes(MAX_BLOCK_BYTES), self.victims
-        for _ in range(self.count if victims else 0):
-            self.send(victims[:1], WantTile(ctx.view.height, 0, 0, ctx.random.randbytes(FINGERPRINT_BYTES)))
-            self.send(victims[:1], Locked(ctx.view.height + 1, junk))
-            self.send(victims[:1], Routed(victims[-1], Signed(ctx.me, ctx.nonce, junk, bytes(64))))
-
-
-class Echo(Attack):
-    """As a tile's first auditor, attests nothing, and uses up the second one's patience with copies."""
-
-    punishable: ClassVar[bool] = False
-
-    def hears(self, received: Received) -> bool:
-        request = received.message
-        if not isinstance(request, Inspect) or request.tile.signer in self.allies:
-            return True
-        tile, view = read_as(request.tile, Tile), self.view_at(request.height)
-        if tile.height == view.height:
-            auditors = view.grid.tile_auditors(tile.row, tile.column, view.state.beacon)
-            self.send(
-                [peer for peer in auditors if peer not in self.allies] * VERSIONS, request, received.blob
-            )
-        return False
-
-
 class Bequest(Attack):
     """As leader, plans a tile that does not exist in one column, for its successor to inherit."""
 
@@ -174,3 +126,37 @@ class Bequest(Attack):
         spoiled = (self.ctx.view.grid.place[self.ctx.me][1] + 1) % len(columns)
         (row, _), *rest = columns[spoiled]
         return (*columns[:spoiled], ((row, bytes(FINGERPRINT_BYTES)), *rest), *columns[spoiled + 1 :])
+
+
+class Misfit(Attack):
+    """As leader, tells each owner that every slice is an input that it holds, which has another size."""
+
+    punishable: ClassVar[bool] = False
+
+    def start(self) -> None:
+        self._held_by: dict[PeerId, bytes] = {}
+
+    def hears(self, received: Received) -> bool:
+        if isinstance(tile := statement_in(received.message), Tile):
+            self._held_by[received.sender] = read_as(tile.inputs[0], Input).digest
+        return True
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        proposal = statement_in(send.message)
+        if not isinstance(proposal, Proposal) or proposal.justification:
+            return [send]
+        return [
+            replace(send, to=[peer], message=self._naming(proposal, self._held_by[peer]))
+            if peer in self._held_by
+            else replace(send, to=[peer])
+            for peer in send.to
+        ]
+
+    def _naming(self, proposal: Proposal, name: bytes) -> Signed:
+        block = decode_block(proposal.block)
+        if work := block.work:
+            slices = (
+                structs.replace(s, outcome=structs.replace(s.outcome, digest=name)) for s in work.slices
+            )
+            block = structs.replace(block, work=structs.replace(work, slices=tuple(slices)))
+        return self.sign_as_twin(structs.replace(proposal, block=encode(block)))

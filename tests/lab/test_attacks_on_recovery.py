@@ -1,4 +1,4 @@
-"""Each test replays an attack that once worked. journal/third-protocol-review.md has the figures."""
+"""False claims about where a peer stands."""
 
 import pytest
 
@@ -6,17 +6,14 @@ from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Received
-from swarmgrad.protocol.net.addresses import MOVES_PER_HEIGHT
 from swarmgrad.protocol.net.routing import RELAY_QUOTA
-from swarmgrad.protocol.types.blocks import Phase
 from swarmgrad.protocol.types.messages import Poll, Routed, Standing
-from swarmgrad.protocol.types.statements import Certified, Presence
-
-BLUFF = "swarmgrad.lab.attacks.bluffs:"
 
 
 def test_answers_to_polls_leave_a_relay_room_for_votes():
-    swarm = WatchedSwarm(40, hostile=range(6), attack=BLUFF + "Canvass", rules={"mesh_peers": 4})
+    swarm = WatchedSwarm(
+        40, hostile=range(6), attack="swarmgrad.lab.attacks.recovery:Canvass", rules={"mesh_peers": 4}
+    )
     answers = swarm.sent(Standing)
     swarm.advance(10, seconds=10)
     assert len(answers) > 10 * RELAY_QUOTA
@@ -37,39 +34,9 @@ def test_a_flood_of_polls_through_a_relay_does_not_cost_another_poller_its_answe
     assert [7] in [send.to for host, send, _ in answers if host is relay]
 
 
-def test_presences_do_not_keep_out_the_proof_against_their_author():
-    swarm = WatchedSwarm(14, hostile=[12, 13], attack=BLUFF + "Doorstop")
-    swarm.advance(20)
-    assert swarm.checker.view.state.banned == {12, 13}
-
-
-def test_a_commit_without_its_audit_is_completed_and_passed_on_once():
-    swarm = WatchedSwarm(14, hostile=[12, 13], attack=BLUFF + "Stripper")
-    certificates = swarm.sent(Certified)
-    swarm.advance(40)
-    stripped = [
-        (host.number, commit.height)
-        for host, _, commit in certificates
-        if commit.phase is Phase.PRECOMMIT and commit.audit is None and host.number < 12
-    ]
-    assert 0 < len(stripped) == len(set(stripped))
-    assert not swarm.noted("round")
-
-
-def test_a_paused_swarm_gossips_only_a_few_moves_of_each_peer():
-    swarm = WatchedSwarm(14, hostile=[12, 13], attack=BLUFF + "Wanderer")
-    swarm.advance(60)
-    for host in swarm.hosts[:5]:
-        swarm.crash(host)
-    notices = swarm.sent(Presence)
-    swarm.wait(12)
-    for honest in swarm.hosts[5:12]:
-        assert 0 < sum(host is honest for host, _, _ in notices) <= 2 * MOVES_PER_HEIGHT
-
-
 def add_mirages(swarm, count):
     for _ in range(count):
-        parts = parts_for(BLUFF + "Mirage", first_step=1, settings={}, allies=[])
+        parts = parts_for("swarmgrad.lab.attacks.recovery:Mirage", first_step=1, settings={}, allies=[])
         swarm.join(Profile(parts=parts), invited=False)
 
 
@@ -111,13 +78,15 @@ def test_strangers_do_not_keep_peers_from_fetching_a_commit_that_its_leader_with
 
 def test_half_a_column_that_says_it_sits_out_is_redrawn():
     column = WatchedSwarm(16).checker.view.grid.column_voters[0]
-    swarm = WatchedSwarm(16, hostile=column[:2], attack=BLUFF + "Truant")
+    swarm = WatchedSwarm(16, hostile=column[:2], attack="swarmgrad.lab.attacks.recovery:Truant")
     swarm.advance(5, seconds=20)
     assert len(column) == 4 and swarm.checker.blocks[0].redraw
 
 
 @pytest.mark.parametrize(("peers", "hidden"), [(20, range(6, 20)), (140, ())], ids=["nat", "relays"])
 def test_truants_that_are_many_of_everybodys_links_end_no_round(peers, hidden):
-    swarm = WatchedSwarm(peers, hostile=range(peers * 15 // 100), attack=BLUFF + "Truant", hidden=hidden)
+    swarm = WatchedSwarm(
+        peers, hostile=range(peers * 15 // 100), attack="swarmgrad.lab.attacks.recovery:Truant", hidden=hidden
+    )
     swarm.advance(3, seconds=4)
     assert max(block.round for block in swarm.checker.blocks) < 3

@@ -1,18 +1,20 @@
-"""Cases between allies neither shield a liar nor keep jurors at work."""
+"""Allies who accuse each other, or time their accusations."""
 
 import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.protocol.effects import Note
+from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.types.blocks import Verdict
 from swarmgrad.tasks.synthetic import SyntheticTask
-
-LITIGANT = "swarmgrad.lab.attacks.litigants:"
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_sham_case_lets_no_liar_back_in_before_its_trial(seed):
-    skirmish, opened = Skirmish(LITIGANT + "Bodyguard", 20, 200, seed, gradient_seconds=1), set()
+    skirmish, opened = (
+        Skirmish("swarmgrad.lab.attacks.trials:Bodyguard", 20, 200, seed, gradient_seconds=1),
+        set(),
+    )
     liar = min(skirmish.attackers)
 
     def observe(host, effect):
@@ -30,9 +32,19 @@ def test_a_sham_case_lets_no_liar_back_in_before_its_trial(seed):
 def test_allies_cannot_keep_a_jury_at_work_with_true_charges(monkeypatch):
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     options = {"floats": 4096}
-    skirmish = Skirmish(LITIGANT + "Turnstile", 20, 60, gradient_seconds=1, task_options=options).run()
+    skirmish = Skirmish(
+        "swarmgrad.lab.attacks.trials:Turnstile", 20, 60, gradient_seconds=1, task_options=options
+    ).run()
     entries = [entry for block in skirmish.checker.blocks for entry in block.entries]
     verdicts = [entry for entry in entries if isinstance(entry, Verdict) and entry.final]
     assert skirmish.banned.keys() <= skirmish.suspended.keys() == {min(skirmish.attackers)}
     # One for each of two suspensions, and one for the ban.
     assert len(verdicts) <= 3
+
+
+@pytest.mark.parametrize("aged", ["statement_age", "accusation_age"])
+def test_an_accusation_that_will_lapse_untried_deposes_no_leader(aged):
+    skirmish = Skirmish(
+        "swarmgrad.lab.attacks.trials:Backdate", 14, steps=80, settings={aged: LIMITATION_BLOCKS}
+    ).run()
+    assert not any(block.round for block in skirmish.checker.blocks)

@@ -1,27 +1,43 @@
-"""Previews, public auditors and withdrawn steps give an attacker no crash, free lie or free round."""
+"""Lies that are aimed where no honest auditor looks."""
 
 import pytest
 
+from swarmgrad.lab.attacks import statement_in
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.protocol.effects import Load, Note, Perform
+from swarmgrad.protocol.effects import Load, Note, Perform, Send
 from swarmgrad.protocol.jobs import Confirm
-from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.step import audit_policy
+from swarmgrad.protocol.types.messages import Inspect
+from swarmgrad.protocol.types.statements import Attestation
 
-LOOPHOLE = "swarmgrad.lab.attacks.loopholes:"
 MESH = 48
 """Enough for the auditors on duty to spare all others."""
+
+
 STEPS = 400
 """Ten times what the first ban takes on average. A run ends there, and without a cure it never comes."""
 
 
-def test_a_proposal_that_names_blobs_of_another_size_crashes_nobody():
-    skirmish = Skirmish(LOOPHOLE + "Misfit", 14, steps=20).run()
-    assert any(block.round for block in skirmish.checker.blocks)
+def test_copies_of_a_request_do_not_put_off_the_second_auditor():
+    skirmish, asked, attested = Skirmish("swarmgrad.lab.attacks.audits:Echo", 27, steps=30), {}, set()
+
+    def observe(host, effect):
+        if host.number not in skirmish.attackers and isinstance(effect, Send):
+            if isinstance(effect.message, Inspect):
+                asked.setdefault(effect.message.tile.digest, []).extend(effect.to)
+                attested.discard(effect.message.tile.digest)  # An owner heeds only an answer to its request.
+            elif isinstance(attestation := statement_in(effect.message), Attestation):
+                attested.add(attestation.tile)
+
+    skirmish.simulation.observers.append(observe)
+    skirmish.run()
+    bad = skirmish.attackers
+    passed_on = {tile for tile, (first, *rest) in asked.items() if first in bad and set(rest) - bad}
+    assert len(passed_on) > 10 and passed_on <= attested
 
 
 def mesh(attack, machines, monkeypatch):
-    skirmish = Skirmish(LOOPHOLE + attack, MESH, steps=STEPS, gradient_seconds=0.005)
+    skirmish = Skirmish(f"swarmgrad.lab.attacks.audits:{attack}", MESH, steps=STEPS, gradient_seconds=0.005)
     monkeypatch.setattr(audit_policy, "SMALL_MODEL_FLOATS", 0)
     for host in skirmish.simulation.hosts:
         host.profile.gradient_seconds = 1 if machines == "computing" else 0.005
@@ -40,7 +56,10 @@ def test_no_column_is_known_to_be_safe_for_a_lie(attack, machines, monkeypatch):
 def test_a_leader_cannot_blindfold_every_auditor(monkeypatch):
     """The real share takes some hundreds of steps to find so rare a lie."""
     monkeypatch.setattr(audit_policy, "COVERT_SHARE", 0.1)
-    skirmish, finders = Skirmish(LOOPHOLE + "Blindfold", MESH, steps=STEPS, gradient_seconds=1), set()
+    skirmish, finders = (
+        Skirmish("swarmgrad.lab.attacks.audits:Blindfold", MESH, steps=STEPS, gradient_seconds=1),
+        set(),
+    )
     doubters = set()
 
     def observe(host, effect):
@@ -56,9 +75,3 @@ def test_a_leader_cannot_blindfold_every_auditor(monkeypatch):
     skirmish.simulation.observers.append(observe)
     skirmish.run_until(lambda: bool(finders), further=3)
     assert finders and skirmish.banned
-
-
-@pytest.mark.parametrize("aged", ["statement_age", "accusation_age"])
-def test_an_accusation_that_will_lapse_untried_deposes_no_leader(aged):
-    skirmish = Skirmish(LOOPHOLE + "Backdate", 14, steps=80, settings={aged: LIMITATION_BLOCKS}).run()
-    assert not any(block.round for block in skirmish.checker.blocks)

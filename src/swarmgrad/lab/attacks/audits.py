@@ -1,0 +1,93 @@
+"""Attacks on audits: lies that are aimed where no honest auditor looks."""
+
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import Any, ClassVar
+
+import numpy as np
+
+from swarmgrad.crypto.hashing import Buffer
+from swarmgrad.lab.attacks.base import Attack
+from swarmgrad.lab.attacks.gradients import drift_direction
+from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.lab.attacks.roles import BadTile
+from swarmgrad.protocol.detector import Duty
+from swarmgrad.protocol.effects import Received, Send
+from swarmgrad.protocol.jobs import ClipTile, Job
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.step.column import VERSIONS
+from swarmgrad.protocol.types.messages import Inspect
+from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import (
+    Plan,
+    Tile,
+    read_as,
+)
+
+
+class Echo(Attack):
+    """As a tile's first auditor, attests nothing, and uses up the second one's patience with copies."""
+
+    punishable: ClassVar[bool] = False
+
+    def hears(self, received: Received) -> bool:
+        request = received.message
+        if not isinstance(request, Inspect) or request.tile.signer in self.allies:
+            return True
+        tile, view = read_as(request.tile, Tile), self.view_at(request.height)
+        if tile.height == view.height:
+            auditors = view.grid.tile_auditors(tile.row, tile.column, view.state.beacon)
+            self.send(
+                [peer for peer in auditors if peer not in self.allies] * VERSIONS, request, received.blob
+            )
+        return False
+
+
+def _is_off_duty(view: View, column: int, allies: frozenset[PeerId]) -> bool:
+    return view.audits.on_duty.intersection(view.grid.column_members[column]) <= allies
+
+
+class Shade(Attack):
+    """Lies only to the columns in which no honest auditor is on duty."""
+
+    def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
+        lie = view.codec().encode(drift_direction(view.run) * np.float32(view.gauges.whole / 2), b"invented")
+        return [lie[c] if _is_off_duty(view, c, self.allies) else true for c, true in enumerate(packed)]
+
+
+class Blindfold(Shade):
+    """The same, but only under an allied leader, which keeps its plan from the auditors on duty."""
+
+    def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
+        return super().inputs(packed, view) if view.leader(0) in self.allies else packed
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        if isinstance(plan := statement_in(send.message), Plan):
+            watchers = self.view_at(plan.height).audits.on_duty - self.allies
+            return [replace(send, to=[peer for peer in send.to if peer not in watchers])]
+        return [send]
+
+
+class BlindSpot(BadTile):
+    """Forges its tile only if an ally can attest it, and no honest auditor is on duty in its column."""
+
+    def _is_unwatched(self, view: View, row: int, column: int) -> bool:
+        attesters = view.grid.tile_auditors(row, column, view.state.beacon)
+        return _is_off_duty(view, column, self.allies) and not self.allies.isdisjoint(attesters)
+
+    def on_height(self) -> None:
+        for peer in self.victims:
+            # The honest code asks its more reliable attester first.
+            self.ctx.detector.blame(Duty(peer, "being honest"), self.ctx.view.height)
+
+    def result(self, job: Job[Any], result: Any) -> Any:
+        if isinstance(job, ClipTile) and self._is_unwatched(job.view, job.row, job.column):
+            return super().result(job, result)
+        return result
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        if isinstance(send.message, Inspect):
+            tile = read_as(send.message.tile, Tile)
+            if self._is_unwatched(self.view_at(tile.height), tile.row, tile.column):
+                return [replace(send, to=[peer for peer in send.to if peer in self.allies])]
+        return [send]

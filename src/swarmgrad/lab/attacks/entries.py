@@ -1,0 +1,82 @@
+"""Attacks on the room for entries in a block, which accusations and proofs need."""
+
+from collections.abc import Iterable
+from typing import ClassVar
+
+from msgspec import structs
+
+from swarmgrad.lab.attacks.base import Attack
+from swarmgrad.lab.attacks.gradients import SignFlip
+from swarmgrad.lab.attacks.harness import statement_in
+from swarmgrad.lab.attacks.network import TwoVersions
+from swarmgrad.protocol.disputes.petitions import MAX_WAITING
+from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.types.blocks import (
+    MAX_BLOCK_BYTES,
+    Equivocation,
+)
+from swarmgrad.protocol.types.messages import Submit
+from swarmgrad.protocol.types.statements import (
+    Docket,
+    Presence,
+    Proposal,
+    Statement,
+    Tile,
+)
+
+
+class Doorstop(TwoVersions):
+    """Signs two versions of its tile, but first fills each witness's room for entries with presences."""
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        ctx = self.ctx
+        if not isinstance(statement_in(send.message), Tile):
+            return [send]
+        moves = (Presence(ctx.view.height, f"nowhere{ctx.view.height}:{port}") for port in range(MAX_WAITING))
+        return [*(Send(send.to, Submit(ctx.sign(move))) for move in moves), *super().sends(send)]
+
+
+class Wanderer(Attack):
+    """Announces new addresses for every past height, which a paused swarm would gossip to all its links."""
+
+    punishable: ClassVar[bool] = False
+
+    def start(self) -> None:
+        self._wait(0)
+
+    def _wait(self, height: int) -> None:
+        ctx = self.ctx
+        if height != ctx.view.height:
+            height = ctx.view.height
+            return ctx.forever.after(5, lambda: self._wait(height))
+        for past in range(1, height):
+            for port in range(4):
+                self.send(self.victims[:1], ctx.sign(Presence(past, f"nowhere:{port}")))
+        return None
+
+
+class BulkyProof(SignFlip):
+    """Lies, and hands every peer a true proof against itself that is too large for any block.
+
+    A peer that carried it to the leader would have its accusations and ballots refused along with it.
+    """
+
+    def on_height(self) -> None:
+        first, second = (
+            self.ctx.sign(Proposal(0, 0, bytes([fill]) * (MAX_BLOCK_BYTES // 4), None)) for fill in (0, 1)
+        )
+        self.send(self.victims, Submit(Equivocation(first, second)))
+
+
+class Filibuster(SignFlip):
+    """Lies, and announces a new address ahead of each block, so that blocks have no room for accusations."""
+
+    def statement(self, statement: Statement) -> Statement:
+        if isinstance(statement, Presence):
+            return structs.replace(statement, address=f"nowhere:{statement.height}")
+        return statement
+
+    def on_height(self) -> None:
+        height = self.ctx.view.height + 1
+        docket = self.ctx.sign(Docket(height, (self.ctx.sign(Presence(height, "")),), ()))
+        self.send(self.victims, docket)
