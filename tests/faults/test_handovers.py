@@ -5,7 +5,7 @@ import pytest
 from swarmgrad.lab.simulator import Host, Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.disputes.petitions import Petitions
+from swarmgrad.protocol.disputes.mempool import Mempool
 from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.net.routes import routes_of
@@ -18,7 +18,7 @@ from swarmgrad.protocol.types.statements import Certified, Presence
 def arrive(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> list[Application]:
     """Newcomers catch up, and hold their applications back."""
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Petitions, "knock", lambda *_, **__: None)
+        patch.setattr(Mempool, "knock", lambda *_, **__: None)
         hosts = [swarm.join(Profile(dialable=dialable)) for _ in range(count)]
         swarm.advance(2, hosts)
     return [host.peer.ctx.options.application for host in hosts]
@@ -165,7 +165,7 @@ def test_a_redraw_seats_no_unforeseen_voters(monkeypatch):
     swarm.advance(2)
     applications = tuple(arrive(swarm, 7))
     height, give_up = swarm.checker.view.height + 1, Leader.give_up
-    monkeypatch.setattr(Petitions, "knock", lambda *_, **__: None)
+    monkeypatch.setattr(Mempool, "knock", lambda *_, **__: None)
     force_redraws(monkeypatch, range(height, height + 1))
 
     def smuggle(self):
@@ -204,14 +204,14 @@ def test_newcomers_that_outnumber_the_voters_take_up_their_pace():
 
 def come_and_go(patch: pytest.MonkeyPatch, peer: int) -> None:
     """At every height it asks to leave, or to return."""
-    own = Petitions._own
+    own = Mempool._own
 
     def toggle(self):
         ctx = self._ctx
         presence = Presence(ctx.view.height, ctx.options.address, peer not in ctx.view.state.away)
         return [ctx.sign(presence)] if ctx.me == peer else own(self)
 
-    patch.setattr(Petitions, "_own", toggle)
+    patch.setattr(Mempool, "_own", toggle)
 
 
 def test_a_member_that_comes_and_goes_does_not_hold_up_a_run_of_redraws():

@@ -7,14 +7,14 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Received
 from swarmgrad.protocol.net.routing import RELAY_QUOTA
-from swarmgrad.protocol.types.messages import Poll, Routed, Standing
+from swarmgrad.protocol.types.messages import Poll, Routed, StatusReply
 
 
 def test_answers_to_polls_leave_a_relay_room_for_votes():
     swarm = WatchedSwarm(
         40, hostile=range(6), attack="swarmgrad.lab.attacks.recovery:Canvass", rules={"mesh_peers": 4}
     )
-    answers = swarm.sent(Standing)
+    answers = swarm.sent(StatusReply)
     swarm.advance(10, seconds=10)
     assert len(answers) > 10 * RELAY_QUOTA
 
@@ -25,7 +25,7 @@ def test_a_flood_of_polls_through_a_relay_does_not_cost_another_poller_its_answe
     for host in swarm.hosts[2:]:
         swarm.pause(host)
     swarm.wait(0.1)
-    relay, answers = swarm.hosts[0], swarm.sent(Standing)
+    relay, answers = swarm.hosts[0], swarm.sent(StatusReply)
     for poller, count in (5, RELAY_QUOTA), (6, RELAY_QUOTA), (7, 1):
         poll = Routed(1, swarm.hosts[poller].peer.ctx.sign(Poll(1)))
         for _ in range(count):

@@ -10,7 +10,7 @@ from swarmgrad.protocol.rules import cases, certificates, view
 from swarmgrad.protocol.rules.certificates import Certificates
 from swarmgrad.protocol.rules.grid import majority, quorum
 from swarmgrad.protocol.sync import recovery
-from swarmgrad.protocol.sync.vault import Vault
+from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -41,7 +41,7 @@ def vote_before_promise(patch):
 
 def vote_before_aggregate(patch):
     patch.setattr(Height, "_acceptable", lambda self, candidate: True)
-    patch.setattr(Vault, "secure", lambda *_: None)
+    patch.setattr(AggregateStore, "secure", lambda *_: None)
 
 
 def no_locks(patch):

@@ -94,7 +94,7 @@ MUTANTS = {
         {"archive"},
     ),
     "exhibits_never_sought_again": Mutant(
-        [Edit("protocol/peer.py", "self._arrears.search()", "pass")],
+        [Edit("protocol/peer.py", "self._evidence_backfill.search()", "pass")],
         trials.lost_exhibits,
         {"archive"},
     ),

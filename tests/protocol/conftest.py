@@ -90,7 +90,7 @@ class Courtroom:
         recipe = Recipe(
             view.height, 0, view.grid.columns, view.reaches[0], tuple(t.digest for t in tiles), (1, 2)
         )
-        outcome = evidence.outcome_of(evidence.cook(view, recipe, tiles))
+        outcome = evidence.outcome_of(evidence.combine_tiles(view, recipe, tiles))
         recipe = replace(recipe, **changes)
         claim = Claim(view.height, recipe.column, HASH, SliceResult(b"", b"", recipe.digest, outcome, b""))
         return self.sign(peer, claim), recipe, tiles

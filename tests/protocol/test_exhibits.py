@@ -7,7 +7,7 @@ import pytest
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import commits
-from swarmgrad.protocol.disputes import arrears, exhibits
+from swarmgrad.protocol.disputes import evidence_backfill, exhibits
 from swarmgrad.protocol.effects import Connect, Perform
 from swarmgrad.protocol.jobs import FindBans, SaveBlobs
 from swarmgrad.protocol.rules import cases, evidence, juries, ledger, membership
@@ -140,7 +140,7 @@ def test_an_archive_dials_a_whole_small_jury_at_once(monkeypatch):
 
 
 def test_an_archive_that_restarts_dials_the_jurors_again_and_other_peers_do_not(monkeypatch):
-    monkeypatch.setattr(arrears, "PAGE_BLOCKS", 1)
+    monkeypatch.setattr(evidence_backfill, "PAGE_BLOCKS", 1)
     trial = trial_with_outsiders()
     other, archive = trial.outsiders()[1], trial.archive()
     trial.until_the_ban()
@@ -220,7 +220,7 @@ def test_an_exhibit_that_nobody_has_holds_up_nothing_and_is_asked_for_ever_more_
 def test_an_archive_finds_bans_on_separate_pages_and_saves_each_exhibit_once(
     monkeypatch, finished_mesh_with_two_bans
 ):
-    monkeypatch.setattr(arrears, "PAGE_BLOCKS", 1)
+    monkeypatch.setattr(evidence_backfill, "PAGE_BLOCKS", 1)
     swarm, (archive, *_), digests = finished_mesh_with_two_bans
     assert len({ban["height"] for ban in swarm.noted("banned")}) == 2
     archive.store.delete_packs("evidence", swarm.checker.view.height)

@@ -8,7 +8,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.consensus import pacemaker
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.sync.census import Census
+from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.types.blocks import Phase, decode_block
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.statements import Certified, NewRound, Proposal, Vote
@@ -98,7 +98,7 @@ def test_steps_go_on_when_gradients_suddenly_take_thousands_of_times_as_long(pee
 def test_a_height_of_many_rounds_is_no_pause_although_no_poll_is_answered(monkeypatch):
     swarm = WatchedSwarm(40, delay=0.03, rules={"mesh_peers": 4})
     swarm.advance(4)
-    monkeypatch.setattr(Census, "answer", lambda *_: None)
+    monkeypatch.setattr(StatusPoll, "answer", lambda *_: None)
     monkeypatch.setattr(Agreement, "vote", lambda _: None)
     monkeypatch.setattr(pacemaker, "BACKOFF", 1.2)
     swarm.wait(25)

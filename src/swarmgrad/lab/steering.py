@@ -55,18 +55,18 @@ def steered_steps(simulation: Simulation, goal: Goal, tactic: Tactic) -> Iterato
             sight = sights.pop(job.step)
             steps.append(Step(sight, job.work, sight.view.codec().aggregate(slices, job.work.radii)))
 
-    cook, cooked = evidence.cook, dict[Recipe, Clipped]()
+    combine_tiles, cooked = evidence.combine_tiles, dict[Recipe, Clipped]()
 
-    def cook_once(view: View, recipe: Recipe, blobs: Sequence[Blob]) -> Clipped:
+    def combine_tiles_once(view: View, recipe: Recipe, blobs: Sequence[Blob]) -> Clipped:
         """Every member of a column would get the same bytes."""
         if recipe not in cooked:
-            cooked[recipe] = cook(view, recipe, blobs)
+            cooked[recipe] = combine_tiles(view, recipe, blobs)
         return cooked[recipe]
 
     simulation.observers.append(watch)
     # Allies that withhold much would lose their tiles and turns as laggards. Careful ones might not.
     spared = patch.object(speeds, "LAGGING", speeds.MISSING_LAG)
-    with coalition.acting(), spared, patch.object(evidence, "cook", cook_once):
+    with coalition.acting(), spared, patch.object(evidence, "combine_tiles", combine_tiles_once):
         while simulation.step_of(witness) < simulation.stop_at - 1:
             if not simulation.run_until(lambda: bool(steps), STALL_SECONDS):
                 raise BrokenPromise(f"stalled at step {simulation.step_of(witness)}")

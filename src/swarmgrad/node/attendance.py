@@ -12,7 +12,7 @@ from swarmgrad.node.setup import register
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import NOBODY, Options
-from swarmgrad.protocol.peer import Memory, Peer
+from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules.membership import NO_ROOM_ON_PROBATION, changes_standing
 from swarmgrad.protocol.sync.chain import SECOND_LEDGER
 from swarmgrad.protocol.types.blocks import encode
@@ -31,7 +31,9 @@ QUIET_SECONDS = 3.0
 class _Listener(Peer):
     """A peer that notes how far its neighbours have come, and when one last asked for data."""
 
-    def __init__(self, options: Options, memory: Memory, on_effect: Callable[[fx.Effect], None]) -> None:
+    def __init__(
+        self, options: Options, memory: RecoveredState, on_effect: Callable[[fx.Effect], None]
+    ) -> None:
         super().__init__(options, memory)
         self._on_effect = on_effect
         self.heights: dict[PeerId, int] = {}
@@ -71,7 +73,7 @@ class Attendance:
         self._breaks, self._asked_at, self._break_reason = breaks, time.monotonic(), ""
         self._finished = self._departed = False
 
-    def _make_peer(self, options: Options, memory: Memory) -> Peer:
+    def _make_peer(self, options: Options, memory: RecoveredState) -> Peer:
         self._peer = _Listener(options, memory, self._on_effect)
         return self._peer
 

@@ -38,7 +38,7 @@ from swarmgrad.numeric.selftest import check_arithmetic
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.jobs import CHUNK_BYTES, Job, Queue
-from swarmgrad.protocol.peer import Memory, Peer
+from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, decode_message
 from swarmgrad.protocol.types.run import PeerId
@@ -52,7 +52,7 @@ _LANES = {"control": Lane.CONTROL, "step": Lane.STEP, "background": Lane.BACKGRO
 class Parts:
     """What the lab may swap."""
 
-    peer: Callable[[Options, Memory], Peer] = Peer
+    peer: Callable[[Options, RecoveredState], Peer] = Peer
     engine: Callable[..., Engine] = Engine
     shaper: Shaper | None = None
     punches: Callable[[bytes], bool] = lambda _: True

@@ -21,7 +21,7 @@ from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules import cases, ledger
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.step.cell import Cell
-from swarmgrad.protocol.step.foresight import Foresight
+from swarmgrad.protocol.step.speculation import Speculation
 from swarmgrad.protocol.types.blocks import Block, Certificate, Phase, Signed
 from swarmgrad.protocol.types.messages import (
     Abstain,
@@ -45,7 +45,7 @@ from swarmgrad.protocol.types.statements import (
     Claim,
     Complaint,
     Confirmations,
-    Docket,
+    EntryBatch,
     Holdings,
     Input,
     NewRound,
@@ -72,7 +72,7 @@ class Height:
             stage, services.contributor, services.court, services.fetcher, services.server, self.touch
         )
         self._slices, self.auditor = cell.slices, cell.auditor
-        self._foresight = Foresight(stage, services.foresee)
+        self._speculation = Speculation(stage, services.foresee)
         self._plan: tuple[Signed, Plan] | None = None
         self._round, self._round_began = stage.round, stage.started
         self._asked: set[str] = set()
@@ -120,8 +120,8 @@ class Height:
                 self.dirty = True
             case NewRound():
                 self._on_announcement(signed, statement)
-            case Docket():
-                self._leader.on_docket(signed, statement)
+            case EntryBatch():
+                self._leader.on_entry_batch(signed, statement)
                 self.dirty = True
             case _ if signed.signer not in stage.grid.voters:
                 return
@@ -193,7 +193,7 @@ class Height:
             case Push() if blob:
                 self._slices.on_push(sender, message, blob)
                 if self.agreement.candidate:
-                    self._foresight.consider(self.agreement.candidate)
+                    self._speculation.consider(self.agreement.candidate)
             case Push():
                 return
             case _:
@@ -241,7 +241,7 @@ class Height:
         )
 
     def _acceptable(self, candidate: Candidate) -> bool:
-        stage, block, vault = self.stage, candidate.block, self._services.vault
+        stage, block, aggregate_store = self.stage, candidate.block, self._services.aggregate_store
         if not stage.model_matches(block):
             return False
         repeated = candidate.proposal.justification is not None
@@ -252,7 +252,7 @@ class Height:
         if block.work is None:
             vetoes = cases.justifies_veto(stage.view, candidate.after.news)
             return repeated or block.redraw or vetoes or not stage.training
-        return vault.saved(block.step, block.work) and (repeated or self._cell.confirms(block.work))
+        return aggregate_store.saved(block.step, block.work) and (repeated or self._cell.confirms(block.work))
 
     def _awaited(self) -> str | None:
         stage, agreement = self.stage, self.agreement
@@ -282,7 +282,7 @@ class Height:
         hurried = stage.training or stage.view.handing_over
         if hurried and services.departures.outlasted(stage.round, self._round_began):
             return True
-        sitting_out = services.census.sitting_out(stage.round) | (set() if may_vote else {ctx.me})
+        sitting_out = services.status_poll.sitting_out(stage.round) | (set() if may_vote else {ctx.me})
         absent = ctx.down | sitting_out
         if sitting_out and len(stage.grid.voters - absent) < stage.view.quorum:
             return True
@@ -329,11 +329,15 @@ class Height:
         if stage.tentative:
             return self._leader.review()
         candidate = self.agreement.candidate
-        if candidate and (work := candidate.block.work) and not services.vault.saved(stage.step, work):
+        if (
+            candidate
+            and (work := candidate.block.work)
+            and not services.aggregate_store.saved(stage.step, work)
+        ):
             hint = None if candidate.proposal.justification else self._slices.hint
-            services.vault.secure(stage.step, work, self.touch, hint)
+            services.aggregate_store.secure(stage.step, work, self.touch, hint)
         if candidate:
-            self._foresight.consider(candidate)
+            self._speculation.consider(candidate)
         may_vote = services.recovery.may_vote(stage.round)
         self._pacemaker.expect(self._awaited(), self._cell.worked)
         if candidate and candidate.block.work:

@@ -32,7 +32,7 @@ from swarmgrad.protocol.types.statements import (
     Ballot,
     Certified,
     Complaint,
-    Docket,
+    EntryBatch,
     Plan,
     Proposal,
     TileList,
@@ -40,7 +40,7 @@ from swarmgrad.protocol.types.statements import (
 )
 
 ENTRIES_PER_PEER = 8
-DOCKETS_PER_PEER, DOCKET_BYTES_PER_PEER = 32, 1 << 19
+DOCKETS_PER_PEER, ENTRY_BATCH_BYTES_PER_PEER = 32, 1 << 19
 AUDIT_SLACK = 0.2
 """Short enough that followers do not take this wait for a failure."""
 
@@ -72,15 +72,15 @@ class Leader:
         self._complaints = Complaints(stage)
         self._notes: dict[PeerId, tuple[Signed, AuditNote]] = {}
         self._entries: dict[Entry, None] = {}
-        self._dockets: dict[PeerId, dict[bytes, int]] = {}
-        """The digest and size of each docket taken from a peer."""
+        self._entry_batches: dict[PeerId, dict[bytes, int]] = {}
+        """The digest and size of each batch of entries taken from a peer."""
         self._ballots: dict[tuple[bytes, Finding], Tally] = {}
         self._planned = self._proposed = self._resigned = self._doubted = -1
         self._keys: list[bytes] = []
         self._audits_due: float | None = None
         self._carry, self._considered = carry, 0
         self._rest = (-1, 0.0)
-        """The last round that I led idly, and when its wait for dockets ends."""
+        """The last round that I led idly, and when its wait for entries ends."""
 
     def on_note(self, signed: Signed, note: AuditNote) -> None:
         stage = self._stage
@@ -96,25 +96,26 @@ class Leader:
             else:
                 self._entries.pop(lapse, None)
 
-    def on_docket(self, signed: Signed, docket: Docket) -> None:
-        stage, known = self._stage, self._dockets.setdefault(signed.signer, {})
+    def on_entry_batch(self, signed: Signed, entry_batch: EntryBatch) -> None:
+        stage, known = self._stage, self._entry_batches.setdefault(signed.signer, {})
         full = (
-            len(known) >= DOCKETS_PER_PEER or sum(known.values()) + len(signed.body) > DOCKET_BYTES_PER_PEER
+            len(known) >= DOCKETS_PER_PEER
+            or sum(known.values()) + len(signed.body) > ENTRY_BATCH_BYTES_PER_PEER
         )
         if full or signed.digest in known:
             return
-        stage.signatures.verify(signed, docket)
+        stage.signatures.verify(signed, entry_batch)
         known[signed.digest] = len(signed.body)
-        for entry in docket.entries[:ENTRIES_PER_PEER]:
+        for entry in entry_batch.entries[:ENTRIES_PER_PEER]:
             try:
                 if entry not in self._entries:
                     ledger.check_entry(stage.view, entry)
             except Invalid:
                 # An honest peer checks its entries against the same view, so I am done with this one.
-                known[signed.digest] = DOCKET_BYTES_PER_PEER
+                known[signed.digest] = ENTRY_BATCH_BYTES_PER_PEER
                 return
             self._entries[entry] = None
-        for ballot in docket.ballots:
+        for ballot in entry_batch.ballots:
             self._on_ballot(signed.signer, ballot)
 
     def offer(self, entries: Iterable[Entry]) -> None:
@@ -261,7 +262,7 @@ class Leader:
         """Without training, blocks still publish the last hash, seat newcomers and end trials."""
         stage, state = self._stage, self._stage.view.state
         if self._rest[0] < stage.round:
-            # Dockets are sent anew to each round's leader, and need time to come.
+            # Entries are sent anew to each round's leader, and need time to come.
             self._rest = stage.round, stage.ctx.now + idle_seconds(stage)
             stage.scope.after(idle_seconds(stage), self.review)
         if state.hashed_step == state.step and stage.ctx.now < self._rest[1]:

@@ -99,7 +99,7 @@ class Neighbourhood:
             self._ctx.effects.append(Disconnect(peer, reason))
 
     def watch(self, complaint: str, look_for: Callable[[set[PeerId]], set[PeerId]]) -> None:
-        """Call on each heartbeat, with any other reason why I cannot go on, and `Census.look_for`."""
+        """Call on each heartbeat, with any other reason why I cannot go on, and `StatusPoll.look_for`."""
         ctx = self._ctx
         ctx.detector.forget_strangers(ctx.links)
         self._rejects.clear()

@@ -13,16 +13,16 @@ from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.consensus.pacemaker import OUTLIER
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.context import NOBODY, Context, Options
-from swarmgrad.protocol.disputes.arrears import Arrears
 from swarmgrad.protocol.disputes.court import Court
-from swarmgrad.protocol.disputes.petitions import Petitions
+from swarmgrad.protocol.disputes.evidence_backfill import EvidenceBackfill
+from swarmgrad.protocol.disputes.mempool import Mempool
 from swarmgrad.protocol.height import Height, StepMessage
 from swarmgrad.protocol.jobs import ModelState, WalRecord
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.net.courier import Courier
-from swarmgrad.protocol.net.doorman import Doorman
 from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.net.guest_admission import GuestAdmission
 from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.reachability import Reachability
@@ -34,16 +34,16 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.step.auditor import Auditor
 from swarmgrad.protocol.step.contributor import Contributor
-from swarmgrad.protocol.sync.census import Census
+from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.sync.replica import Replica
+from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.sync.sync import Sync
-from swarmgrad.protocol.sync.vault import Vault
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Block, Commit, Phase, Signed, decode_block
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Certified, Docket, NewRound, Presence, Proposal, Vote
+from swarmgrad.protocol.types.statements import Certified, EntryBatch, NewRound, Presence, Proposal, Vote
 
 HEARTBEAT_SECONDS = 0.5
 LAST_WORD_SECONDS = 3.0
@@ -53,7 +53,7 @@ AGREEING = Proposal, Vote, Certified, wire.Locked
 
 
 @dataclass(frozen=True)
-class Memory:
+class RecoveredState:
     """What a starting peer found on its disk."""
 
     view: View
@@ -65,7 +65,7 @@ class Memory:
 
 
 class Peer:
-    def __init__(self, options: Options, memory: Memory) -> None:
+    def __init__(self, options: Options, memory: RecoveredState) -> None:
         self.ctx = ctx = Context(options, memory.view)
         self._record = memory.record
         self._committed_at: float | None = None
@@ -83,32 +83,45 @@ class Peer:
         self._early = Early()
         self._spare_copies = Early()
         """Of what a tentative height has been given, in case another takes its place."""
-        self._docket_due = False
+        self._entry_batch_due = False
         self.fetcher, self._server, self._router = Fetcher(ctx), Server(ctx), Router(ctx)
-        self._doorman, self._reachability = Doorman(ctx), Reachability(ctx, self._address_changed)
+        self._guest_admission, self._reachability = (
+            GuestAdmission(ctx),
+            Reachability(ctx, self._address_changed),
+        )
         self._courier = Courier(ctx, self._router)
         ctx.relay = self._courier.send
-        self._puncher = Puncher(ctx, self._courier, self._docket_changed)
-        self._vault = Vault(ctx, self.fetcher)
-        self._court = Court(ctx, self.fetcher, self._docket_changed)
-        self._petitions = Petitions(ctx, self._docket_changed)
+        self._puncher = Puncher(ctx, self._courier, self._entry_batch_changed)
+        self._aggregate_store = AggregateStore(ctx, self.fetcher)
+        self._court = Court(ctx, self.fetcher, self._entry_batch_changed)
+        self._mempool = Mempool(ctx, self._entry_batch_changed)
         self._departures = Departures(ctx, self._router, self._reconsider)
         self._contributor = Contributor(ctx)
         self._sync = Sync(ctx, self._status)
-        self._census = Census(ctx, self._router, self._status)
+        self._status_poll = StatusPoll(ctx, self._router, self._status)
         self._recovery = Recovery(
-            ctx, self._census, partial(self._sync.say, "hello"), self._reconsider, blank=memory.blank
+            ctx, self._status_poll, partial(self._sync.say, "hello"), self._reconsider, blank=memory.blank
         )
         self._loader = Loader(ctx, self.fetcher, lambda: self._neighbourhood.update())
         ctx.submit = self._loader.submit
         self._neighbourhood: Neighbourhood = Neighbourhood(ctx, self._court, self._loader, self._puncher)
-        self._arrears = Arrears(ctx, self._court.exhibits, self._neighbourhood.update)
+        self._evidence_backfill = EvidenceBackfill(ctx, self._court.exhibits, self._neighbourhood.update)
         tail = [decode_block(commit.block) for commit in memory.tail]
-        self.replica = Replica(ctx, self.fetcher, self._vault, tail, self._begin)
+        self.replica = Replica(ctx, self.fetcher, self._aggregate_store, tail, self._begin)
         self._services = Services(
-            self.fetcher, self._server, self._vault, self._court, self._contributor, self._census,
-            self._recovery, self._sync, self._departures, self._decide, self._run_ahead, self._rebuild,
-        )  # fmt: skip
+            self.fetcher,
+            self._server,
+            self._aggregate_store,
+            self._court,
+            self._contributor,
+            self._status_poll,
+            self._recovery,
+            self._sync,
+            self._departures,
+            self._decide,
+            self._run_ahead,
+            self._rebuild,
+        )
         last = memory.tail[-1] if memory.tail else None
         self._chain = Chain(ctx, last, self._end_height, self._saved)
 
@@ -162,7 +175,7 @@ class Peer:
                 ctx.links.add(peer)
                 ctx.down.discard(peer)
                 ctx.heard[peer] = ctx.linked[peer] = ctx.view.height
-                self._doorman.link_up(event)
+                self._guest_admission.link_up(event)
                 self._reachability.link_up(event)
                 self._puncher.link_changed(peer)
                 self._sync.say("hello", [peer])
@@ -173,7 +186,7 @@ class Peer:
                         height.stage.outbox.retell_leader(detour=False)
             case fx.LinkDown(peer):
                 self._neighbourhood.lost(peer)
-                self._doorman.link_down(peer)
+                self._guest_admission.link_down(peer)
                 self._reachability.link_down(peer)
                 self._puncher.link_changed(peer)
                 self._early.forget(peer)
@@ -191,17 +204,17 @@ class Peer:
             case fx.Leave(for_good):
                 ctx.membership.leaving, ctx.membership.for_good = True, for_good
                 self._review_departures()
-                self._docket_changed()
+                self._entry_batch_changed()
             case fx.Issued():
                 ctx.membership.issued = event
-                self._docket_changed()
+                self._entry_batch_changed()
             case fx.Start():
                 ctx.stopwatch.restart(ctx.now, exact=False)
                 self._loader.start()
                 self._neighbourhood.update()
                 self._court.review()
                 self.replica.advance()
-                self._arrears.search()
+                self._evidence_backfill.search()
                 self._heartbeat()
 
     def _receive(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
@@ -248,12 +261,12 @@ class Peer:
             case wire.Kept():
                 self._contributor.deposits.on_kept(sender, message)
             case wire.Submit() if self._sync.may_reply(sender):
-                self._petitions.submit(message.entry)
+                self._mempool.submit(message.entry)
             case wire.Apply() if sender < 0 and self._sync.may_reply(sender):
-                if self._doorman.on_application(sender, message.application):
+                if self._guest_admission.on_application(sender, message.application):
                     self._neighbourhood.addresses.tell(sender)
             case wire.Refusal():
-                self._doorman.on_refusal(sender, message)
+                self._guest_admission.on_refusal(sender, message)
             case wire.CallBack() if ctx.serves(sender) and self._sync.may_reply(sender):
                 ctx.effects.append(fx.Probe(sender, message.address))
             case wire.Status():
@@ -262,7 +275,7 @@ class Peer:
                 taking_part = height is not None
                 if self._commit(message.commits[ctx.view.height - message.start :]):
                     self._sync.answered(sender)
-                    self._doorman.on_welcome(sender)
+                    self._guest_admission.on_welcome(sender)
                     if not taking_part and not self._sync.is_ahead(sender):
                         self._sync.say("follow", [sender])
                 elif message.start + len(message.commits) > ctx.view.height:
@@ -289,8 +302,8 @@ class Peer:
         if isinstance(statement, wire.Poll):
             ctx.view.check_signed(signed)
             if ctx.me != NOBODY and self._sync.may_reply(sender, signed.signer):
-                self._census.answer(sender, signed)
-        elif isinstance(statement, wire.Standing):
+                self._status_poll.answer(sender, signed)
+        elif isinstance(statement, wire.StatusReply):
             if statement.asker == ctx.nonce:
                 ctx.view.check_signed(signed)
                 self._learn(signed.signer, statement.status)
@@ -391,7 +404,7 @@ class Peer:
             self._foreseen = work.digests, model.state_hash
             ctx.ahead, ctx.height_began = view, ctx.now
             self._ahead = self._new_height(model)
-            self._send_docket()
+            self._send_entry_batch()
             self._replay(self._early)
 
     def _drop_ahead(self) -> None:
@@ -401,7 +414,7 @@ class Peer:
         self._ahead = self.ctx.ahead = None
 
     def _new_height(self, model: ModelState) -> Height:
-        stage = Stage(self.ctx, self._router, model, self._petitions.submit)
+        stage = Stage(self.ctx, self._router, model, self._mempool.submit)
         return Height(stage, self._services, self._record)
 
     def _replay(self, kept: Early) -> None:
@@ -426,7 +439,7 @@ class Peer:
         self._loader.review()
         self._court.review()
         self._neighbourhood.update()
-        self._doorman.on_commit()
+        self._guest_admission.on_commit()
         self._early.expire(view.height)
         self._spare_copies.expire(view.height)
         self._review_departures()
@@ -478,8 +491,8 @@ class Peer:
         self._recovery.end()
         if ctx.me not in ctx.view.grid.voters:
             # Once newcomers are most of the voters, the median would be their own default.
-            self._census.adopt_pace()
-        self._court.exhibits.record(ctx.view.news, self._arrears.attempted)
+            self._status_poll.adopt_pace()
+        self._court.exhibits.record(ctx.view.news, self._evidence_backfill.attempted)
         self._loader.keep_evidence()
         self.replica.learn(block)
         if block.work:
@@ -503,7 +516,7 @@ class Peer:
             if not recovery.try_finish(self._neighbourhood.seated, self._status()):
                 return None
             if ctx.view.state.step > ctx.view.run.start:
-                self._census.adopt_pace()
+                self._status_poll.adopt_pace()
             # Waits are a share of the time since the last commit, which for all I have seen is now.
             ctx.committed_at = ctx.now
             ctx.reach(fx.Milestone.RESUMED, model.step, height=ctx.view.state.height)
@@ -528,7 +541,7 @@ class Peer:
             # Not sooner: I am now a witness, and one without a lock tells others that no redraw has passed.
             self._sync.say("tell", sorted(ctx.links))
         self._announce()
-        self._send_docket()
+        self._send_entry_batch()
         self._replay(self._spare_copies)
         self._replay(self._early)
         return None
@@ -537,7 +550,7 @@ class Peer:
         ctx, model = self.ctx, self.replica.current
         saved = self._chain.durable and not self._court.exhibits.recording
         if model and model.step >= ctx.options.stop_at and ctx.view.settled and saved and not self._finished:
-            if self._petitions.holds_proof and ctx.now < ctx.committed_at + LAST_WORD_SECONDS:
+            if self._mempool.holds_proof and ctx.now < ctx.committed_at + LAST_WORD_SECONDS:
                 return
             self._finished = True
             ctx.reach(fx.Milestone.FINISHED, model.step)
@@ -546,26 +559,28 @@ class Peer:
         if not self.ctx.seated:
             abreast = self._sync.is_abreast(self._neighbourhood.wanted)
             current = self.replica.nearly_current and abreast and self._chain.anchored
-            self._petitions.knock(ready=current and not self._reachability.checking)
+            self._mempool.knock(ready=current and not self._reachability.checking)
 
     def _address_changed(self) -> None:
         for peer in sorted(self.ctx.links):
             self._neighbourhood.addresses.tell(peer)
-        self._docket_changed()
+        self._entry_batch_changed()
         self._knock()
 
-    def _docket_changed(self) -> None:
-        if not self._docket_due:
-            self._docket_due = True
-            self.ctx.forever.after(0.005, self._send_docket)
+    def _entry_batch_changed(self) -> None:
+        if not self._entry_batch_due:
+            self._entry_batch_due = True
+            self.ctx.forever.after(0.005, self._send_entry_batch)
 
-    def _send_docket(self) -> None:
-        self._docket_due = False
+    def _send_entry_batch(self) -> None:
+        self._entry_batch_due = False
         for stage in (height.stage for height in self._heights):
-            entries = self._court.accusations(stage.view)[:2] + self._petitions.entries(stage.view)
+            entries = self._court.accusations(stage.view)[:2] + self._mempool.entries(stage.view)
             ballots = self._court.juror.ballots()
             if entries or ballots:
-                stage.outbox.tell_leader(Docket(stage.height, tuple(entries), tuple(ballots[:MAX_ENTRIES])))
+                stage.outbox.tell_leader(
+                    EntryBatch(stage.height, tuple(entries), tuple(ballots[:MAX_ENTRIES]))
+                )
 
     def _heartbeat(self) -> None:
         """The slow path that mends whatever a lost message has left undone."""
@@ -574,10 +589,10 @@ class Peer:
         self._router.refill()
         self._courier.refill()
         self._sync.refill()
-        self._doorman.review()
+        self._guest_admission.review()
         self._reachability.review()
         self._puncher.review()
-        self._neighbourhood.watch(self._recovery.complaint, self._census.look_for)
+        self._neighbourhood.watch(self._recovery.complaint, self._status_poll.look_for)
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))
             self.replica.advance()

@@ -10,10 +10,10 @@ from swarmgrad.protocol.jobs import ModelState
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.step.contributor import Contributor
-from swarmgrad.protocol.sync.census import Census
+from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.recovery import Recovery
+from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.sync.sync import Sync
-from swarmgrad.protocol.sync.vault import Vault
 from swarmgrad.protocol.types.blocks import Commit
 
 
@@ -21,10 +21,10 @@ from swarmgrad.protocol.types.blocks import Commit
 class Services:
     fetcher: Fetcher
     server: Server
-    vault: Vault
+    aggregate_store: AggregateStore
     court: Court
     contributor: Contributor
-    census: Census
+    status_poll: StatusPoll
     recovery: Recovery
     sync: Sync
     departures: Departures

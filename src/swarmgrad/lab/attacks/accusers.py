@@ -29,7 +29,7 @@ from swarmgrad.protocol.types.statements import (
     AnyStatement,
     Certified,
     Charge,
-    Docket,
+    EntryBatch,
     Input,
     Plan,
     Proposal,
@@ -59,7 +59,7 @@ class _Petitioner(Attack):
 
     def petition(self, *entries: Entry) -> None:
         self._petitioned_at = self.ctx.view.height
-        self.tell_leaders(Docket(self.ctx.view.height, entries, ()))
+        self.tell_leaders(EntryBatch(self.ctx.view.height, entries, ()))
 
     def accusation(self, charge: Charge, signed: Signed, *, gross: bool = True) -> Signed:
         return self.ctx.sign(Accusation(self.ctx.view.height, charge, signed, gross))
@@ -134,7 +134,7 @@ class Purge(CryWolf):
             return received.sender in self.allies
         if isinstance(message, Signed) and message.signer not in self.allies:
             committing = isinstance(statement, Vote) and statement.phase is Phase.PRECOMMIT
-            if isinstance(statement, Docket) or (committing and message.signer in self._spared_votes()):
+            if isinstance(statement, EntryBatch) or (committing and message.signer in self._spared_votes()):
                 return False
         can_convict = 3 * len(self.allies) > len(self.ctx.view.grid.voters)
         return super().hears(received) if can_convict else True
@@ -185,7 +185,7 @@ class Challenger(_Petitioner):
         oldest = self.ctx.view.height - cases.CHALLENGE_BLOCKS
         self._tiles = {height: tile for height, tile in self._tiles.items() if height >= oldest}
         if challenges := [self.accusation(Charge.WITHHOLDING, tile) for tile in self._tiles.values()]:
-            self.tell_leaders(Docket(self.ctx.view.height, tuple(challenges), ()))
+            self.tell_leaders(EntryBatch(self.ctx.view.height, tuple(challenges), ()))
 
 
 class Forger(_Petitioner):

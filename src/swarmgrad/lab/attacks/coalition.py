@@ -376,7 +376,7 @@ class Coalition:
             recipe = evidence.recipe_for(view, [held[row].tile for row in sorted(rows)], afresh=False)
             if len(parts := spy._blobs(recipe)) < len(recipe.parts):
                 return 0
-            made = evidence.cook(view, recipe, parts)
+            made = evidence.combine_tiles(view, recipe, parts)
             repaid = 0 if sight.is_last else sight.along("remainder", column, made.residue)
             total = recipe.divisor * sight.along("slice", column, made.data) + repaid
             return total - sum(sizes[row] * means[row] for row in rows)

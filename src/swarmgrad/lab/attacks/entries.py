@@ -9,7 +9,7 @@ from swarmgrad.lab.attacks.base import Attack
 from swarmgrad.lab.attacks.gradients import SignFlip
 from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.lab.attacks.network import TwoVersions
-from swarmgrad.protocol.disputes.petitions import MAX_WAITING
+from swarmgrad.protocol.disputes.mempool import MAX_WAITING
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.types.blocks import (
     MAX_BLOCK_BYTES,
@@ -17,7 +17,7 @@ from swarmgrad.protocol.types.blocks import (
 )
 from swarmgrad.protocol.types.messages import Submit
 from swarmgrad.protocol.types.statements import (
-    Docket,
+    EntryBatch,
     Presence,
     Proposal,
     Statement,
@@ -78,5 +78,5 @@ class Filibuster(SignFlip):
 
     def on_height(self) -> None:
         height = self.ctx.view.height + 1
-        docket = self.ctx.sign(Docket(height, (self.ctx.sign(Presence(height, "")),), ()))
-        self.send(self.victims, docket)
+        entry_batch = self.ctx.sign(EntryBatch(height, (self.ctx.sign(Presence(height, "")),), ()))
+        self.send(self.victims, entry_batch)

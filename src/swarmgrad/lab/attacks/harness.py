@@ -15,7 +15,7 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.height import Height
-from swarmgrad.protocol.peer import Memory, Peer
+from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules import cases
 from swarmgrad.protocol.rules.claims import Claim
 from swarmgrad.protocol.rules.gradients import GradientSpec
@@ -24,7 +24,7 @@ from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Signed
 from swarmgrad.protocol.types.messages import Message, Routed, Submit
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Accusation, AnyStatement, Ballot, Docket, Statement, read
+from swarmgrad.protocol.types.statements import Accusation, AnyStatement, Ballot, EntryBatch, Statement, read
 from swarmgrad.tasks.base import Vector
 
 
@@ -39,7 +39,12 @@ def statement_in(message: Message) -> AnyStatement | None:
 
 class HostilePeer(Peer):
     def __init__(
-        self, options: Options, memory: Memory, attack: Attack, first_step: int, allies: frozenset[PeerId]
+        self,
+        options: Options,
+        memory: RecoveredState,
+        attack: Attack,
+        first_step: int,
+        allies: frozenset[PeerId],
     ) -> None:
         super().__init__(options, memory)
         self._attack, self._first_step, self._allies = attack, first_step, allies
@@ -98,9 +103,10 @@ class HostilePeer(Peer):
     def _harms_ally(self, message: Message) -> bool:
         if isinstance(message, Submit):
             return self._against_ally(message.entry)
-        docket = statement_in(message)
-        return isinstance(docket, Docket) and (
-            any(map(self._against_ally, docket.entries)) or any(map(self._convicts_ally, docket.ballots))
+        entry_batch = statement_in(message)
+        return isinstance(entry_batch, EntryBatch) and (
+            any(map(self._against_ally, entry_batch.entries))
+            or any(map(self._convicts_ally, entry_batch.ballots))
         )
 
     def _against_ally(self, entry: Entry) -> bool:
@@ -185,6 +191,6 @@ class Workshop:
         self._engine = HostileEngine(*arguments, **options)
         return self._engine
 
-    def peer(self, options: Options, memory: Memory) -> Peer:
+    def peer(self, options: Options, memory: RecoveredState) -> Peer:
         self._engine.peer = HostilePeer(options, memory, self._attack(), self._first_step, self._allies)
         return self._engine.peer

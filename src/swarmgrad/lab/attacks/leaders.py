@@ -20,7 +20,7 @@ from swarmgrad.protocol.types.messages import Routed
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     Certified,
-    Docket,
+    EntryBatch,
     Plan,
     Presence,
     Proposal,
@@ -76,7 +76,7 @@ class Censor(Attack):
     punishable: ClassVar[bool] = False
 
     def hears(self, received: Received) -> bool:
-        return received.sender in self.allies or not isinstance(statement_in(received.message), Docket)
+        return received.sender in self.allies or not isinstance(statement_in(received.message), EntryBatch)
 
     def plan(self, columns: tuple[TileList, ...]) -> tuple[TileList, ...]:
         grid = self.ctx.view.grid

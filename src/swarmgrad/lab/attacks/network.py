@@ -30,7 +30,7 @@ from swarmgrad.protocol.types.messages import Locked, Routed, WantTile
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
     Certified,
-    Docket,
+    EntryBatch,
     Input,
     Tile,
     Vote,
@@ -140,7 +140,7 @@ class Flood(_Persistent):
                     vote, body=encode(Vote(view.height, 0, Phase.PRECOMMIT, bytes(32), signature))
                 ),
             )
-            self.tell_leaders(Docket(view.height, (proof,), ()))
+            self.tell_leaders(EntryBatch(view.height, (proof,), ()))
 
 
 class Oversized(_Unprovable):

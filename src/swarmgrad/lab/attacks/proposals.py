@@ -25,7 +25,7 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
     Certified,
-    Docket,
+    EntryBatch,
     Input,
     Plan,
     Proposal,
@@ -76,7 +76,7 @@ class Dynasty(Attack):
         allied = received.sender in self.allies
         if isinstance(received.message, Signed):
             self._collect(received.message, share=not allied)
-        return allied or not isinstance(statement_in(received.message), Docket)
+        return allied or not isinstance(statement_in(received.message), EntryBatch)
 
     def statement(self, statement: Statement) -> Statement:
         if isinstance(statement, Vote):

@@ -22,7 +22,7 @@ from swarmgrad.protocol.types.statements import (
     FINGERPRINT_BYTES,
     Attestation,
     AuditNote,
-    Docket,
+    EntryBatch,
     Holdings,
     Input,
     Statement,
@@ -148,7 +148,7 @@ class Idle(Attack):
     punishable: ClassVar[bool] = False
 
     def sends(self, send: Send) -> Iterable[Send]:
-        return [] if isinstance(statement_in(send.message), Attestation | AuditNote | Docket) else [send]
+        return [] if isinstance(statement_in(send.message), Attestation | AuditNote | EntryBatch) else [send]
 
 
 class FalseReports(Attack):

@@ -17,7 +17,7 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules import efforts
 from swarmgrad.protocol.types.messages import Abstain
-from swarmgrad.protocol.types.statements import Docket, Effort, Input, Statement
+from swarmgrad.protocol.types.statements import Effort, EntryBatch, Input, Statement
 from swarmgrad.tasks.base import Vector
 
 STUDIED_PEERS = 6
@@ -75,7 +75,7 @@ class CherryPick(Attack):
             return statement if statement is self._wish else Effort(0, statement.effort)
         if isinstance(statement, Input) and self._choice:
             self._wish, self._choice = Effort(statement.height, self._choice), None
-            self.tell_leaders(Docket(statement.height, (self.ctx.sign(self._wish),), ()))
+            self.tell_leaders(EntryBatch(statement.height, (self.ctx.sign(self._wish),), ()))
         return statement
 
 

@@ -22,7 +22,7 @@ from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.protocol.types.statements import (
     Accusation,
     Charge,
-    Docket,
+    EntryBatch,
     Input,
     Proposal,
 )
@@ -57,7 +57,7 @@ class Bodyguard(Drift):
         signed, given, ctx = received.message, statement_in(received.message), self.ctx
         if isinstance(signed, Signed) and isinstance(given, Input) and given.digest == _BLANK:
             accusation = ctx.sign(Accusation(ctx.view.height, Charge.GRADIENT, signed))
-            self.tell_leaders(Docket(ctx.view.height, (accusation,), ()))
+            self.tell_leaders(EntryBatch(ctx.view.height, (accusation,), ()))
         return True
 
 
@@ -100,7 +100,7 @@ class Turnstile(Drift):
         if bait and isinstance(signed, Signed) and received.blob:
             ctx.forever.run(SaveBlobs("evidence", ctx.view.height, [received.blob]))
             accusation = ctx.sign(Accusation(ctx.view.height, Charge.GRADIENT, signed, gross=False))
-            self.tell_leaders(Docket(ctx.view.height, (accusation,), ()))
+            self.tell_leaders(EntryBatch(ctx.view.height, (accusation,), ()))
         return True
 
 
@@ -131,13 +131,13 @@ class Backdate(Attack):
             self._phantom = message.signed
         elif isinstance(statement, Proposal) and (statement.height, statement.round) == (view.height, 0):
             self._accuse(view)
-        return not isinstance(statement, Docket)
+        return not isinstance(statement, EntryBatch)
 
     def _accuse(self, view: View) -> None:
         ctx, height = self.ctx, view.height - self.accusation_age
         if self._phantom and height >= 0 and view.leader(1) == ctx.me and view.leader(0) not in self.allies:
             accusation = ctx.sign(Accusation(height, Charge.GRADIENT, self._phantom))
-            self.send([view.leader(0)], ctx.sign(Docket(view.height, (accusation,), ())))
+            self.send([view.leader(0)], ctx.sign(EntryBatch(view.height, (accusation,), ())))
 
 
 class Coup(CryWolf):
@@ -153,4 +153,4 @@ class Coup(CryWolf):
         honest = isinstance(message, Signed) and message.signer not in self.allies
         entries = decode_block(said.block).entries if isinstance(said, Proposal) else ()
         acquits = any(isinstance(entry, Verdict) and entry.finding is Finding.INNOCENT for entry in entries)
-        return not (honest and (acquits or isinstance(said, Docket))) and super().hears(received)
+        return not (honest and (acquits or isinstance(said, EntryBatch))) and super().hears(received)

@@ -27,7 +27,7 @@ from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
-from swarmgrad.protocol.peer import Memory
+from swarmgrad.protocol.peer import RecoveredState
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.types import messages
 from swarmgrad.protocol.types.blocks import Signed
@@ -98,7 +98,7 @@ class Simulation:
         # Peers that start together share their views, so each block is checked once and not n times.
         first = ledger.genesis(self.run, self.run_id, FakeVerifier())
         for host in self.hosts:
-            self.start(host, Memory(first, [], None, blank=False))
+            self.start(host, RecoveredState(first, [], None, blank=False))
 
     def _add(self, profile: Profile) -> Host:
         host = Host(
@@ -154,7 +154,7 @@ class Simulation:
         self.start(host, invited=invited)
         return host
 
-    def start(self, host: Host, memory: Memory | None = None, *, invited: bool = True) -> None:
+    def start(self, host: Host, memory: RecoveredState | None = None, *, invited: bool = True) -> None:
         host.life += 1
         domain, ticket = Domain(self.run_id), FakeIdentity(derive("simulated invitation", host.number))
         invitation = (ticket, self.hosts[0].identity.sign(domain.grant(ticket.key))) if invited else None

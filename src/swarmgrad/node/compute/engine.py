@@ -218,7 +218,7 @@ class Engine:
 
     @perform.register
     def _clip_slice(self, job: jobs.ClipSlice) -> jobs.Clipping:
-        clipped = evidence.cook(job.view, job.recipe, job.tiles)
+        clipped = evidence.combine_tiles(job.view, job.recipe, job.tiles)
         outcome = evidence.outcome_of(clipped)
         return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [], clipped.residue)
 

@@ -15,7 +15,7 @@ from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.jobs import WalRecord
-from swarmgrad.protocol.peer import Memory
+from swarmgrad.protocol.peer import RecoveredState
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.rules.view import View
@@ -123,7 +123,7 @@ def latest_view(store: Store, first: View) -> View:
     return view
 
 
-def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memory:
+def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> RecoveredState:
     """What a starting peer knows. A damaged ledger is cut back to its sound part, to be fetched again."""
     if store.created:
         _mark_lost(store)
@@ -146,7 +146,7 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memor
         record = _mark_lost(store)
     if record and record.height > view.height:
         record = _mark_lost(store)
-    return Memory(view, tail, record, blank=record is not None and record.doubt >= view.height)
+    return RecoveredState(view, tail, record, blank=record is not None and record.doubt >= view.height)
 
 
 def _mark_lost(store: Store) -> WalRecord:

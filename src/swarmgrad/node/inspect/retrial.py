@@ -9,7 +9,7 @@ from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.jobs import Unsteady
 from swarmgrad.protocol.rules import cases, claims, evidence, gradients
 from swarmgrad.protocol.rules.claims import Claim
-from swarmgrad.protocol.rules.state import News, State
+from swarmgrad.protocol.rules.state import LedgerEvent, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding, require
 from swarmgrad.protocol.types.statements import Charge, Input
@@ -18,7 +18,7 @@ from swarmgrad.tasks.calibrate import self_test
 
 @dataclass
 class Ban:
-    news: News
+    news: LedgerEvent
     height: int
     state: State
     """As the jury knew it, before that block."""

@@ -9,7 +9,7 @@ from swarmgrad.protocol.jobs import ReadBlobs, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.routes import MIN_RELAYS, routes_of
 from swarmgrad.protocol.rules import cases, evidence, juries
-from swarmgrad.protocol.rules.state import Case, News
+from swarmgrad.protocol.rules.state import Case, LedgerEvent
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Charge
 
@@ -76,7 +76,7 @@ class Exhibits:
                     if blob := ctx.blobs.held(digest):
                         ctx.blobs.hold(blob, ctx.view.height + cases.CHALLENGE_BLOCKS)
 
-    def record(self, news: Iterable[News], ended: Callable[[Case, bool], None]) -> None:
+    def record(self, news: Iterable[LedgerEvent], ended: Callable[[Case, bool], None]) -> None:
         """Collect the exhibits behind the last block's bans, for `swarmgrad verify`."""
         ctx = self._ctx
         for case in cases.behind_bans(news):

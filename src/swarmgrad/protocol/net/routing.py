@@ -5,7 +5,7 @@ from collections import Counter
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.net.routes import Routes, routes_of
 from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Message, Poll, Routed, Standing, read_sent
+from swarmgrad.protocol.types.messages import Message, Poll, Routed, StatusReply, read_sent
 from swarmgrad.protocol.types.run import PeerId
 
 RELAY_QUOTA = 24
@@ -82,7 +82,7 @@ class Router:
         # Others decide how much a neighbour passes on, and how many polls it answers. Neither those nor
         # its own polls may use up the quota for its votes.
         kind = type(read_sent(routed.signed))
-        account = sender, own, kind if kind in (Poll, Standing) else None
+        account = sender, own, kind if kind in (Poll, StatusReply) else None
         self._used[account] += 1 + len(routed.signed.body) // QUOTA_BYTES
         if self._used[account] > RELAY_QUOTA:
             return
@@ -91,7 +91,7 @@ class Router:
             return
         if kind is Poll and routed.to in ctx.links:
             # The poller pays for the answer.
-            self._used[routed.to, True, Standing] -= 1
+            self._used[routed.to, True, StatusReply] -= 1
         # In a star, whoever takes calls has a link to everybody that can be reached at all.
         onward = routed.detour and own and not (self.routes.star and ctx.me in ctx.view.dialable)
         if routed.to == ctx.me or routed.to in ctx.links or onward:

@@ -1,7 +1,7 @@
 """Ledger rules for getting in: applications, and the organizer's word on its invitations."""
 
 from swarmgrad.protocol.rules import membership
-from swarmgrad.protocol.rules.state import News, State
+from swarmgrad.protocol.rules.state import LedgerEvent, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Application, Invitation, Signed, require
 from swarmgrad.protocol.types.run import PeerId
@@ -12,7 +12,7 @@ SPARE_WITHDRAWALS = 1000
 """Every peer keeps the withdrawn keys for good, so there may be only so many more than the cap."""
 
 
-def admit(view: View, state: State, application: Application) -> list[News]:
+def admit(view: View, state: State, application: Application) -> list[LedgerEvent]:
     member, invitation, verifier = application.member, application.invitation, view.verifier
     known = any(member.key == other.key or member.bls_key == other.bls_key for other in state.members)
     require(not known, "this key is a member already")
@@ -40,7 +40,7 @@ def admit(view: View, state: State, application: Application) -> list[News]:
     state.seen.append(state.height)
     if peer >= state.founding_members:
         state.newcomers[peer] = state.clock
-    return [News("joined", peer)]
+    return [LedgerEvent("joined", peer)]
 
 
 def _check_invitation(view: View, state: State, invitation: Invitation, message: bytes) -> None:
@@ -66,7 +66,7 @@ def _count_issued(view: View, state: State, issued: int) -> None:
             state.founding_members = len(state.members) + state.unused_invitations
 
 
-def declare(view: View, state: State, signed: Signed, invitations: Invitations) -> list[News]:
+def declare(view: View, state: State, signed: Signed, invitations: Invitations) -> list[LedgerEvent]:
     signer, withdrawn = signed.signer, set(invitations.withdrawn) - state.withdrawn - state.invitations
     organizer = signer < len(state.members) and state.members[signer].key == view.run.inviter
     require(organizer, "only the organizer issues invitations")

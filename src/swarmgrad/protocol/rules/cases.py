@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import confirmations, evidence, fitness, gradients, juries
 from swarmgrad.protocol.rules.debts import RESEND_STEPS
-from swarmgrad.protocol.rules.state import Case, News, State
+from swarmgrad.protocol.rules.state import Case, LedgerEvent, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Equivocation, Finding, Signed, Verdict, require
@@ -40,7 +40,7 @@ EQUIVOCATION = "two versions of one message"
 _NAMES = {Charge.GRADIENT: "wrong gradient", Charge.TILE: "wrong tile", Charge.SLICE: "wrong slice"}
 
 
-def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> list[News]:
+def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> list[LedgerEvent]:
     """Open a case. One peer may face several, since otherwise its allies' sham cases would shield it."""
     accuser, challenge = signed.signer, accusation.charge is Charge.WITHHOLDING
     require(accuser in view.grid.voters and accuser not in state.banned, "this peer may not accuse")
@@ -82,10 +82,10 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     if heeded:
         # A step that is redone needs no new gradients, so this one block of audits is nearly free.
         state.alert_until = max(state.alert_until, state.height + 1)
-    return [News("accused", target, _NAMES[accusation.charge], case)]
+    return [LedgerEvent("accused", target, _NAMES[accusation.charge], case)]
 
 
-def _refute(view: View, state: State, case: Case) -> list[News]:
+def _refute(view: View, state: State, case: Case) -> list[LedgerEvent]:
     """The statement contradicts a confirmed round, so its signer sits out. Only a jury is enough to ban it.
 
     Where machines may round differently no jury could tell more, and it sits out for ever longer terms.
@@ -95,11 +95,11 @@ def _refute(view: View, state: State, case: Case) -> list[News]:
         others = (other for other in state.cases.values() if other.upheld)
         require(all(other.matter != case.matter for other in others), "this peer sits out already")
         state.cases[case.accusation.digest] = case
-        return [News("accused", liar, _NAMES[case.charge], case)]
+        return [LedgerEvent("accused", liar, _NAMES[case.charge], case)]
     term = state.suspensions.get("trainer", {}).get(liar)
     require(term is None or term.until <= _dated(case), "this round has been punished")
     state.suspend(liar, "trainer")
-    return [News("suspended", liar, "trainer: its checkers got other bytes", case)]
+    return [LedgerEvent("suspended", liar, "trainer: its checkers got other bytes", case)]
 
 
 def _dated(case: Case) -> int:
@@ -123,7 +123,7 @@ def _punished(state: State, peer: PeerId, height: int) -> bool:
     return height <= state.judged.get(peer, 0)
 
 
-def justifies_veto(view: View, news: Sequence[News], *, refutations: bool = True) -> bool:
+def justifies_veto(view: View, news: Sequence[LedgerEvent], *, refutations: bool = True) -> bool:
     """Whether a block's new cases are grounds to drop the step at hand and redo it without the accused.
 
     A leader passes over `refutations` unless it knows that one of the step's inputs is wrong.
@@ -147,14 +147,14 @@ def _step_used(view: View, case: Case) -> int:
     return max(case.step, view.state.step + 1 - blocks)
 
 
-def _ban(state: State, peer: PeerId, reason: str, case: Case | None) -> list[News]:
+def _ban(state: State, peer: PeerId, reason: str, case: Case | None) -> list[LedgerEvent]:
     if peer in state.banned:
         return []
     state.banned.add(peer)
-    return [News("banned", peer, reason, case)]
+    return [LedgerEvent("banned", peer, reason, case)]
 
 
-def equivocate(view: View, state: State, proof: Equivocation) -> list[News]:
+def equivocate(view: View, state: State, proof: Equivocation) -> list[LedgerEvent]:
     require(proof.first.signer not in state.banned, "banned already")
     require(len(view.grid.voters - state.banned) > 1, "the last voter cannot be banned")
     return _ban(state, evidence.check_equivocation(view, proof), EQUIVOCATION, None)
@@ -176,7 +176,7 @@ def proves_intent(run: Run, charge: Charge, finding: Finding) -> bool:
     return charge is not Charge.GRADIENT or (run.calibration.exact and finding is not Finding.UNCOMPUTABLE)
 
 
-def rule(view: View, state: State, verdict: Verdict) -> list[News]:
+def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
     case = state.cases.get(verdict.case)
     if case is None:
         raise Invalid("a verdict without an open case")
@@ -200,7 +200,7 @@ def rule(view: View, state: State, verdict: Verdict) -> list[News]:
     grounds = grounds_for_ban(case.charge, verdict.finding, gross=case.gross)
     accusation, finding = accusation_of(case), verdict.finding
     dated = evidence.subject_of(accusation).height
-    news: list[News] = []
+    news: list[LedgerEvent] = []
     if finding is not Finding.GUILTY:
         _doubt(state, case)
     elif case.charge is not Charge.SLICE:
@@ -232,7 +232,7 @@ def offences(state: State, peer: PeerId) -> int:
     return term.count if term else 0
 
 
-def _count_offence(state: State, peer: PeerId, height: int, grounds: str, case: Case) -> list[News]:
+def _count_offence(state: State, peer: PeerId, height: int, grounds: str, case: Case) -> list[LedgerEvent]:
     """`height` dates the offence. All that a peer signed before it could learn of one counts as that one."""
     if _punished(state, peer, height):
         return []
@@ -241,12 +241,12 @@ def _count_offence(state: State, peer: PeerId, height: int, grounds: str, case: 
     state.suspend(peer, "contributor")
     # No tile takes its inputs until then. Trying them would let two allies keep a jury at work for nothing.
     state.judged[peer] = state.suspensions["contributor"][peer].until
-    return [News("suspended", peer, f"contributor: {grounds}", case)]
+    return [LedgerEvent("suspended", peer, f"contributor: {grounds}", case)]
 
 
-def _discredit(state: State, case: Case, reason: str) -> list[News]:
+def _discredit(state: State, case: Case, reason: str) -> list[LedgerEvent]:
     state.suspend(case.accuser, "accuser")
-    return [News("suspended", case.accuser, f"accuser: {reason}", case)]
+    return [LedgerEvent("suspended", case.accuser, f"accuser: {reason}", case)]
 
 
 def _doubt(state: State, case: Case) -> None:
@@ -255,14 +255,14 @@ def _doubt(state: State, case: Case) -> None:
         state.wary_until = state.height + WARY_BLOCKS
 
 
-def _expire(state: State, case: Case) -> list[News]:
+def _expire(state: State, case: Case) -> list[LedgerEvent]:
     if case.charge is not Charge.WITHHOLDING:
         return _discredit(state, case, "its case expired")
     # One outage counts once, however many challenges were open.
     if case.accused[0] in state.suspended("owner"):
         return []
     state.suspend(case.accused[0], "owner")
-    return [News("suspended", case.accused[0], "owner: it did not answer a challenge", case)]
+    return [LedgerEvent("suspended", case.accused[0], "owner: it did not answer a challenge", case)]
 
 
 def _is_settled(run: Run, state: State, case: Case) -> bool:
@@ -274,13 +274,13 @@ def _is_settled(run: Run, state: State, case: Case) -> bool:
     return _punished(state, peer, _dated(case))
 
 
-def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[News]:
+def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[LedgerEvent]:
     """Widen and redraw hung juries, expire what four could not decide, and start the trials that are due.
 
     An `idle` block is made while the swarm does not train. It can be far quicker than a step, and so a case
     that expires in one punishes nobody.
     """
-    news: list[News] = []
+    news: list[LedgerEvent] = []
     state.idle_blocks = state.idle_blocks + 1 if idle else 0
     voters = sorted(view.grid.voters - state.banned) if state.cases else []
     for key, case in list(state.cases.items()):
@@ -304,7 +304,7 @@ def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[News]:
     return news
 
 
-def behind_bans(news: Iterable[News]) -> list[Case]:
+def behind_bans(news: Iterable[LedgerEvent]) -> list[Case]:
     """Each case once, although a wrong tile also bans its attester."""
     banning = {item.case.accusation: item.case for item in news if item.event == "banned" and item.case}
     return list(banning.values())

@@ -4,7 +4,7 @@ Each size of a batch has its own true gradient. A peer that chose among them at 
 that leans its way, and no audit would object. So a size is announced beforehand, and then lasts.
 """
 
-from swarmgrad.protocol.rules.state import News, State
+from swarmgrad.protocol.rules.state import LedgerEvent, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed, require
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
@@ -26,7 +26,7 @@ def may_change(state: State, peer: PeerId, effort: int) -> bool:
     return effort < current or (effort > current and state.height >= since + wait)
 
 
-def announce(view: View, state: State, signed: Signed, wish: Effort) -> list[News]:
+def announce(view: View, state: State, signed: Signed, wish: Effort) -> list[LedgerEvent]:
     peer = signed.signer
     require(peer in view.grid.place, "an effort from a peer without a seat")
     oldest = max(state.effort_of(peer)[1], state.height - FRESH_BLOCKS)

@@ -175,7 +175,7 @@ def recipe_for(view: View, tiles: Sequence[Tile], *, afresh: bool) -> Recipe:
     )
 
 
-def cook(view: View, recipe: Recipe, blobs: Sequence[Blob]) -> Clipped:
+def combine_tiles(view: View, recipe: Recipe, blobs: Sequence[Blob]) -> Clipped:
     """`blobs` are the recipe's parts."""
     parts = [blob.data for blob in blobs]
     carry, keep = parts.pop() if recipe.carry else None, carries.are_kept(recipe.columns)
@@ -197,4 +197,4 @@ def is_right(view: View, accusation: Accusation, blobs: Sequence[Blob]) -> bool:
     if isinstance(subject, Tile):
         return _tile_is_right(view, subject, blobs[0])
     claimed = read_as(accusation.statement, Claim).result.outcome
-    return outcome_of(cook(view, _recipe(accusation), blobs)) == claimed
+    return outcome_of(combine_tiles(view, _recipe(accusation), blobs)) == claimed

@@ -5,7 +5,7 @@ Some of those members are then honest, and whatever has made them look faulty wo
 
 from swarmgrad.protocol.rules import roll
 from swarmgrad.protocol.rules.grid import most_hostile
-from swarmgrad.protocol.rules.state import News, State
+from swarmgrad.protocol.rules.state import LedgerEvent, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed, require
 from swarmgrad.protocol.types.run import PeerId, Rules
@@ -16,7 +16,7 @@ CONVICTION_STEPS = 1024
 FRESH_BLOCKS = 16
 
 
-def report(view: View, state: State, signed: Signed, fitness: Fitness) -> list[News]:
+def report(view: View, state: State, signed: Signed, fitness: Fitness) -> list[LedgerEvent]:
     peer = signed.signer
     require(peer in view.grid.place and peer not in state.banned, "a report from a peer without a seat")
     oldest = max(state.reported.get(peer, 0), state.height - FRESH_BLOCKS)

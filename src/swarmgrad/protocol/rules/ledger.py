@@ -22,7 +22,7 @@ from swarmgrad.protocol.rules.carries import Carries
 from swarmgrad.protocol.rules.debts import LANES, NOTHING_OWED
 from swarmgrad.protocol.rules.grid import Layout
 from swarmgrad.protocol.rules.leaders import FAVOURED_ROUNDS
-from swarmgrad.protocol.rules.state import News, State
+from swarmgrad.protocol.rules.state import LedgerEvent, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import (
@@ -104,7 +104,7 @@ def _draft(view: View) -> State:
     return state
 
 
-def _defer(view: View, state: State, signed: Signed, deferral: Deferral) -> list[News]:
+def _defer(view: View, state: State, signed: Signed, deferral: Deferral) -> list[LedgerEvent]:
     """Only before the step that asks for the batch again, or its member could choose between two values."""
     peer, turn = signed.signer, deferral.step + LANES - state.step - 1
     require(0 < turn < LANES and not view.lineup, "a deferral out of turn")
@@ -115,7 +115,7 @@ def _defer(view: View, state: State, signed: Signed, deferral: Deferral) -> list
     return []
 
 
-def _enter(view: View, state: State, entry: Entry) -> list[News]:
+def _enter(view: View, state: State, entry: Entry) -> list[LedgerEvent]:
     """Apply one entry to a draft, or raise Invalid and leave the draft as it was."""
     if isinstance(entry, Verdict):
         return cases.rule(view, state, entry)
@@ -160,11 +160,11 @@ def priority(view: View, entry: Entry) -> tuple[int, int]:
     return 1, len(entry.body)
 
 
-def select_entries(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry, ...], list[News]]:
+def select_entries(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry, ...], list[LedgerEvent]]:
     """As many candidates as fit in the next block together, and what they would do."""
     state, room = _draft(view), MAX_BLOCK_BYTES // 2
     chosen: list[Entry] = []
-    news: list[News] = []
+    news: list[LedgerEvent] = []
     for entry in sorted(candidates, key=lambda entry: priority(view, entry)):
         if len(chosen) < MAX_ENTRIES and (size := len(encode(entry))) <= room:
             try:
@@ -189,7 +189,7 @@ def _check_parent(view: View, block: Block, *, vouched: bool) -> None:
         view.certificates.check_bls(signers, message, certificate.signature)
 
 
-def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: bool) -> list[News]:
+def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: bool) -> list[LedgerEvent]:
     grid, calibration = view.grid, view.run.calibration
     require(work.radii == view.radii and len(work.slices) == grid.columns, "a step for another grid")
     require(len(grid.voters) >= view.voters_to_begin, "too few peers to begin")

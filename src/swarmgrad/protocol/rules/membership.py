@@ -14,7 +14,7 @@ from swarmgrad.protocol.rules.grid import (
     quorum,
 )
 from swarmgrad.protocol.rules.resting import lacks_owners, narrowed, preferred_owners
-from swarmgrad.protocol.rules.state import News, Roster, State
+from swarmgrad.protocol.rules.state import LedgerEvent, Roster, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Signed, Work, require
@@ -50,7 +50,7 @@ def check_room_on_probation(state: State) -> None:
     require(len(waiting) < _room_without_votes(state), NO_ROOM_ON_PROBATION)
 
 
-def announce(view: View, state: State, signed: Signed, presence: Presence) -> list[News]:
+def announce(view: View, state: State, signed: Signed, presence: Presence) -> list[LedgerEvent]:
     peer, rules = signed.signer, view.run.rules
     require(peer < len(state.members) and peer not in state.banned, "a presence from a non-member")
     oldest = max(state.announced.get(peer, 0) + 1, state.height - rules.absence_blocks)
@@ -75,9 +75,9 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
         return []
     if presence.leaving:
         roll.mark_away(state, peer, for_good=presence.for_good)
-        return [News("left", peer, "for good" if presence.for_good else "")]
+        return [LedgerEvent("left", peer, "for good" if presence.for_good else "")]
     roll.mark_back(state, peer)
-    return [News("readmitted", peer)]
+    return [LedgerEvent("readmitted", peer)]
 
 
 def changes_terms(state: State, peer: PeerId, presence: Presence) -> bool:
@@ -91,7 +91,7 @@ def changes_standing(state: State, peer: PeerId, presence: Presence) -> bool:
     return presence.leaving != (peer in state.away)
 
 
-def count_audit(state: State, target: PeerId, work: Work) -> list[News]:
+def count_audit(state: State, target: PeerId, work: Work) -> list[LedgerEvent]:
     """An ally will vouch for anything, so the newcomer must also have put work before the honest auditors."""
     if target not in state.probation or work.share_of(target) < 0.5:
         return []
@@ -99,7 +99,7 @@ def count_audit(state: State, target: PeerId, work: Work) -> list[News]:
     if state.probation[target]:
         return []
     del state.probation[target]
-    return [News("promoted", target)]
+    return [LedgerEvent("promoted", target)]
 
 
 def note_signers(state: State, signers: bytes) -> None:
@@ -113,7 +113,7 @@ def first_layout(rules: Rules, state: State) -> Layout:
     return _draw(state, _roster(rules, state), 0)
 
 
-def reseat(view: View, state: State, block: Block) -> list[News]:
+def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
     """Evict the long absent, and move to a new layout when one is due and its voters have answered.
 
     Leaders can evict a peer by omitting it from their blocks. That gains them nothing: it stays on the
@@ -142,7 +142,7 @@ def reseat(view: View, state: State, block: Block) -> list[News]:
         state.handover_until = state.height + HANDOVER_BLOCKS
     if state.height < state.handover_until and not sheds_seats(rules, state):
         state.handover_until = state.height
-    return [*news, *(News("evicted", peer) for peer in absent)]
+    return [*news, *(LedgerEvent("evicted", peer) for peer in absent)]
 
 
 def _add_contributors(state: State) -> None:

@@ -7,7 +7,7 @@ The hostile are a share of the roll, so no bound shrinks when members sleep or a
 from collections.abc import Collection
 
 from swarmgrad.protocol.rules.grid import fewest_voters, most_hostile
-from swarmgrad.protocol.rules.state import News, State
+from swarmgrad.protocol.rules.state import LedgerEvent, State
 from swarmgrad.protocol.types.run import PeerId, Rules
 
 DAY_SECONDS = 86_400
@@ -74,7 +74,7 @@ def _strike_off(state: State, peer: PeerId) -> None:
     state.waiting.discard(peer)
 
 
-def expire(rules: Rules, state: State) -> list[News]:
+def expire(rules: Rules, state: State) -> list[LedgerEvent]:
     """End whatever the ledger's clock has outrun: long absences, unused invitations and being a newcomer."""
     state.newcomers = {
         peer: since for peer, since in state.newcomers.items() if state.clock < since + NEWCOMER_SECONDS
@@ -90,4 +90,4 @@ def expire(rules: Rules, state: State) -> list[News]:
     expired = [peer for peer, since in state.away_since.items() if since < oldest]
     for peer in expired:
         _strike_off(state, peer)
-    return [News("expired", peer) for peer in expired if peer not in state.banned]
+    return [LedgerEvent("expired", peer) for peer in expired if peer not in state.banned]

@@ -97,7 +97,7 @@ class Roster(Struct, frozen=True):
     deal_at: int
 
 
-class News(Struct, frozen=True):
+class LedgerEvent(Struct, frozen=True):
     """Something that a block did to a member."""
 
     event: Literal[

@@ -13,7 +13,7 @@ from swarmgrad.protocol.rules.debts import Dues
 from swarmgrad.protocol.rules.grid import Grid, Layout, grid_of, quorum, tolerated
 from swarmgrad.protocol.rules.leaders import LIVELY_BLOCKS, LeaderOrder, leader_order
 from swarmgrad.protocol.rules.rounds import Lineup
-from swarmgrad.protocol.rules.state import News, State
+from swarmgrad.protocol.rules.state import LedgerEvent, State
 from swarmgrad.protocol.types.blocks import Certificate, Phase, Signed, require
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId, Run
 from swarmgrad.protocol.types.signing import Domain
@@ -33,7 +33,7 @@ class View:
     domain: Domain
     verifier: Verifier
     state: State
-    news: tuple[News, ...] = ()
+    news: tuple[LedgerEvent, ...] = ()
     """What the last block did."""
     successors: dict[bytes, "View"] = field(default_factory=dict)
     """Blocks that have passed `ledger.extend`, by digest."""

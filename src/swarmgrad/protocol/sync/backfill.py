@@ -3,7 +3,7 @@
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.jobs import FindGaps
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.sync.vault import Vault
+from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.types.blocks import Work
 
 PAGE_BLOCKS = 256
@@ -13,7 +13,7 @@ class Backfill:
     """One step at a time and newest first. Others prune the oldest, so I wait at the first that none has."""
 
     def __init__(self, ctx: Context, fetcher: Fetcher) -> None:
-        self._ctx, self._vault, self._scope = ctx, Vault(ctx, fetcher), ctx.forever.child()
+        self._ctx, self._aggregate_store, self._scope = ctx, AggregateStore(ctx, fetcher), ctx.forever.child()
         self._through = 0
         self._unsearched = 0
         """The highest block that I have yet to look at."""
@@ -31,9 +31,9 @@ class Backfill:
         self._go_on()
 
     def _go_on(self) -> None:
-        self._vault.forget(lambda *_: True)
+        self._aggregate_store.forget(lambda *_: True)
         if self._gaps:
-            self._vault.secure(*self._gaps.pop(), self._go_on)
+            self._aggregate_store.secure(*self._gaps.pop(), self._go_on)
         elif last := self._unsearched:
             self._unsearched = max(0, last - PAGE_BLOCKS)
             self._scope.run(FindGaps(range(self._unsearched + 1, last + 1)), self._found)

@@ -8,7 +8,7 @@ from swarmgrad.protocol.rules import membership
 from swarmgrad.protocol.rules.certificates import Forged
 from swarmgrad.protocol.rules.grid import majority, quorum, tolerated
 from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
-from swarmgrad.protocol.sync.census import Census
+from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.types.blocks import Phase
 from swarmgrad.protocol.types.messages import Status
 from swarmgrad.protocol.types.run import PeerId, name_peers
@@ -41,14 +41,14 @@ class Recovery:
     def __init__(
         self,
         ctx: Context,
-        census: Census,
+        status_poll: StatusPoll,
         greet: Callable[[list[PeerId]], None],
         on_change: Callable[[], None],
         *,
         blank: bool,
     ) -> None:
         """`greet` sends my status to neighbours, and asks for theirs."""
-        self._ctx, self._census, self._greet, self._on_change = ctx, census, greet, on_change
+        self._ctx, self._status_poll, self._greet, self._on_change = ctx, status_poll, greet, on_change
         self._lost_disk = blank
         self._boot_height = ctx.view.height
         self._first: dict[PeerId, Status] = {}
@@ -88,7 +88,7 @@ class Recovery:
 
         It may take that word back, though, if it crashed before it had saved the block that it spoke of.
         """
-        self._census.hear(peer, status)
+        self._status_poll.hear(peer, status)
         if not self.done and peer >= 0:
             known = self._first.setdefault(peer, status)
             retracted = known.height > max(status.height, self._ctx.view.height)
@@ -178,7 +178,7 @@ class Recovery:
         if self._polling:
             # In a mesh, a link is usually about to come up and make the poll needless.
             if again or not ctx.view.meshed:
-                self._census.poll(self._missing, detour=again)
+                self._status_poll.poll(self._missing, detour=again)
             if again or self.done:
                 self._greet(sorted(self._missing & ctx.links))
             ctx.forever.after(delay, lambda: self._poll(min(2 * delay, LAST_POLL_SECONDS)))
@@ -186,7 +186,7 @@ class Recovery:
 
     def proofs(self) -> list[Certified]:
         """The rounds and locks that others hold at my height."""
-        height, statuses = self._ctx.view.height, [*self._first.values(), *self._census.latest.values()]
+        height, statuses = self._ctx.view.height, [*self._first.values(), *self._status_poll.latest.values()]
         self._first.clear()
         return [proof for status in statuses for proof in status.proofs if proof.height == height]
 
@@ -204,7 +204,7 @@ class Recovery:
     def may_vote(self, round: int) -> bool:
         view, fence = self._ctx.view, self._fence
         if fence is not None and round > fence:
-            level = {p: said for p, said in self._census.latest.items() if said.height == view.height}
+            level = {p: said for p, said in self._status_poll.latest.items() if said.height == view.height}
             past = [peer for peer, said in level.items() if said.round > fence]
             if self._enough(view.grid.voters, past, [p for p in past if level[p].saved_round > fence]):
                 self._fence = None

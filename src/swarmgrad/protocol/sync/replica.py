@@ -11,9 +11,9 @@ from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.backfill import Backfill
 from swarmgrad.protocol.sync.download import Download
-from swarmgrad.protocol.sync.vault import Vault
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Work
 
@@ -32,12 +32,17 @@ class Replica:
         self,
         ctx: Context,
         fetcher: Fetcher,
-        vault: Vault,
+        aggregate_store: AggregateStore,
         tail: Iterable[Block],
         on_current: Callable[[], None],
     ) -> None:
         """`tail` holds the saved blocks since the first step of the last published checkpoint."""
-        self._ctx, self._fetcher, self._vault, self._on_current = ctx, fetcher, vault, on_current
+        self._ctx, self._fetcher, self._aggregate_store, self._on_current = (
+            ctx,
+            fetcher,
+            aggregate_store,
+            on_current,
+        )
         self._backfill = Backfill(ctx, fetcher)
         self.model: ModelState | None = None
         self._works: dict[int, Work] = {}
@@ -71,7 +76,7 @@ class Replica:
         self._published[block.hashed_step] = ModelState(block.hashed_step, block.state_hash, block.checkpoint)
         if work := block.work:
             self._works[block.step] = work
-            self._vault.forget(lambda step, digests: step == block.step and digests != work.digests)
+            self._aggregate_store.forget(lambda step, digests: step == block.step and digests != work.digests)
 
     def saved(self, state: State) -> None:
         """The ledger is durable up to this state."""
@@ -112,7 +117,7 @@ class Replica:
             self._on_current()
 
     def _holds(self, step: int) -> bool:
-        return step <= self._saved.step and self._vault.saved(step, self._works[step])
+        return step <= self._saved.step and self._aggregate_store.saved(step, self._works[step])
 
     def _count_held(self) -> None:
         while self._holds(self._held + 1):
@@ -121,7 +126,7 @@ class Replica:
     def _collect(self) -> None:
         lacking = (step for step in range(self._held + 1, self._saved.step + 1) if not self._holds(step))
         for step in list(islice(lacking, STEPS_AHEAD)):
-            self._vault.secure(step, self._works[step], self.advance)
+            self._aggregate_store.secure(step, self._works[step], self.advance)
 
     def _better_checkpoint(self) -> tuple[int, bytes] | None:
         """Work in hand is given up only if it is stuck, or hopelessly far behind."""
@@ -147,7 +152,7 @@ class Replica:
         self._download = Download(ctx, self._fetcher, self._scope, checkpoint, self.advance)
         self._held, self._held_at = first, ctx.now
         self._forget_before(first)
-        self._vault.forget(lambda old, _: old <= first)
+        self._aggregate_store.forget(lambda old, _: old <= first)
         self._count_held()
 
     def _restore(self, download: Download) -> None:
@@ -175,7 +180,7 @@ class Replica:
         """One of these aggregates may be missing or damaged, so they are looked for again."""
         self._reached = max(self._reached, self._held)
         self._held, self._held_at = after, self._ctx.now
-        self._vault.forget(lambda old, _: old <= through)
+        self._aggregate_store.forget(lambda old, _: old <= through)
 
     def _forget_before(self, step: int) -> None:
         self._works = {old: kept for old, kept in self._works.items() if old > step}
@@ -204,7 +209,7 @@ class Replica:
         ctx.reach(
             Milestone.APPLIED, step, state_hash=name, gradients=used, share=share, radius=max(work.radii)
         )
-        self._vault.forget(lambda old, _: old <= step)
+        self._aggregate_store.forget(lambda old, _: old <= step)
         self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
         if stripes.due(ctx.view.run, step):
             self._tidy(step)

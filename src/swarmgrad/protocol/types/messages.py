@@ -201,7 +201,7 @@ class Poll(Statement, frozen=True):
     """To a voter that I have no link to: where do you stand?"""
 
 
-class Standing(Statement, frozen=True):
+class StatusReply(Statement, frozen=True):
     asker: Annotated[bytes, Meta(max_length=8)]
     """The nonce of the process that polled me."""
     status: Status
@@ -226,8 +226,8 @@ Message = (
     | Parcel | Returned | Meet
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
-_SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | Standing] = msgspec.msgpack.Decoder(
-    AnyStatement | Poll | Standing
+_SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | StatusReply] = msgspec.msgpack.Decoder(
+    AnyStatement | Poll | StatusReply
 )
 _LETTER: msgspec.msgpack.Decoder[Letter | Receipt] = msgspec.msgpack.Decoder(Letter | Receipt)
 
@@ -240,6 +240,6 @@ def read_letter(signed: Signed) -> Letter | Receipt:
     return parse(_LETTER, signed.body)
 
 
-def read_sent(signed: Signed) -> AnyStatement | Poll | Standing:
+def read_sent(signed: Signed) -> AnyStatement | Poll | StatusReply:
     """Like `statements.read`, with the statements that only travel and are never evidence."""
     return parse(_SENT, signed.body)

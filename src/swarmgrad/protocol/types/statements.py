@@ -318,7 +318,7 @@ class Ballot(Record, frozen=True):
     signature: BlsSignature
 
 
-class Docket(Statement, frozen=True):
+class EntryBatch(Statement, frozen=True):
     """What I would like the next block to include."""
 
     entries: Annotated[tuple[Entry, ...], Meta(max_length=MAX_ENTRIES)]
@@ -345,7 +345,7 @@ AnyStatement = (
     | Effort
     | Deferral
     | Fitness
-    | Docket
+    | EntryBatch
 )
 _STATEMENT: msgspec.msgpack.Decoder[AnyStatement] = msgspec.msgpack.Decoder(AnyStatement)
 S = TypeVar("S", bound=Statement)

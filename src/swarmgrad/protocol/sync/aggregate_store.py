@@ -23,7 +23,7 @@ class _Deposit:
     saved: bool = False
 
 
-class Vault:
+class AggregateStore:
     def __init__(self, ctx: Context, fetcher: Fetcher) -> None:
         self._ctx, self._fetcher = ctx, fetcher
         self._deposits: dict[tuple[int, tuple[bytes, ...]], _Deposit] = {}

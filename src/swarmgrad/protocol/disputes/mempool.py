@@ -22,11 +22,11 @@ from swarmgrad.protocol.types.statements import Accusation, Invitations, read
 
 MAX_WAITING = 6
 MAX_CARRIED_BYTES = 32 << 10
-"""A leader refuses a large docket whole, so a large entry would sink my own accusations and ballots."""
+"""A leader refuses a large batch whole, so a large entry would sink my own accusations and ballots."""
 KNOCK_BLOCKS, KNOCK_SECONDS = 4, 0.4
 
 
-class Petitions:
+class Mempool:
     def __init__(self, ctx: Context, on_change: Callable[[], None]) -> None:
         self._ctx, self._on_change = ctx, on_change
         self._waiting: list[Entry] = []
@@ -52,7 +52,7 @@ class Petitions:
             return  # An accuser has a seat, and so a route of its own.
         ranked = sorted([*self._waiting, entry], key=partial(ledger.priority, self._ctx.view))[:MAX_WAITING]
         if entry in ranked and not self._objection(entry):
-            # One that displaces another waits for my next docket, since a leader takes only so many.
+            # One that displaces another waits for my next batch, since a leader takes only so many.
             grew, self._waiting = len(ranked) > len(self._waiting), ranked
             if grew:
                 self._on_change()

@@ -16,7 +16,7 @@ from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.rules import evidence
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Equivocation
-from swarmgrad.protocol.types.statements import Attestation, Docket, Input, Tile, read
+from swarmgrad.protocol.types.statements import Attestation, EntryBatch, Input, Tile, read
 
 
 def run(profiles, steps):
@@ -98,11 +98,11 @@ def test_a_leader_gets_entries_before_the_commit_that_lets_it_propose():
     swarm = WatchedSwarm(8, delay=0.05)
     swarm.advance(4)
     assert swarm.run_until(lambda: swarm.hosts[0].peer.ctx.ahead, 5)
-    dockets = swarm.sent(Docket)
+    entry_batches = swarm.sent(EntryBatch)
     swarm.feed(swarm.hosts[0], fx.Issued(1))
     swarm.advance(2)
     assert swarm.checker.view.state.issued_invitations == 1
-    assert any(send.message.parent for _, send, _ in dockets)
+    assert any(send.message.parent for _, send, _ in entry_batches)
 
 
 class Misled(Engine):

@@ -8,7 +8,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.net.routes import MIN_RELAYS
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Poll, Routed, Standing, Status
+from swarmgrad.protocol.types.messages import Poll, Routed, Status, StatusReply
 from swarmgrad.protocol.types.run import PeerId
 
 POLLS_PER_LINK = 10
@@ -19,7 +19,7 @@ ANSWER_LIFE_SECONDS = 60.0
 FIRST_SOUGHT = 16
 
 
-class Census:
+class StatusPoll:
     """Every answer dates from after my start: links are new, and a polled peer signs my start-up nonce."""
 
     def __init__(self, ctx: Context, router: Router, status: Callable[[], Status]) -> None:
@@ -74,7 +74,7 @@ class Census:
     def answer(self, sender: PeerId, poll: Signed) -> None:
         """The answer starts back the way that the poll came, which is known to work."""
         ctx, status = self._ctx, self._status()
-        signed = ctx.sign(Standing(status.height, poll.nonce, status))
+        signed = ctx.sign(StatusReply(status.height, poll.nonce, status))
         ctx.send([sender], signed if sender == poll.signer else Routed(poll.signer, signed, detour=True))
 
     def adopt_pace(self) -> None:

@@ -4,7 +4,7 @@ from collections import Counter
 
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.sync.census import FIRST_SOUGHT
+from swarmgrad.protocol.sync.status_poll import FIRST_SOUGHT
 from swarmgrad.protocol.types.messages import Poll, Routed, read_sent
 from swarmgrad.protocol.types.run import Rules
 

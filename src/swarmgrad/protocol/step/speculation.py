@@ -7,7 +7,7 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.jobs import ModelState, Preview
 
 
-class Foresight:
+class Speculation:
     def __init__(self, stage: Stage, then: Callable[[Candidate, ModelState], None]) -> None:
         """`then` gets the first proposed step that I can compute, and the model after it."""
         self._stage, self._then = stage, then

@@ -12,7 +12,7 @@ REFUSED_SECONDS = 1.0
 """A contact that would let me in has this long to answer, once the others have refused."""
 
 
-class Doorman:
+class GuestAdmission:
     """Also shows my own application, to every link: the other end's ledger may be too old to list me."""
 
     def __init__(self, ctx: Context) -> None:

@@ -16,7 +16,7 @@ PAGE_BLOCKS = 32
 FIRST_PAUSE_SECONDS = 10.0
 
 
-class Arrears:
+class EvidenceBackfill:
     """One case at a time. Each failure doubles its pause, so those that nobody has cost ever less."""
 
     def __init__(self, ctx: Context, exhibits: Exhibits, relink: Callable[[], None]) -> None:
