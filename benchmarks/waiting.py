@@ -3,8 +3,8 @@
     python benchmarks/waiting.py --jobs 8
     python benchmarks/waiting.py --swarms home-32 rack-200 --attacks calm silent
 
-All in the simulator. A cell has the honest gradients committed in a second. A calm one also has the share of
-gradients that were used, of all peers and of the quarter that had the least.
+All in the simulator. A cell has the honest gradients committed in a second, and then the share of their
+gradients that was used: of all honest peers, and of the one that had the least.
 """
 
 import argparse
@@ -22,14 +22,14 @@ from cases import DELAY_MS, RATE_MBIT
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.protocol.net import fetch, serving
-from swarmgrad.protocol.step import column, tiles
+from swarmgrad.protocol.step import slices, tiles
 from swarmgrad.protocol.types import bitmap
 
 CALM = "calm"
-ATTACKS = [CALM, "silent", "lurk", "selective", "last-moment", "idle", "unpunishable"]
+ATTACKS = [CALM, "silent", "lurk", "selective", "last-moment", "flood", "idle", "unpunishable"]
 FLOATS = 2000
 SIZES = [
-    (tiles, "SMALL_TILE_BYTES"), (column, "SMALL_SLICE_BYTES"),
+    (tiles, "SMALL_TILE_BYTES"), (slices, "SMALL_SLICE_BYTES"),
     (fetch, "ROUND_TRIP_BYTES"), (serving, "CHUNK_BYTES"),
 ]  # fmt: skip
 
@@ -56,7 +56,7 @@ class Swarm:
 
 
 SWARMS = {
-    "quick-20": Swarm(20, lambda _: Profile(0.05)),
+    "quick-20": Swarm(20, lambda _: Profile(0.05), 200, 3),
     "compute-20": Swarm(20, lambda _: Profile(1.0)),
     "uneven-40": Swarm(40, lambda chance: Profile(chance.uniform(1, 1.6), delay_seconds=0.03), 30, 3),
     "home-8": Swarm(8, home, seeds=8, floats=10_000_000),
@@ -85,8 +85,8 @@ def measure(name: str, attack: str, seed: int) -> tuple[float, float, float]:
     slices = [s for b in skirmish.checker.blocks if b.work and b.step >= FIRST_STEP for s in b.work.slices]
     for result in slices:
         used.update(bitmap.unpack(result.contributors))
-    shares = sorted(used[peer] / len(slices) for peer in range(swarm.peers))
-    return skirmish.goodput, mean(shares), mean(shares[: swarm.peers // 4])
+    shares = sorted(used[peer] / len(slices) for peer in set(range(swarm.peers)) - skirmish.attackers)
+    return skirmish.goodput, mean(shares), shares[0]
 
 
 def main() -> None:
@@ -106,12 +106,12 @@ def main() -> None:
     with ProcessPoolExecutor(options.jobs) as pool:
         for (name, attack, _), figures in zip(runs, pool.map(measure, *zip(*runs, strict=True)), strict=True):
             found[name, attack].append(figures)
-    print(f"{'':11}", *(f"{attack:>{18 if attack == CALM else 12}}" for attack in options.attacks))
+    print(f"{'':11}", *(f"{attack:>18}" for attack in options.attacks))
     for name in options.swarms:
         cells = []
         for attack in options.attacks:
             goodput, used, least = map(mean, zip(*found[name, attack], strict=True))
-            cells.append(f"{goodput:8.2f} {used:4.0%} {least:4.0%}" if attack == CALM else f"{goodput:12.2f}")
+            cells.append(f"{goodput:8.2f} {used:4.0%} {least:4.0%}")
         print(f"{name:11}", *cells)
 
 

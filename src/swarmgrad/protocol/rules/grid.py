@@ -21,7 +21,10 @@ CAPTURE_ODDS = Fraction(1, 10_000)
 MIN_ROWS = 3
 MIN_TILES = 6
 """Columns are split only as far as leaves each this many tiles, so that no owner weighs too much in one."""
-USUAL_SPEED, MOST_SKEW = 16, 2
+USUAL_SPEED = 16
+"""That of the middle member's uplink."""
+MOST_SKEW = 2
+"""The quickest member owns at most this many times an even share of the tiles."""
 TILE_GRADIENTS = 2
 """A tile costs its owner about so many times the upload of its own gradient."""
 BUNDLE_GRADIENTS = 3

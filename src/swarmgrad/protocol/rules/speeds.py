@@ -77,10 +77,10 @@ class Speeds(Struct, frozen=True):
     laggards: frozenset[PeerId] = frozenset()
     """Those whose inputs come far behind the others', or not at all. At most a third of the members."""
     sums: bytes = b""
-    """For each member in this period: its inputs that came, those that did not, their lags, and their
-    uploads' times with their squares, and the steps that it has last missed in a row.
+    """`SUMS` numbers for each member, over this period.
 
-    A *lag* is how long an input came after its column's middle one.
+    They are its inputs that came and that did not, their lags, their uploads' times and the squares of those,
+    and the steps that it has missed in a row. A *lag* is the time after the column's middle input.
     """
 
     def of(self, peer: PeerId) -> int:

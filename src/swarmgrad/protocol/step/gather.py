@@ -8,16 +8,20 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.detector import Duty
 
 T = TypeVar("T")
-JITTER_SECONDS, TIMER_SLACK_SECONDS = 0.04, 1e-6
+JITTER_SECONDS = 0.04
+TIMER_SLACK_SECONDS = 1e-6
+"""A timer may fire this early, by rounding."""
 HALF_OF_THE_TILES = "half of the tiles"
+"""The `Pace` of the time until half of a committee's tiles are here. Late peers cannot lengthen it."""
+FIRST_STEP_FACTOR = 3
 MOST = 0.8
 SLOW_FACTOR = 2.5
 PATIENCE, SUSPECTS_PATIENCE = 1 / 8, 1 / 32
 """In steps. A trusted part may overrun the limit by the first, and a suspect its habit by the second."""
-FIRST_STEP_FACTOR = 3
-WORTH, SILENCE = 1.25, 3
-"""Parts that are later than ever are worth a wait of the first times their share of a step. Whatever their
-habits, the wait since the last arrival is at most the second times that."""
+WORTH = 1.25
+"""A share of the parts is worth a wait, beyond their habit, of this many times that share of a step."""
+SILENCE = 3
+"""Whatever their habit, the wait since the last arrival is at most this many times their worth."""
 SMALL_SWARM_STEPS = 3
 """Divided among the members, it gives a longer limit to so few that each is a large part of the work."""
 
@@ -56,8 +60,10 @@ class Gather:
         self._start = max(ctx.height_began, ctx.now - ctx.step_seconds / 2)
         self._earliest = stage.started + earliest
         self._middle: float | None = None
+        """The time from which lateness counts."""
         self._cap = self._timer = inf
         self._latest = 0.0
+        """When the last part came."""
         self._arrived: set[Duty] = set()
         self.outstanding = {part for part in parts if part.peer not in ctx.down}
         self._detours = {
