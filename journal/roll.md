@@ -102,3 +102,16 @@ Absence and the gathering of seat changes wait for people and networks, so they 
 stays fresh for 64 blocks instead of 16.
 A new seat still takes 3 to 17 blocks. Quick empty blocks could shorten that for slow steps, but each would also use up
 the time in which a lie can be accused.
+
+## A collective on real peers
+
+`python benchmarks/collective.py DIR` founds a run with `init` and grows it to 40 processes with `join`, on one machine. Six
+attackers join first (two `purge`, two `lurk`, a `sign-flip` and one that waits to carry a jury), 85% of the honest peers are
+behind NAT, and one port is closed. It trains a small text model for 240 steps, and on the way 17 of the 34 honest peers go to
+sleep one by one and come back.
+
+In one run on commit b8d5fbc, on 32 busy cores, all 34 ended with the same model, and the loss fell from 5.68 to 2.23. One
+attacker was banned, and nobody else. The swarm paused while too few were awake, for 61 s, named the missing and resumed by
+itself. The slowest Ctrl-C took 5.3 s.
+
+None of the first 300 [lifetimes](../benchmarks/README.md#faults) fails on commit 0d35635.
