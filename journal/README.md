@@ -13,6 +13,7 @@ scripts are too.
 | [Grid and agreement](grid-and-agreement.md) | Can one certificate prove both agreement and audit? |
 | [Tile duty](tile-duty.md) | Should an owner that keeps missing steps rest? |
 | [Behind NAT](behind-nat.md) | What power did being dialable give, and what takes it away? |
+| [Hole punching](punching.md) | How do peers behind NAT carry their share, and what of pairs that cannot link? |
 | [Addresses and guests](addresses-and-guests.md) | When does an address count, where may it aim a peer, and who is served? |
 | [Waiting](waiting.md) | How long to wait, and for whom? |
 | [Silent peers](silent-peers.md) | Where did the time go when 15% said nothing? |
@@ -61,6 +62,7 @@ scripts are too.
 | [Cost model](cost-model.md) | What does a step cost at sizes that we cannot run? |
 | [Processor time](processor-time.md) | Where does the CPU go, and how near is `all_reduce`? |
 | [BLS costs](bls-costs.md) | What do certificates cost at 1,000 peers? |
+| [Real lines](real-lines.md) | What does TCP cost that emulated links hide? |
 | [Link layer](link-layer.md) | Where does the CPU go, and how do votes pass tensors? |
 | [Message path](message-path.md) | What does a step cost at 1,000 peers, whatever the model? |
 | [Checkpoints](checkpoints.md) | When to write one, and how does a slow newcomer get it? |

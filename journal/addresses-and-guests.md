@@ -16,7 +16,8 @@ gradients in 20 s, against 852 with no addresses.
 **A third party.** Dials came every 2 s for ever. A fixed number of tries would leave a swarm paused for good after one
 night, and doubling without end would make it wait a second night. Waits of 6% of the outage give about 200 dials in a day and
 300 in a year. They are counted for the member and not the address, or it could name a new port each time. A paused peer waits at
-most 30 s, since it has nothing else to hope for.
+most 30 s for an address at which its member has answered. For any other its waits start again from 30 s and grow in the same way, or a
+false address would be dialled without end. So a peer that starts during a day's outage may notice its end 90 minutes late.
 
 **The peer's own router,** whose public address passes any test of ranges.
 

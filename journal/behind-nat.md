@@ -75,4 +75,4 @@ Seven honest peers with uplinks of 5 to 100 Mbit/s were no slower with lapses: 1
 ## What is left
 
 When the hostile rest, the honest dialable peers upload their share, and fewer columns
-make that worse. Only owners behind NAT, by hole punching, can mend that.
+make that worse. Only owners behind NAT, by [hole punching](punching.md), can mend that.

@@ -10,7 +10,9 @@ from swarmgrad.lab.attacks import Attack, parts_for
 from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.types.messages import Parcel
+from swarmgrad.protocol.types.run import Rules
 
 PEERS = 20
 OPEN, STRICT, ABLE, HOSTILE = range(2), range(2, 4), range(4, 17), range(17, 20)
@@ -105,6 +107,20 @@ def test_a_restarted_peer_has_its_punched_links_back_within_seconds():
     simulation.run_until(lambda: False, 20)
     simulation.start(host)
     assert simulation.run_until(lambda: set(host.links) == before, 8)
+
+
+def test_a_swarm_too_large_for_a_star_goes_on_while_its_attackers_relay_nothing():
+    hidden, hostile = range(20), range(60, 70)
+    profiles = [Profile(dialable=n not in hidden, punch_odds=0.9 * (n >= 3)) for n in range(70)]
+    for number in hostile:
+        profiles[number].parts = parts_for("lurk", first_step=3, settings={}, allies=hostile)
+    simulation = Simulation(profiles, steps=10_000, rules=Rules(mesh_peers=8))
+    checker = Checker(simulation, frozenset(hostile))
+    advance(simulation, checker, 10)
+    works = advance(simulation, checker, 8)
+    assert not routes_of(checker.view).star
+    assert len(owners(checker.view) & set(hidden)) > 5
+    assert sum(work.share_of(peer) for work in works for peer in hidden) > 0.6 * len(hidden) * len(works)
 
 
 def test_pairs_that_cannot_punch_try_ever_more_seldom():
