@@ -3,13 +3,11 @@
 import socket
 import time
 from contextlib import ExitStack, contextmanager, suppress
-from ipaddress import IPv4Address
 
 import pytest
 
 from swarmgrad.lab.internet import MACHINE, Line, inside, internet
 from swarmgrad.node.net import addresses, punching
-from swarmgrad.node.net.frames import Signal
 from swarmgrad.node.net.link import Link
 
 from .houses import Machine, needs_houses, until
@@ -66,13 +64,14 @@ def trap(namespace, port):
 
 def lie(monkeypatch, liars, ip, port):
     """These introducers tell every caller that it calls from there."""
-    honest, keys = Link.signal, {liar.key for liar in liars}
+    honest, keys = Link.start, {liar.key for liar in liars}
 
-    def signal(link, kind, value):
-        lying = kind is Signal.SEEN and link._hub.credentials.key in keys
-        honest(link, kind, port << 32 | int(IPv4Address(ip)) if lying else value)
+    def start(link, pace):
+        if link._hub.credentials.key in keys:
+            link.host, link.port = ip, port
+        honest(link, pace)
 
-    monkeypatch.setattr(Link, "signal", signal)
+    monkeypatch.setattr(Link, "start", start)
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@
     caller     54 bytes   preamble, then Noise `e` with the knock as payload
     listener  202 bytes   preamble, then `e, ee, s, es` with a proof
     caller    164 bytes   `s, se` with a proof
-    listener   30 bytes   a record with ACCEPT or CLOSE
+    listener   one record with ACCEPT and SEEN, or with CLOSE
 
 A caller whose knock is wrong is sent nothing, and one of another version only the preamble. Every version
 keeps the first 54 bytes.

@@ -101,9 +101,10 @@ class Link(asyncio.BufferedProtocol):
             self._distant = tcp
             prefer_bbr(tcp)
         if not self.dialled:
-            self.signal(Signal.ACCEPT, next(self._hub.credentials.serials))
+            self.outbox.signal(Signal.ACCEPT, next(self._hub.credentials.serials))
             if self.host and ":" not in self.host:
-                self.signal(Signal.SEEN, self.port << 32 | int(IPv4Address(self.host)))
+                self.outbox.signal(Signal.SEEN, self.port << 32 | int(IPv4Address(self.host)))
+            self.write_some(0, Lane.CONTROL)
 
     def set_wanted(self, wanted: bool) -> None:
         if wanted != self.wanted:
