@@ -33,6 +33,7 @@ class Case:
     gradient_seconds: Range = (0, 0)
     """Of a whole round, if there are `local_steps`."""
     local_steps: int = 1
+    trainers: int = 32
     nat: float = 0
     punch_odds: float = 0.95
     """Of a peer behind NAT, unless it is one of the strict. A third of the pairs behind NAT then fail."""
@@ -54,7 +55,9 @@ class Case:
         """The TOML text, for `swarmgrad local --scenario`. a9ad0b6 reads it if `punch_odds` is 0."""
         tables = [table("peer", number=number, **traits) for number, traits in enumerate(self._traits())]
         if self.local_steps > 1:
-            tables.insert(0, f"[task]\nlocal_steps = {self.local_steps}\n")
+            tables.insert(
+                0, f"[task]\nlocal_steps = {self.local_steps}\n[rules]\ntrainers = {self.trainers}\n"
+            )
         if attackers := self.peers - self.honest:
             tables.append(table("attack", name=self.attack, count=attackers, first_step=FIRST_ATTACKED_STEP))
         churned = self._some("churn", self.churn)
