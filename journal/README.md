@@ -11,6 +11,9 @@ scripts are too.
 | **The shape of a step** | |
 | [Topology](topology.md) | A grid, or a flat butterfly? |
 | [Grid and agreement](grid-and-agreement.md) | Can one certificate prove both agreement and audit? |
+| [Narrow columns](pieces.md) | How few tiles can a committee do with, and who should send them? |
+| [Speeds](speeds.md) | How can strangers agree on whose uplink is quick? |
+| [Slow uplinks](slow-uplinks.md) | How can a gradient count that cannot arrive within its step? |
 | [Tile duty](tile-duty.md) | Should an owner that keeps missing steps rest? |
 | [Behind NAT](behind-nat.md) | What power did being dialable give, and what takes it away? |
 | [Hole punching](punching.md) | How do peers behind NAT carry their share, and what of pairs that cannot link? |

@@ -50,6 +50,8 @@ the draw is as good, and simpler.
 
 ## Then: one tile for a stand-in's two rows
 
+This lasted until commit 2ce3224. [Narrow columns](pieces.md) have few rows, so they pair none.
+
 Where uplinks are the limit, 15% of silent or idle peers cost far more than their share. A stand-in uploaded two
 bundles, two tiles to its whole column and its slice to two rows, and the step waited for it. Half of the peers
 behind NAT did the same. The tiles are the largest part on a tall grid: at 100 peers (20 by 5), sending one to the
@@ -113,8 +115,3 @@ The chosen rule against two tiles, on slightly later code, with 3 seeds. Cells h
 
 The share used falls by up to 3 points behind NAT, and by about 1 with slow gradients. We took that for the time.
 None of this was measured on real processes.
-
-A tile goes by its first row, so its format, its evidence and the archives did not change. Its weight in the slice
-was already its number of inputs. Two rows are paired only if their inputs fit in three whole gradients, which links
-and trials already allow. Whatever counts tiles against the grid's rows must use `Grid.rows_covered`, and a wide
-audit finds its target's tile with `Grid.tile_of`.

@@ -6,12 +6,13 @@ Three waits in a step have no natural end: an owner's for inputs, a member's for
 slice. A fixed timeout is wrong by a factor of 300 between a rack and a home link. Waiting for a fixed share
 throws away honest work when all is calm.
 
-## The rule
+## The first rule
 
 A wait closes when everybody who was recently punctual has arrived. The clock starts only when half of the
 others are in, so attackers can neither start it nor hold it. From then on the grace is a share of the time
 that this half took, and it shrinks once most are in. A peer that is often late is not waited for until it has
-been on time for a while. `protocol/gather.py` serves both inputs and tiles. The leader adds no wait of its own.
+been on time for a while. The leader adds no wait of its own.
+[Records of lateness](#waiting-by-each-peers-record) have since replaced the points and the grace.
 
 ## Wrong guesses
 
@@ -91,3 +92,20 @@ waits of 0.12 s in steps of 3 s. A longer grace for the leader brought that to 4
 to 1 of 30. The second change alone left 4 of 30.
 
 A deputy had half a patience to certify, which is exactly one round trip, so it could lose the race to the wishes. It now has three quarters.
+
+## Waiting by each peer's record
+
+Points told only whether a peer had been late, and not by how much. On home links a sixth of the honest work went unused, and an attacker that came every other step still got the full grace. The failure detector now keeps how late
+each part came at the last 8 heights, and each failure for 16. It also holds what were separate strikes for attesters, owners, fetches and catching up.
+
+| Rule | What happened |
+|---|---|
+| Choose the wait that gains most, if a part is worth 1.5 times its share of a step | On home links 93% was used. A sender one relay away was never worth its hop, and had nothing used |
+| Wait for whoever is usually late by at most a quarter of a step (ffd58d0) | 99% was used at the same step time. But a step's time includes its waits, so stragglers lengthened each step by a share of the last. 1,000 real peers took 13 to 17 s in place of 10 |
+| Measure in twice the time until half of the tiles are in, and give the missing a wait in proportion to their number (0b562e2) | 1,000 real peers took 11.5 s, and the slowest of 33 columns still reported 2 s after the middle one |
+| Also close when nothing has come for three times that wait (10bbfb3) | On home links 97% is used. With twice in place of three times it was 95.5%. **Chosen** |
+
+A relayed part gets a round trip more, since its peer also hears of each height through a relay.
+
+Two faults came from suspecting too readily. An owner that audits in place of contributing has no tile, and its committee held that against it. And one failure made a suspect, which in a slow swarm was everybody. It now takes two,
+and a clean record with an owner outweighs the ledger's.

@@ -1,0 +1,85 @@
+# Few tiles in narrow columns
+
+## The problem
+
+With 100 peers on uplinks of 20 to 100 Mbit/s and 10M floats, a step took 8 s and used 80% of the gradients. One packed gradient, G, takes 0.7 s on the mean uplink and
+2.1 s on the slowest. A trace of single steps in the simulator gave this:
+
+| Upload of one peer | 20 rows, 5 columns | 6 rows, 15 columns |
+|---|---|---|
+| its inputs | 0.8 G | 0.9 G |
+| a bundle to its tile's attester | 1.15 G | 1.1 G |
+| its tile to the committee | 3.0 G of the 3.8 G that it had queued | 1.1 G |
+| slices | 0.8 G | 0.8 G |
+| fetches | 0.85 G | 0.2 G |
+
+A committee needs 20 members for its majority to be honest, and every member needs every tile. So the tiles cost rows ÷ committees gradients for each peer. Nothing says
+that there must be a row for each member.
+
+**The roofline.** Inputs and slices alone allow 47 gradients a second. With attested tiles that a whole committee recomputes, 4.1 G must cross the mean uplink, which is
+2.9 s, or 35 a second. Three times the first release's 13 a second was therefore out of this design's reach at 4 bits. That release sent 3.
+
+## Fat tiles, or narrow columns?
+
+Both cut the bytes alike. We first meant to build fat tiles, each for four rows, since that changes little. A model of the data path, with ideal knowledge of speeds, said otherwise:
+
+| Design, in the model | All dialable, a second | 85% behind NAT, with droppers |
+|---|---|---|
+| five fat tiles, whose inputs the owner streams to the attester | 15.8 | 6.8 |
+| the same, and quick senders also send to the attester | 18.6 | 7.5 |
+| four narrow columns of five tiles, all with the same owners | 18.8 | 9.5 |
+| four narrow columns, each tile with its own owner, and whole bundles | 25.4 | 10.8 |
+
+A fat tile's bundle is four gradients on one uplink. Narrow columns keep each bundle at one gradient, spread them over nearly everybody, and overlap the stages.
+
+They were also the smaller change than we had feared. A column is still a slice's index in every statement, debt and radius. Only the committee that serves it is shared.
+The pairing of rows for stand-ins, which [Tile duty](tile-duty.md) describes, went with it (2ce3224).
+
+## What each change gains
+
+`wide_area.py simulate home`, steps 7 to 14 of seed 0, on commit 7f53937 with one thing switched off. Seeds differ by about 8%, so the last two rows are weak evidence.
+
+| Code | Goodput | Step, s | Used |
+|---|---|---|---|
+| everything | 22.0 | 4.41 | 96.8% |
+| 20 rows in 5 columns | 11.2 | 8.41 | 94.0% |
+| [even shares of the tiles](speeds.md) | 18.5 | 5.13 | 95.1% |
+| whole bundles, in place of inputs passed on as they come | 21.0 | 4.66 | 97.8% |
+| no claim before the plan | 21.3 | 4.57 | 97.1% |
+
+With true speeds given to the ledger, passing inputs on gained 9% and 14% on two seeds. It costs a message for each input, so an owner does it only where a gradient's upload takes
+over a sixteenth of a step.
+
+## What lost
+
+**Spreading a tile through seeds.** We expected pulling to be the largest gain. The owner sent its tile to five members, and the others asked those, with the requests of commit 8d71bc7.
+With true speeds that gave 17.0 and 14.4 a second, against 18.7 and 16.5 for the owner's own push. A narrow tile takes 47 ms to send and a hop takes 75, and the seeds are busy with their own tiles.
+Only a member without a link to the owner now asks somebody else. The few lines that sent tiles this way were not committed.
+
+**Five rows in place of six.** That is 20 columns at 100 peers.
+
+| Rows | Calm | 85% behind NAT with 15 `lurk`, two seeds |
+|---|---|---|
+| 6 | 21.7 | 8.1, 9.0 |
+| 5 | 24.2 | 5.6, 7.0 |
+
+Three hostile owners of five leave a column too little for a step, and nearly half of all layouts have such a column. Three of six leave enough.
+
+**Asking a second holder for a bundle** in a second audit, after the usual timeout. The bundle waits behind the step's own traffic, so most were sent two or three times, 5% of all bytes. Each holder now has half a step.
+
+## What it costs in safety
+
+A tile is now a sixth of a slice, where it was a twentieth, and the slice is a third as long. So one forged tile moves the model about twice as far. Single runs at 100 peers with 15 attackers:
+
+| Measure | 20 rows | 6 rows |
+|---|---|---|
+| Shift by all choices among true values, over 130 steps, with nobody made a laggard | 0.004 ± 0.009 | 0.003 ± 0.005 |
+| `drift` in one slice: lies until all 15 were banned | 115 | 94 |
+| `BlindSpot`, which forges a tile only where an ally attests: lies and bans in 40 steps | 36, 0 | 20, 1 |
+
+An auditor compares all of its committee's columns, so a false gradient is found as often as before. A lie in a single slice that is sent again is found a third as often, since an auditor recomputes only one of its target's gradients.
+
+## What is left
+
+The last column's chain sets the step: the slowest input at 2.1 s, its tile everywhere at 3.3 to 3.9 s, and the slice at 4.4 s. Uplinks are 64% busy. Committees differ by chance in their total upload, and the
+poorest sets the pace. More and smaller tiles for each owner would shorten the tail and even out the load, for twice the messages.
