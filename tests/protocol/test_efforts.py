@@ -73,8 +73,14 @@ class Unannounced(Attack):
 
 
 def test_an_unannounced_size_gets_into_no_slice_even_through_its_own_tile(monkeypatch):
-    admits = Stage.admits
-    monkeypatch.setattr(Stage, "admits", lambda stage, *given: stage.ctx.me == 0 or admits(stage, *given))
+    begin = Stage.__init__
+
+    def lenient(stage, ctx, *rest):
+        begin(stage, ctx, *rest)
+        if ctx.me == 0:
+            stage.owed.include = lambda *_: True
+
+    monkeypatch.setattr(Stage, "__init__", lenient)
     workshop = Workshop(Unannounced, 1, frozenset({0}))
     hostile = Profile(parts=Parts(peer=workshop.peer, engine=workshop.engine))
     simulation = Simulation([hostile, *(Profile() for _ in range(8))])

@@ -7,7 +7,7 @@ product with the attackers' direction, less that of the mean gradient.
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import combinations, islice
 from typing import Any, Literal, Protocol, TypeVar
 from unittest.mock import patch
@@ -210,18 +210,24 @@ class Coalition:
     def acting(self) -> Iterator[None]:
         """While this lasts, each of these methods runs the attackers' version on an ally."""
         hooks: list[tuple[type, str, Callable[..., Any]]] = [
-            (Stage, "post", self._post),
             (TileOwner, "_clip", self._clip),
             (Planner, "plan", self._plan),
             (Leader, "_plan", self._lead),
         ]
-        learn = Contributor.learn
+        learn, begin = Contributor.learn, Stage.__init__
+
+        def begin_with_hook(stage: Stage, *arguments: Any) -> None:
+            begin(stage, *arguments)
+            post = stage.outbox.post
+            hooked = self._wrap(lambda _, *given, **options: post(*given, **options), self._post)
+            stage.outbox.post = partial(hooked, stage)  # type: ignore[method-assign]
 
         def learn_if_honest(contributor: Contributor, work: Work) -> None:
             if contributor._ctx.me not in self.allies:
                 learn(contributor, work)
 
         with ExitStack() as patches:
+            patches.enter_context(patch.object(Stage, "__init__", begin_with_hook))
             for kind, name, hook in hooks:
                 patches.enter_context(patch.object(kind, name, self._wrap(getattr(kind, name), hook)))
             if self._tactic.resize:
