@@ -50,6 +50,19 @@ rounds timed out before the redraw. After one failed round, a majority's reports
   gradients' time at first and settle at little over one, with one or two redraws on the way. Letting the gradient's own estimate jump too made that slower.
 - A new leader first passed the commit on under its own name. A relay that had it from one leader then dropped the other's copy, and some peers would have got neither.
 
+## Tails
+
+Simulated on the `far-attacked` case with 300 peers and 20 steps: gradients of 2 s, 45 mixed attackers from step 4, stragglers, churn and a loss of power.
+The calm median is 3.5 s, and the aim for the p99 step is 2.5 times that. At 1,000 peers the calm median is the same, and an attacked simulation did not finish in 25 minutes.
+
+| Seed | Median step, s | Longest height, s | Longest step, s | Blocks that needed a second round |
+|---|---|---|---|---|
+| 0 | 6.2 | 8.4 | 19.3 | 0 |
+| 1 | 6.1 | 8.5 | 20.7 | 3 |
+
+Every height is within the aim, and a height that changes its leader takes no longer than its neighbours. The aim is missed by one step, at the start of the attack, which is
+vetoed three times and repeats its whole exchange each time. The longest height is the second, which waits for stragglers that nobody has timed yet.
+
 ## False pauses
 
 In an attacked run of 1,000 peers, honest peers logged `paused` 5,900 times although over two-thirds were running. After 10 s without a block each polled every
