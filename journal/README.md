@@ -24,7 +24,7 @@ scripts are too.
 | [Round changes](round-changes.md) | When should a voter give up on a leader? |
 | [Spreading](spreading.md) | From whom does a peer get the aggregate? |
 | [Overlap](overlap.md) | Should computing overlap the exchange? |
-| [Local steps](local-steps.md) | Do several steps for each exchange pay, and can they be audited? |
+| [Local steps](local-steps.md) | How few bytes do rounds of Muon steps need, and what must a round remember? |
 | **Catching liars** | |
 | [Audit policy](audit-policy.md) | Whom to audit, how often, and can lies be undone? |
 | [Audit thresholds](audit-thresholds.md) | How far apart are honest gradients? |
