@@ -81,8 +81,7 @@ class End:
             seen_as=Mock(),
         )
         stream = Mock(is_closing=lambda: False, writelines=lambda parts: self.sent.extend(b"".join(parts)))
-        # An IPv4 caller is also told its address, in a record that its own messages do not wait for.
-        stream.get_extra_info = {"peername": ("::1", 1)}.get
+        stream.get_extra_info = {"peername": ("127.0.0.2", 1)}.get
         self.link = Link(hub, dialled_key)
         self.link.connection_made(stream)
 
