@@ -42,7 +42,7 @@ from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
 from swarmgrad.tasks.rounds import OUTER
 from swarmgrad.tasks.sketch import sketch
 
-VALIDATION_BATCHES = 128
+HELD_OUT_WINDOWS = 1024
 LOADED: list[Task] = []
 """Forked workers find the task here."""
 
@@ -129,7 +129,7 @@ def train(arguments: argparse.Namespace, folder: Path, given: dict[str, Any]) ->
         for title in ("task.", "outer.")
     )
     name, options["local_steps"] = options.pop("name", "text"), case.local_steps
-    options.setdefault("validation_batches", VALIDATION_BATCHES)
+    options.setdefault("validation_batches", max(HELD_OUT_WINDOWS // options.setdefault("batch", 8), 1))
     spec = prepare_task(name, options, [arguments.text], folder, case.seed)
     optimizer = replace(default_optimizer(spec, case.steps), **given)
     spec = replace(spec, local_optimizer=optimizer)

@@ -14,7 +14,7 @@ step. So an inexact task keeps that limit and that floor, and gets no Muon.
 
 `benchmarks/local_rounds.py` runs the product's task, round, codec, radius rule and optimizers in one process, in exact arithmetic, with
 no carries. No GPU was to be had, so everything ran on about nine busy cores. That decided the sizes, and allowed one seed. Seeds of the tiny
-model differ by up to 0.02. The text is Python source, and the loss covers 32,000 to 131,000 held-out tokens unless noted. The baseline uses
+model differ by about 0.02. The text is Python source, and the loss covers 32,000 to 131,000 held-out tokens unless noted. The baseline uses
 today's 4 bits, where a9ad0b6 had 3, 3 and 4.
 
 ```sh
@@ -39,7 +39,8 @@ A Llama of width 320 with 4 layers and 8,192 tokens of vocabulary. Each step has
 | 20 rounds of 45, 8 trainers of 1,024 tokens | 4.78 | 4.37 | 3.93 | 3.65 | **3.444** |
 | Sketches of rank 4, then Muon, 600 exchanges | | | | | 3.601 |
 
-The baseline's momentum was not tuned. The rounds' rate of 0.003 was a first guess.
+The baseline's momentum was not tuned. The rounds' rate of 0.003 was a first guess. The run of 8 trainers predates 0a5d426, and had the shared
+moments switched off. It was judged on 2,048 held-out windows and the others on 1,024. A bigram model finds the larger sample 0.004 harder.
 
 - **Each trainer's batch matters.** The guess was that 512 tokens would do, as they did at width 64. The two runs of rounds also differ in their
   moments, but elsewhere those were worth at most 0.05 of this gap of 0.26. So `init` chooses no rounds under 1,024 tokens.
@@ -69,7 +70,8 @@ rare tokens alone was not measured. If long runs learn rare tokens slowly, look 
 
 ## Tuning
 
-On `text` at width 64 with 2 layers, 16 peers of 512 tokens, and 20 rounds of 40 steps. Each row changes one thing.
+On `text` at width 64 with 2 layers, 16 peers of 512 tokens, and 20 rounds of 40 steps. Each row changes one thing. These runs had shared moments, and 2 or
+4 bits, which made no difference here.
 
 | From a rate of 0.02, momentum 0.9, and Nesterov's 0.7 at a rate of 1 outside | Loss |
 |---|---|
