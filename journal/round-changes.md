@@ -48,6 +48,8 @@ rounds timed out before the redraw. After one failed round, a majority's reports
   swarm redrew for 200 s. The wait for audits is now at least the peer's own last gradient. That was not enough: the estimate of a step stayed at 0.1 s for a dozen steps, and
   peers shrank their batches to fit it. A step and a gradient that both take 16 times that estimate now replace it. Steps of 10 simulated peers then take two
   gradients' time at first and settle at little over one, with one or two redraws on the way. Letting the gradient's own estimate jump too made that slower.
+- Redraws lengthen the wait for tiles, and a restarted peer took that wait for its own work and lengthened it again. After four redraws it gave a leader 273 s in a swarm whose
+  steps took 0.3 s. The backoff now counts once. Such a swarm still needs 80 s to train again, since a restarted peer's first guess of a step is 3 s.
 - A new leader first passed the commit on under its own name. A relay that had it from one leader then dropped the other's copy, and some peers would have got neither.
 
 ## Tails
