@@ -207,21 +207,25 @@ class Leader:
             plan = Plan(stage.height, stage.round, columns, self.planner.slow_columns, afresh)
             self._planned, self._keys = stage.round, [plan_digest(t, afresh=afresh) for t in columns]
             stage.ctx.send([stage.ctx.me], stage.ctx.sign(plan))
-        elif self.planner.is_bare and not self._lapses():
+        elif self.planner.is_bare and not self._lapses() and stage.round < ledger.REDRAW_ROUND:
             self._abandon()
-        elif self._doubted < stage.round and self._has_lost_a_column:
+        elif self._doubted < stage.round and self._is_hopeless:
             # Complaints come just behind the reports, and the block should have those of every column.
             self._doubted = stage.round
             stage.scope.after(JITTER_SECONDS, partial(self._abandon_if_lost, stage.round))
 
     def _abandon_if_lost(self, round: int) -> None:
         self._doubted = -1
-        if self._planned < round == self._stage.round and self._has_lost_a_column:
+        if self._planned < round == self._stage.round and self._is_hopeless:
             self._doubted = round
             self._abandon()
 
     def _lapses(self) -> list[Lapse]:
         return [entry for entry in self._entries if isinstance(entry, Lapse)]
+
+    @property
+    def _is_hopeless(self) -> bool:
+        return self._has_lost_a_column or (self.planner.is_bare and not self._lapses())
 
     @property
     def _has_lost_a_column(self) -> bool:
