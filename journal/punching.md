@@ -76,6 +76,10 @@ draws a random port for each connection. No home router was tried, and there is 
 One run of 1,000 peers, with 150 that relay nothing from the fourth step, took 14.9, 18.7, 14.6, 17.0, 13.9, 13.8 and 11.9 s for its steps.
 One of them needed a second round. It ran at eded62b, and was stopped there because a step took three minutes to simulate.
 
+At 996f9f1, 600 peers with 75% behind NAT and 90 such attackers made 25 gradients a second over ten steps, and used 86% of the honest
+work: 90% for those that punch, and 73% for those that cannot. The attack's first step took 57 s, and the later ones 12 to 17 s. That start also
+cost 29 honest owners a lapse, which is a fault that remains.
+
 ## Opening a port
 
 `miniupnpc` is the UPnP client that most peer-to-peer programs use. The libraries for NAT-PMP that we found had had no release for
