@@ -50,6 +50,14 @@ The pairing of rows for stand-ins, which [Tile duty](tile-duty.md) describes, we
 With true speeds given to the ledger, passing inputs on gained 9% and 14% on two seeds. It costs a message for each input, so an owner does it only where a gradient's upload takes
 over a sixteenth of a step.
 
+Over three seeds of 20 steps from a cold start, with the changes to agreement and to links behind NAT:
+
+| Case | First release | Now | Honest work used |
+|---|---|---|---|
+| `home` | 13.8, 12.7, 12.1 | 21.8, 20.2, 21.6 | 94.9, 96.0, 95.6% |
+| `home-nat` | 2.4, 2.0, 3.6 | 18.5, 14.7, 15.7 | 95.0, 94.3, 95.9% |
+| `home-attacked` | 0.60, 0.65, 0.43 | 9.4, 9.2, 8.0 | 90.1, 88.9, 89.2% |
+
 ## What lost
 
 **Spreading a tile through seeds.** We expected pulling to be the largest gain. The owner sent its tile to five members, and the others asked those, with the requests of commit 8d71bc7.

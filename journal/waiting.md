@@ -109,3 +109,7 @@ A relayed part gets a round trip more, since its peer also hears of each height 
 
 Two faults came from suspecting too readily. An owner that audits in place of contributing has no tile, and its committee held that against it. And one failure made a suspect, which in a slow swarm was everybody. It now takes two,
 and a clean record with an owner outweighs the ledger's.
+
+With [laggards](speeds.md#laggards), 20 peers keep 80 to 92% of their goodput under the five attacks that only drop or delay, where they kept 63 to 91% before, of a slower calm rate. The aim of 90% is met only for `silent`.
+Part of the loss is the first few steps, before anybody is a laggard, and part is tiles whose two possible attesters are both hostile. Drawing attesters from the other members would save those, but hostile owners
+could then make honest members laggards to get an ally more often. We did not trace the rest.
