@@ -4,7 +4,8 @@ import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.protocol.effects import Note
-from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
+from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS, accusation_of
+from swarmgrad.protocol.rules.gradients import disputed
 from swarmgrad.protocol.types.blocks import Verdict
 from swarmgrad.tasks.synthetic import SyntheticTask
 
@@ -20,7 +21,9 @@ def test_a_sham_case_lets_no_liar_back_in_before_its_trial(seed):
     def observe(host, effect):
         if host.number == 0 and isinstance(effect, Note) and effect.event == "committed":
             cases = host.peer.ctx.view.state.cases.values()
-            opened.update(case.opened for case in cases if case.accuser not in skirmish.attackers)
+            # Any case but the sham is true, even if one of the liar's own allies has brought it.
+            true = (case for case in cases if disputed(accusation_of(case))[1].digest != bytes(32))
+            opened.update(case.opened for case in true)
 
     skirmish.simulation.observers.append(observe)
     skirmish.run_until(lambda: liar in skirmish.banned, further=1)

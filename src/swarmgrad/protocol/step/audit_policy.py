@@ -110,9 +110,11 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
 
     # Whether it audits.
     duty_is_safe = len(view.audits.on_duty) >= SAFE_DUTY
-    volunteers = idle and me.peer in voters and me.lot < _volunteer_share(view)
+    # A trial that has just begun takes the time that its judges had to spare.
+    called = any(case.age < 2 and me.peer in juries.called(case) for case in view.state.cases.values())
+    volunteers = idle and not called and me.peer in voters and me.lot < _volunteer_share(view)
     reinforces = may_overrun and is_drawn(me.failed_rounds) and bool(
-        not duty_is_safe or view.audits.alert or me.failed_rounds
+        not (duty_is_safe or called) or view.audits.alert or me.failed_rounds
     )  # fmt: skip
     busy_judging = me.judging and not me.failed_rounds and (short_step or not on_duty)
 
