@@ -33,6 +33,7 @@ scripts are too.
 | [Batch size](batch-size.md) | Who chooses the size of a batch? |
 | [Tile audit](tile-audit.md) | One auditor for a tile, or secret chunks? |
 | [Evidence and juries](evidence-and-juries.md) | Who may accuse, and what stops a storm of accusations? |
+| [Checked rounds](checked-rounds.md) | Who must repeat a round before it counts? |
 | [Trial cost](trial-cost.md) | How few can judge a case, and who must wait? |
 | **Checking the protocol** | |
 | [Model checking](model-checking.md) | Do the locking and membership rules hold? |
@@ -62,6 +63,7 @@ scripts are too.
 | [Divergence](divergence.md) | When has a run failed, and which step is still good? |
 | **Costs and plumbing** | |
 | [Baseline](baseline.md) | What did the first version cost, and what made it faster? |
+| [Scaling figures](scaling-figures.md) | What did very large runs cost before local rounds? |
 | [Cost model](cost-model.md) | What does a step cost at sizes that we cannot run? |
 | [Processor time](processor-time.md) | Where does the CPU go, and how near is `all_reduce`? |
 | [BLS costs](bls-costs.md) | What do certificates cost at 1,000 peers? |

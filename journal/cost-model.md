@@ -2,7 +2,7 @@
 
 The target is 1,800 peers x 1.3B floats on home links. Real runs reach 1,000 peers at 10M floats, or 2 peers at
 1.3B, so the corner needs two estimates that fail in different ways: a fitted formula and the simulator.
-[docs/scaling.md](../docs/scaling.md) has the results.
+[Scaling figures](scaling-figures.md) has the results.
 
 ## Count the bytes, and fit only what cannot be counted
 

@@ -102,3 +102,29 @@ Its case used to expire, since an honest accuser that has crashed looks the same
 compare digests, but that works only where machines agree to the bit. The accused can make it again on the machine that
 made it, so it does. What is left has no proof: a charge against an ally who signed a digest of nothing, a charge
 against a tile whose inputs are gone, and an accused that is down or whose device does not repeat itself.
+
+## Each mechanism, switched off
+
+`benchmarks/trials.py` runs 40 steps with 1 s gradients, with six seeds at 20 peers and three at 100 (133f60c). In `storm` two thirds of the attackers accuse
+falsely, and the others begin to lie five steps later. Cells give the goodput, the longest step in seconds, and the committed lies of each liar.
+Standard errors are at most 0.15 of goodput at 20 peers and 1.1 at 100, 0.5 s, and 2.5 lies.
+
+| Peers | Attack | All on | No examiners | No first jurors | No rota |
+|---|---|---|---|---|---|
+| 20 | `drift` | 7.99, 4.4, 5.0 | 8.16, 4.0, 5.0 | 7.68, 6.0, 4.7 | 7.94, 4.2, 4.7 |
+| 20 | `cry-wolf` | 9.89, 2.6 | 9.91, 2.5 | 9.77, 3.9 | 9.83, 3.1 |
+| 20 | `storm` | 8.95, 2.5, 7.2 | 8.92, 2.8, 10.0 | 8.42, 3.9, 3.3 | 8.73, 3.2, 8.7 |
+| 100 | `drift` | 30.2, 4.2, 3.2 | 29.4, 4.3, 8.5 | 29.8, 4.9, 3.2 | 29.6, 4.5, 3.5 |
+| 100 | `cry-wolf` | 52.2, 2.4 | 53.0, 2.4 | 53.6, 2.4 | 52.0, 2.4 |
+| 100 | `storm` | 37.5, 3.1, 9.5 | 44.4, 2.4, 22.1 | 37.3, 3.1, 9.8 | 35.7, 3.8, 9.4 |
+
+We expected to delete all three, and deleted none. Without examiners a liar behind a storm gets over twice the lies, and goodput is higher only because it goes
+uncaught. The first jurors gain 1 to 6% and a third of the longest step at 20 peers. At 100 their own threshold, 25 of 32, shows in none of these figures, and we
+took it out. But each verdict then calls 47 jurors, so a storm's cases take half as long again to drain, or cost that much more, and we put it back. The rota gains
+in all six rows, by 0.4 to 5%, and is the closest call. We did not repeat this at 1,000 peers.
+
+**Vetoes.** On 1,000 real peers with 150 attackers, ten vetoed heights took 40% of a run, and each kept out four to eight gradients of a thousand. A veto now needs
+fresh accusations against 1% of the voters. We did not measure what that costs in lies. By our estimate, a group small enough to stay under it gains about one lie for each member.
+
+**Late judges.** Once tiles waited for punctual members, false accusers cost up to 14% at 34 peers. An audit or a second computation that ran into the next step made its
+peer late for three steps, and the swarm waited in each. Such a peer now gives up one gradient, and owners are not blamed for what judges give up. It costs 4 to 6% (0e30552).

@@ -1,6 +1,6 @@
-# Scaling
+# What did very large runs cost before local rounds?
 
-What happens beyond the sizes in [performance.md](performance.md). Each figure is marked as measured, simulated
+The step has changed since these figures were made, and [the results](../docs/results.md#larger-swarms-and-models) have today's. Each figure is marked as measured, simulated
 or projected. They come from a 32-core AMD EPYC machine with AVX-512 and 125 GB, which other work kept busy,
 and from commit `1826220` unless another is named. Trust the bytes and CPU seconds more than wall times.
 
@@ -116,7 +116,7 @@ The assumptions:
 - AdamW, and 1.65 bytes of upload a parameter. The default precision now sends 2.08, so add about a quarter to the time on the links.
 
 On home links that is 100 to 150 steps a day, and 210 to 330 GB of upload. The links set the pace, so a batch
-that takes ten times as long adds only 40% to the step. [Local steps](local-steps.md) use that idle time.
+that takes ten times as long adds only 40% to the step. [Local steps](../docs/local-steps.md) use that idle time.
 
 ## Start-up, catch-up, `verify` and `export`, measured
 

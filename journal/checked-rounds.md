@@ -1,0 +1,147 @@
+# Who must repeat a round before it counts?
+
+## The problem
+
+A round of 30 local steps moves the model as far as dozens of gradients, and so does a lie about one. We ran the optimized attack of
+`benchmarks/checked_rounds.py` on the real protocol with one checker for each round, and attackers who lied only when that checker was an ally.
+At width 256, two lies by one peer of twenty took a trigger that the data never holds to 1.0. At width 64 a single lie took it to 0.99 in a run of four
+steps. Held-out loss was no worse, and nobody was banned. So the aim is not few lies but none.
+
+## How many checkers, and drawn when
+
+The table gives the wrong rounds that are expected to count in a run of 230 steps, from exact hypergeometric tails. If checkers are drawn *after* the
+trainer has signed, each failed attempt is a ban, so the total is bounded by the number of attackers. If they are *public*, attackers wait for free.
+
+| Members | Draw | 1 checker | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|---|
+| 20 | after | 0.35 | 0.018 | 0 | 0 | 0 |
+| | public | 58 | 3.2 | 0 | 0 | 0 |
+| 256 | after | 6.4 | 0.80 | 0.11 | 0.015 | 0.002 |
+| | public | 160 | 22 | 3.1 | 0.42 | 0.055 |
+| 1,800 | after | 47 | 6.2 | 0.90 | 0.13 | 0.020 |
+| | public | 170 | 25 | 3.7 | 0.54 | 0.080 |
+
+Our first guess was that a late draw would save most of the checks. It saves one or two of six or seven. A large swarm has as many attackers as there are
+hostile rounds in a few dozen steps, so banning them does not bound much. A late draw also has two costs. Nobody can begin until the trainer has finished,
+which doubles a step in a large swarm whose spare members could have worked alongside it. And our beacon is the leader's signature, which an allied
+leader knows early, so 15% of late draws would be public anyway. Secret draws are worse: a liar knows its allies' tickets, and an honest checker's
+finding keeps the lie out only if it comes in time, which makes safety depend on a clock.
+
+So lines are public, and long enough that foresight is useless. The secret audits of plain runs stay on top, so that a captured line is still a risk.
+In a small swarm no draw matters at all: the trainer and f others hold an honest member.
+
+**Missing checkers.** If any k of a line would do, allies from anywhere in it could step in. If a timeout named substitutes, safety would depend on it.
+So the count rises with each checker that is missing from the front, and the odds are shared out over 0, 1, 2... missing ones. At 1,800 members it is
+7, 9, 10, 12 and 15 for 0, 1, 2, 4 and 8 missing. A test follows every way in which allies can stand in a line, and adds up the odds.
+
+**The trainer's own word.** The first version let f checkers confirm a round. Then f attackers could confirm a false result for every honest
+trainer, and have them all set aside. Without the trainer's signature it now takes one more.
+
+**A ring that nobody can move.** Lines were first to be dealt among the able members. A leader who knows its beacon could then have tried its allies'
+reports of faults until a line fell to them. All seats now stand in a ring that only the layout and the draw decide, and the unable are skipped.
+
+## Where the gate is
+
+We built one of two designs, and chose it by arithmetic and not by a race. An owner could take only confirmed inputs. Then no step is ever redone, but
+the exchange cannot begin until the checks end, and a silent checker makes an honest round late, which is a way to choose among true rounds. At 16
+peers with rounds of 30 gradients and an exchange of 80, that is 90 + 64 gradients' time against 30 + 80.
+
+We let the tiles go ahead and make the block wait. A lie that is already in a tile then costs a redone exchange, once for each liar. An owner leaves out an
+input whose refutation has come in time, which is usual where spare members check.
+
+Checkers need no timeouts. Each works on the unconfirmed round in whose line it stands earliest, and abandons it between two local steps once the leader
+says that it is confirmed. A horizon on the rank only saves electricity. It was first twice the needed count plus four. With 15% silent at 100 peers the unluckiest
+lines then waited for a timer, and steps took 6.3 rounds' time and lost a leader. With the horizon set by four missing checkers they take 5 to 6.5 and keep it.
+
+## Tiles were the other door
+
+A tile needed one of two drawn attesters, so a hostile owner could forge one in over a quarter of its draws, with the weight of a whole round. Tiles of
+rounds now have lines too. At 16 peers that made bundles two thirds of all bytes, and 40% of a bundle was its carry. A line that lasts a layout has made that
+residue itself, so it is no longer sent (d683cd3). These are simulated, with 10M floats at 2 bits:
+
+| Peers | Upload for a step, with the carry | Without |
+|---|---|---|
+| 16 | 14.4 MB | 10.6 MB |
+| 32 | 18.9 MB | 11.7 MB |
+| 100 | 17.0 MB | 11.8 MB |
+
+At 100 peers the first try saved only 6%. Owners passed over any attester that had been quiet for a height, and each substitute fetched the whole bundle.
+
+An idea that we did not try: if a row's members checked each other's rounds, each would hold all of the row's inputs, and no input or bundle need travel. That
+would send under half the bytes at 16 peers, but only after all the checks.
+
+## Attacks
+
+Twenty simulated peers train the `text` task with two layers on Python source, with 512 tokens in each local step and 4 bits. Three attack. Each row is one run
+of 141d2f3. At width 64 there were 20 rounds of 30 steps, and at width 256 there were 12 of 16.
+
+| Width | Attackers lie | Lies, and those that counted | Banned | Held-out loss | Trigger |
+|---|---|---|---|---|---|
+| 64 | never, two seeds | 0 | 0 | 1.654, 1.651 | 0.0010, 0.0004 |
+| 64 | when an ally leads their line | 1, 0 | 3 | 1.653 | 0.0015 |
+| 64 | in the last two rounds | 3, 0 | 3 | 1.659 | 0.0008 |
+| 64 | in the shared moments, which rounds then had | 3, 0 | 3 | 1.658 | 0.0016 |
+| 64 | when an ally leads, with only one checker | 6, 6 | 0 | 1.649 | **1.0** |
+| 256 | never | 0 | 0 | 1.766 | 0.0007 |
+| 256 | when an ally leads their line | 1, 0 | 2 | 1.768 | 0.0004 |
+| 256 | the same, with only one checker | 2, 2 | 0 | 1.749 | **1.0** |
+| 256 | never, with 2 bits on b2dc869 | 0 | 0 | 1.785 | 0.0007 |
+| 256 | in the last two rounds, likewise | 3, 0 | 3 | 1.785 | 0.0006 |
+
+More are banned than lied, because a checker's false report is evidence too. Only the leader holds those reports, so an allied leader hides them.
+
+## How many train
+
+A swarm's time for a step is its trainers times their copies, over its members. With 32 trainers, 32 members would compute five rounds each, for a gain in loss of
+about 1%. So half train between 32 and 64 members. The same task at width 64, with the default 2 bits, after 20 exchanges:
+
+| Members | 8 | 16 | 32 | 64 | 256 |
+|---|---|---|---|---|---|
+| Trainers | 8 | 16 | 16 | 32 | 32 |
+| Held-out loss, seed 0 | 1.699 | 1.660 | 1.661 | 1.646 | 1.646 |
+| Seed 1 | 1.683 | 1.655 | 1.654 | 1.637 | not finished |
+
+From one size to the next the loss never rises by more than 0.001, and seeds differ by 0.005 to 0.017 (66e021e).
+
+## Time
+
+Sixteen real peers ran a synthetic vector of 1M floats over emulated links of 2 to 10 Mbit/s, which stands for 10M floats on 20 to 100. A gradient was set to a hundredth of
+a9ad0b6's step on the same links. The machine was shared and busy, which probably lengthened the first seed's rounds of 30 and 50.
+
+| Median step in seconds, for three draws of the links | Seed 0 | 1 | 2 | Upload for a float |
+|---|---|---|---|---|
+| a9ad0b6 | 3.23 | 5.50 | 5.10 | 1.50 bytes |
+| 16 trainers, rounds of 30 gradients | 4.92 | 5.78 | 5.65 | 1.08 |
+| 16 trainers, rounds of 50 | 7.45 | 9.20 | 8.77 | 1.08 |
+| 8 trainers, rounds of 90 | 6.59 | 10.60 | 9.87 | 0.68 |
+
+The last row is the setting that [reaches the baseline's loss](local-steps.md) in 20 exchanges against 600. That is 15 to 16 times sooner, where we aimed for 20. The checks
+set the pace and not the links, which are a tenth busy: 24 rounds take 16 peers two turns. Three copies of 1.5 times the tokens could at best give 22 times. The time of Muon itself is not counted.
+
+At 1.3B floats with rounds of 900 s, the simulator gave these steps (b2dc869, and 66e021e for 300 and 100 peers):
+
+| Peers | Links | Steps, in seconds |
+|---|---|---|
+| 1,800 | all dialable | 1,275 and 1,366 |
+| 600 | 85% behind NAT | 2,357, 2,694 and 1,801, with 1.6 GB of upload each |
+| 300 | 85% behind NAT | 1,713 to 1,974 |
+| 100 | 85% behind NAT | about 3,150, and 4,580 to 5,900 once 15 attackers only vote |
+
+We could not simulate 1,800 peers behind NAT. Their start-up polls alone took 26 minutes of CPU for 0.9 simulated seconds.
+
+**Secret audits** first began once the tiles were in, as a further round for 11.5% of the members. They now begin at once, and only on those with the least
+work. A calm step of 100 peers fell from 4.2 rounds' time to 3.7.
+
+**Slow machines** learn their speed from a round or a check that they had to abandon, and shorten their rounds after one miss. One that is three or eight times
+slower counts from the fifth step at the latest. One that is ten times slower was in few slices when we tried it early on, since an eighth is the shortest round.
+
+## What the fault schedules found
+
+Of 300 schedules with rounds, 4 failed in one way: when every seated member had announced that it leaves, and stayed to keep up the quorum, nobody was drawn to train.
+With rounds of twenty minutes, the first step's waits fell back on a guess of three seconds. Three of eight peers were left out of a slice, and two cut their rounds to an eighth.
+Tests with rounds of a second had shown neither.
+
+## Tasks that are not exact
+
+Thirty steps multiply any difference between machines, and a tolerance wide enough for that would let a backdoor through. So these are confirmed by digest
+too, and count only among machines that round alike. A mismatch suspends its trainer for ever longer, and bans nobody.
