@@ -8,7 +8,7 @@ from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.rules import membership, roll
 
 
-@pytest.mark.parametrize("seed", range(15))
+@pytest.mark.parametrize("seed", [*range(15), 39])
 def test_a_collective_stays_safe_and_goes_on(seed):
     Lifetime(seed).run()
 

@@ -98,9 +98,10 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     secret = secretly_on_duty and not on_duty if view.meshed else me.lot >= 1 - COVERT_SHARE
     unannounced = me.fetches_batches and secret and not slow
     starts_early = not me.fetches_batches or (is_drawn(me.failed_rounds) and not unannounced)
-    # Secret draws among a few could leave too few to contribute.
+    # Secret draws among a few could leave too few to contribute. After two redraws in a row, so could any.
     costs_gradient = (
         keeps_to_one
+        and view.state.redraws < 2
         and (counted_on or unannounced)
         and len(voters) > (3 if view.meshed else 3 * MIN_EXPECTED_AUDITS)
     )
