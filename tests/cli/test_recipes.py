@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import random
 
 import pytest
 
@@ -83,6 +84,7 @@ def test_a_llama_is_pretrained_from_its_configuration_extended_and_loaded(collec
     transformers.PreTrainedTokenizerFast(tokenizer_object=backend, eos_token="<end>").save_pretrained(
         folder / "tokenizer"
     )
+    random.Random(0).shuffle(texts)  # Or the held-out file would have every number that ends in 9.
     (folder / "corpus").mkdir()
     for part in range(10):
         lines = "".join(json.dumps({"text": text}) + "\n" for text in texts[part::10])
