@@ -138,4 +138,4 @@ empty disk. Both run until the peer has applied a new step. `verify` and `export
 
 None grows much faster than its job. Catch-up checks every block's certificates, at 3.3 to 4 ms a block, and `verify` checks
 every signature. The longer run's start-up includes the indexes of 10,000 packs, and the beginning of the
-[patrol](specification.md#recovery). Ten times the ledger added at most 15 MB of memory.
+[patrol](../docs/specification.md#recovery). Ten times the ledger added at most 15 MB of memory.

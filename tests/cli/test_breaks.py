@@ -122,4 +122,4 @@ def test_a_volunteer_sees_the_costs_and_can_decline_before_anything_is_fetched(c
     volunteer.until(lambda: "Duration" in volunteer.output)
     shown = volunteer.output
     assert "1,000,000 parameters" in shown and "Memory" in shown and "Disk" in shown
-    assert "Upload    about 1 MB in a day" in shown
+    assert "Upload    about 1 MB in all" in shown

@@ -34,7 +34,8 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
         rate = step_upload_bytes(run.calibration.floats, run.precision) / run.step_seconds
         daily = min(rate, 125_000 * (settings.upload_mbit or rate)) * seconds
         limit = settings.monthly_upload_bytes
-        yield "Upload", f"about {amount(min(daily, limit or daily))} in a day, and as much to download"
+        period = "a day" if seconds < steps * run.step_seconds else "all"
+        yield "Upload", f"about {amount(min(daily, limit or daily))} in {period}, and as much to download"
         yield (
             "Duration",
             f"about {duration(steps * run.step_seconds)} for {steps:,} steps, if the organizer is right",

@@ -13,5 +13,6 @@ def configure(parser: ArgumentParser) -> None:
 
 def run(arguments: Namespace) -> None:
     (home := Home(arguments.home)).run_blob()
+    outcome = "Resumed" if home.pause_file.exists() else "The peer was not paused"
     home.pause_file.unlink(missing_ok=True)
-    say("The peer is not paused. If it is not running, `swarmgrad join` starts it.")
+    say(f"{outcome}. If it is not running, `swarmgrad join` starts it.")
