@@ -122,7 +122,7 @@ At 1.3B floats with rounds of 900 s, the simulator gave these steps (b2dc869, an
 
 | Peers | Links | Steps, in seconds |
 |---|---|---|
-| 1,800 | all dialable | 1,275 and 1,366 |
+| 1,800 | all dialable | 1,275, 1,366 and 1,356, with 0.73 GB of upload each |
 | 600 | 85% behind NAT | 2,357, 2,694 and 1,801, with 1.6 GB of upload each |
 | 300 | 85% behind NAT | 1,713 to 1,974 |
 | 100 | 85% behind NAT | about 3,150, and 4,580 to 5,900 once 15 attackers only vote |
@@ -139,7 +139,7 @@ slower counts from the fifth step at the latest. One that is ten times slower wa
 
 Of 300 schedules with rounds, 4 failed in one way: when every seated member had announced that it leaves, and stayed to keep up the quorum, nobody was drawn to train.
 With rounds of twenty minutes, the first step's waits fell back on a guess of three seconds. Three of eight peers were left out of a slice, and two cut their rounds to an eighth.
-Tests with rounds of a second had shown neither.
+Tests with rounds of a second had not shown that. With both mended, 600 schedules of 600 pass (88d2c84).
 
 ## Tasks that are not exact
 
