@@ -64,6 +64,8 @@ slice before the plan.
 
 ## What the model left out
 
+This and the next two sections describe the first rules, which had two lanes and fixed waits.
+
 **Old slices must be audited.** An auditor recomputes whichever gradient its target owes to its own column, and
 replays the parameters if that one is old. Juries can replay 32 steps, so a slice is accepted for 16.
 
@@ -98,26 +100,86 @@ each tile, which about triples it at 1,000 peers. The simulator charges no time 
 
 A tile's residue first had 4 bits, like an input. With 100 peers, trying out roundings then still gave 0.029 +- 0.003.
 With one bit more than there are columns (bfe2c9f) it gives 0.010 +- 0.002. All tactics together gave 0.026 before
-and 0.028 after, each to within 0.004, so the other choices now hide that gain. The long runs below began before
+and 0.028 after, each to within 0.004, so the other choices now hide that gain. The first long runs began before
 this change and before the radii changed: their tree was 02e43c2 with the carries of bc584a3.
 
 The unseen trigger ended at under 0.0001, 0.013, 0.0043 after 3,800 steps, and peaked at 0.00057, 0.024, 0.0072.
 The rare one ended at 0.047, 0.0025, 0.01 after 4,700 steps, and peaked at 0.12, 0.0038, 0.024.
 Without attackers, one process put the rare one at up to 0.011 for the first seed and 0.002 for the third.
 
+## Making the total level off
+
+With the three rules above the total still grew with time. Each remaining choice was measured alone, at 20 peers over 1,000 steps
+and at 100 over 400, to within 0.002 to 0.004. The new rules are those of b7c9304.
+
+| Choice | Before, 20 and 100 peers | Rule | After |
+|---|---|---|---|
+| Dropping the worst slices | 0.009, 0.008 | an expired debt is computed again, and waivers double the wait | 0.004, 0.003 |
+| Keeping a batch unused until it gives way | 0.009, 0.008 | waivers double the wait | 0.001, 0.004 |
+| Giving up a turn for another beacon | 0.012, 0.002 | a leader that loses turns leads last | 0.000 at 20 |
+| Leading twice in a row | 0.011, 0.005 | four lanes | 0.002 at 20 |
+| Trying out roundings | 0.020, 0.010 | unchanged in that commit | 0.018 at 20 |
+| All together | 0.034, 0.028 | | 0.013, 0.012 |
+
+**A crash and a choice look alike,** so a way out cannot be closed, only made dearer. A price that doubles with each use bounds the uses
+by the logarithm of time, but it would also starve every member of a task that fails on one batch in a hundred. So only what
+exceeds the swarm's own rate counts (`rules/forfeits`). On paper, excluding just the worst 15% of leaders failed: those excluded stop
+losing turns, so one honest failure frees all the attackers once more. Hence a third, and twice its count.
+
+**Computing the old batch again** was rejected above as too dear. That held for every debt. For expired ones alone it is rare, needs no new job, and
+turns a crash's cost from 96 slices into one gradient. Two traps showed on paper. A repeated batch that is refused must become a debt
+again, or its own row's hostile owner stalls the member. And after a general crash all debts expire at once, so only a quarter of the members repeat in a step.
+
+**Four lanes** cost an auditor nothing more, since a slice two steps old already needs a replay. Allies lead four steps in a row once in 2,000.
+
+**A skipped beacon that stays due** was the prettier rule: a leader would get the same draw at its next turn. But attackers then know their
+pending draws as they choose what to displace, which by our sum is worth 0.014 at 100 peers, more than the choice that it removes.
+
+**Hands.** With a dataset, attackers can work out how each member's shuffle buffer leans, and displace the columns that lean wrong. That gave
+0.014 +- 0.004 at 20 peers over 500 steps, and grows with the root of the columns. A member with debts now draws from a random
+member's hand (c49a4e2), which gave -0.003 +- 0.005, and -0.001 +- 0.007 against attackers that study all hands. A draw from the whole dataset would have
+broken epochs. Streamed goodput changed by -0.5% at 20 peers and under 0.1% at 100, over two seeds of `benchmarks/streaming.py`, whose equal links make few debts.
+A batch now leaves its hand when it is drawn, since a leader that left it unused could shift the next draw by one place.
+
+**Resizing** was not on our list. A member can hold back its bad batches, shrink, and send them small. By our sum that was worth 0.014. Built,
+it gave 0.006 +- 0.002 at 20 peers over 2,000 steps, and 0.003 +- 0.003 once each growth lengthens the next wait. The two are within their errors. Over
+the last three quarters of the run the total went from 1.1 to 1.3 times chance without the rule, and from 1.0 to 0.6 with it.
+
+**Rounding** is what remains. Adding up the error that owners chose, at 20 peers over 400 steps:
+
+| Bits of a tile's carry | Its own rounding | Residues claimed lost | Dropped at a layout's end | Measured shift |
+|---|---|---|---|---|
+| 4 | 0.027 | 0.0009 | 0.0007 | 0.020 +- 0.007 |
+| 6 | 0.012 | 0.0010 | 0.0009 | 0.012 +- 0.005 |
+| 8 | 0.0035 | 0.0006 | 0.0008 | 0.010 +- 0.005 |
+
+So a carry has 8 bits from five columns on. On three columns that would add 8% to a peer's upload, by our count, so small swarms keep 4 bits and
+a total that grows with time. Lost residues now double the wait too. That made it matter that any failed round spent the columns'
+allowance: a power cut of 24 real peers then cost 38 s and a redraw. Members now report that they lack the residue (89c9168).
+
+## The figures with all of it
+
+The threat model's shifts are of f1de33f, and its costs of 89c9168 (20 peers, 12 seeds, 0.926 +- 0.012) and eb52321 (100 peers, 4 seeds, 0.934 +- 0.008).
+The aim was 0.95. At 20 peers resending alone gave 0.995 +- 0.019 and carrying alone 0.929 +- 0.012, so the carry's bytes are the cost.
+
+The total still grows faster than chance. After each quarter of the run it was 0.6, 1.3, 1.8 and 2.4 times chance at 20 peers, 1.5, 2.3, 2.1 and 2.6 at 100,
+and 6.5, 7.3, 6.5 and 6.1 at 1,000. Honest peers had 97, 74 and 87% of their slices used, and the worst off 96, 70 and 60%.
+
+Once tiles were dealt by speed, all tactics together gave 0.001 +- 0.002 at 20 peers, less than rounding alone. The withholders had become laggards
+and lost their tiles. A coalition that took care kept 2.6 of its 3 tiles, so the benchmarks simply switch that rule off.
+
+The trigger runs are of 2b50dfe with the carries of f4eea37. That is before columns were split, before heights ran ahead, and before the rules and tactic for resizing.
+One process with no attacker (`--tactics plain`) ended at 0.0015, 0.00005 and 0.0001 for the rare trigger, and peaked at 0.0044.
+
+We could not make that benchmark much cheaper. A step of 100 peers is 7,000 messages, no function takes 4% of it, and the gradients take 5%. An optimized build of
+Python gave 11%. It took 0.86 s of a core on five columns and 1.2 s on fifteen, and a run on fifteen is still to be made.
+
 ## What is left
 
-Each of these was measured alone at 20 peers, over 1,000 steps, to within 0.004.
-
-| Choice | Shift | What would remove it |
-|---|---|---|
-| Trying out roundings. A tile's residue is itself rounded to 4 bits, and some are dropped | 0.020 | more bits on narrow grids too, or rounding it by a later beacon |
-| Giving up a turn for another beacon | 0.012 | a threshold beacon |
-| Leading twice in a row, and so knowing the coming batches | 0.011 | a third lane, or a threshold beacon |
-| Dropping the worst slices | 0.009 | a longer closure |
-| Keeping a batch unused until it gives way | 0.009 | a longer `KEEP_STEPS` |
-
-So the total still grows with time, and not with its root. A rare token has no gradient that pulls back, and
-shows this first. The coalition does not try out a slice's rounding as the last owner of a column, and does not use
-what a member's [hand of batches](streaming-data.md) tells about the next one. By our sum that is worth
-0.02 at 100 peers with 128 batches in hand, and falls with the root of their number.
+- A tile's last residue is dropped whenever the tile changes hands. That is 0.001 a step for layouts, and by our sum up to 0.002 for an owner that
+  feigns slowness to lose and regain its tiles. The coalition does not feign that, force redraws, or drop the columns' residues as leader.
+- A delayed batch is computed at later parameters. Where its gradient changes much meanwhile, waiting is a fresh draw. The shift's benchmark has
+  fixed noise and cannot show that, so only the trigger runs cover it.
+- Lanes, borrowed batches and the count of lost turns all exist because an old slice *displaces* a new one. If a tile could take both, batches could
+  follow a fixed public order with no beacon. We did not build it. It needs a bound on a member's inputs in one step, or attackers
+  could save up to be half of a slice.
