@@ -455,6 +455,44 @@ Running ahead broke the checker again, as looking ahead had. Peers now contribut
 means much. `trains-on-state` now starts from the ledger: for each honest input that was used, its peer's task must have seen that batch on the published
 parameters. That is shorter and stricter. `only-ahead` is weaker: any batch may be computed on unpublished parameters, but only while one step is undecided.
 
+The same faults were repeated once on 70c8c36. No verdict broke, and no peer crashed. `no-free-lie` was untried, since no wrong tile was committed.
+
+| Design | Founders | Steps | Restarts | Attackers, banned | Honest owners suspended | Longest step, s |
+|---|---|---|---|---|---|---|
+| `large` | 132 | 170 | 163 | 19, 6 | 0 | 36 |
+| `churn` | 24 | 460 | 34 | 3, 2 | 0 | 21 |
+| `disks` | 40 | 420 | 60 | 6, 3 | 4 | 21 |
+| `unpaced`, without punching | 24 | 600 | 31 | 3, 1 | 0 | 20 |
+| `text`, the default task | 14 | 300 | 18 | 2, 2 | 0 | 28 |
+| `rounds`, of 4 local steps | 24 | 300 | 34 | 3, 3 | 0 | 21 |
+| `wide`, 2.2M floats | 24 | 280 | 40 | 3, 2 | 1 | 29 |
+
+The longest steps span the loss of all power or a partition. In `rounds`, an honest peer had computed each of the 4,768 rounds that counted, and every
+input had the right bytes. Most attackers that stayed are of kinds that leave no proof. Honest peers were evicted three times, and all came back and finished.
+
+## Attackers that had stopped attacking
+
+A test with an attacker passes just as well if the attacker does nothing. One broken build showed it: without second audits, four of six allies were still banned.
+They judged their tentative tiles by the committed view, asked an honest attester and gave themselves away. Five attackers in `lab` had the same flaw,
+and now ask `Attack.view_at`. Their tests still passed.
+
+| Other changes to tests since b63b8b0 | Verdict |
+|---|---|
+| a lost slice is computed again; waivers; a commit that only lost disks saw; phantom plans; a sham case; a resting owner does not lead | as strict, by reading |
+| a download that outlasts many checkpoints | A piece takes 35 steps in place of 5 s, which were 35 steps before they got faster. As strict in steps, and weaker in seconds |
+| no neighbour can depose a leader | deleted with the bounces. A new test has hostile wishes, and fails if two of them end a round |
+| a wrong preview changes nothing | weaker, as the product is: that peer now loses the step's input |
+| no order of jobs gives a wrong version | weaker: a stray preview can be recalled. Its one caller compares the hash |
+| a paused peer keeps looking | weaker, as the product is: at an address that never answered, the wait grows to 6% of the pause |
+
+## What is left
+
+- Of 2,500 seeded schedules, 350 of them with rounds, and 200 lifetimes, run as the code changed, one failed: schedule 1547, just after d9db88e. All six founders
+  leave, three newcomers join, and two of those get no place in 100 blocks. A roll of nine needs five awake for a new layout, so the rules allow that and the schedule
+  does not. Schedule 881, which had failed on an older commit, passes. Its draws have changed since, so that shows nothing.
+- With default rules, uneven machines and 85% behind NAT, the loss of one of three or four dialable peers cost a simulated swarm up to 50 times a gradient and its upload,
+  in redraws. That was on da4fb61.
+
 ## Wrong guesses
 
 - Seven peers seemed enough for `bad-tile`. In a grid of 3 by 2 the attacker may share a seat and never own a
