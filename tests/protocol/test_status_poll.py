@@ -4,7 +4,7 @@ from collections import Counter
 
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.sync.status_poll import FIRST_SOUGHT
+from swarmgrad.protocol.sync.status_poll import SOUGHT_AT_ONCE
 from swarmgrad.protocol.types.messages import Poll, Routed, read_sent
 from swarmgrad.protocol.types.run import Rules
 
@@ -31,7 +31,7 @@ def test_a_slow_step_makes_each_peer_ask_only_a_sample_and_nobody_pause():
 
     simulation.observers.append(watch)
     simulation.run_until(lambda: False, 25)
-    assert set(Counter(asker for asker, _ in asked).values()) == {FIRST_SOUGHT}
+    assert set(Counter(asker for asker, _ in asked).values()) == {SOUGHT_AT_ONCE}
     assert not paused_by_silence(simulation)
 
 

@@ -16,7 +16,8 @@ POLLS_PER_LINK = 10
 SEARCH_SECONDS = 3.0
 """While the ledger stands still, I ask this often after the distant voters that are silent."""
 ANSWER_LIFE_SECONDS = 60.0
-FIRST_SOUGHT = 16
+SOUGHT_AT_ONCE = 16
+"""Silence may come of overload, so it must not bring on more polls."""
 
 
 class StatusPoll:
@@ -61,11 +62,11 @@ class StatusPoll:
             return {peer for peer, since in sought if heard_at.get(peer, -inf) < max(since, now - seconds)}
 
         if peers and (not self._sought or now >= self._asked_at + SEARCH_SECONDS):
-            if 3 * len(unheard(ANSWER_LIFE_SECONDS)) >= len(self._sought):
-                others = sorted(peers - self._sought.keys())
-                more = min(max(FIRST_SOUGHT, len(self._sought)), len(others))
-                self._sought |= dict.fromkeys(ctx.random.sample(others, more), now)
-            self.poll(unheard(ANSWER_LIFE_SECONDS / 2), detour=True)
+            again, others = sorted(unheard(ANSWER_LIFE_SECONDS / 2)), sorted(peers - self._sought.keys())
+            doubtful = 3 * len(unheard(ANSWER_LIFE_SECONDS)) >= len(self._sought)
+            new = ctx.random.sample(others, min(SOUGHT_AT_ONCE, len(others))) if doubtful else []
+            self._sought |= dict.fromkeys(new, now)
+            self.poll([*new, *ctx.random.sample(again, min(SOUGHT_AT_ONCE, len(again)))], detour=True)
             self._asked_at = now
         if not ctx.links:
             return peers
