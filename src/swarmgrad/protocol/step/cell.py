@@ -60,7 +60,7 @@ class Cell:
         self._owned = {tile: TileOwner(stage, *tile, contributor.deposits, refuted) for tile in tiles}
         self.auditor = Auditor(stage, self.columns, contributor, court, fetcher)
         self._hurried: set[tuple[int, int]] = set()
-        self._timed = self._sampled = self._halfway = False
+        self._timed = self._report_timed = self._sampled = self._halfway = False
 
     def _doubtful_tiles(self) -> set[Duty]:
         """Those whose possible attesters are all suspects."""
@@ -127,11 +127,17 @@ class Cell:
         def close_tiles() -> None:
             for owner in self._owned.values():
                 owner.gather.close()
-            for column in self.columns.values():
-                stage.scope.after(patience / 2, column.report)
+            stage.scope.after(patience / 2, report)
 
-        usual = stage.ctx.pace.typical("tiles", guess)
-        patience = (MIN_FALLBACK_SECONDS + 2 * max(usual, stage.elapsed)) * backoff(stage, 0)
+        def report() -> None:
+            self._report_timed = True
+            for column in self.columns.values():
+                column.report()
+
+        pace = stage.ctx.pace
+        patience = MIN_FALLBACK_SECONDS + 2 * max(pace.typical("tiles", guess), stage.elapsed)
+        # Enough tiles for a plan may come long after the usual ones, and did so in time for the last step.
+        patience = max(patience, pace.last("report")) * backoff(stage, 0)
         stage.scope.after(patience, close_tiles)
 
     def on_statement(
@@ -226,6 +232,9 @@ class Cell:
             stage.ctx.pace.record(HALF_OF_THE_TILES, stage.elapsed)
         if self.reported:
             stage.mark("tiles")
+            if not self._report_timed:
+                self._report_timed = True
+                stage.ctx.pace.record("report", min(stage.elapsed, stage.ctx.step_seconds))
         if not self._sampled and 4 * sum(len(c.ready) for c in columns) > len(columns) * stage.grid.rows:
             # Half of the tiles may never come, and these show better than any guess how long one takes.
             self._sampled = True
