@@ -65,6 +65,7 @@ scripts are too.
 | [Baseline](baseline.md) | What did the first version cost, and what made it faster? |
 | [Scaling figures](scaling-figures.md) | What did very large runs cost before local rounds? |
 | [Cost model](cost-model.md) | What does a step cost at sizes that we cannot run? |
+| [The wide-area benchmark](wide-area.md) | How far can the simulator be trusted, and what bounds 1,000 peers? |
 | [Processor time](processor-time.md) | Where does the CPU go, and how near is `all_reduce`? |
 | [BLS costs](bls-costs.md) | What do certificates cost at 1,000 peers? |
 | [Real lines](real-lines.md) | What does TCP cost that emulated links hide? |

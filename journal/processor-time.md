@@ -58,7 +58,10 @@ Processors without a permutation of eight floats gain nothing. NEON has one, but
 
 The first run of 1,000 real peers never finished step 1. Once a height had taken 10 s, each peer polled all the voters that it had no link to,
 through several relays. The signatures took every core, so the height never ended, and the late answers were reported as `paused`, 6,425 times in 70 s. A
-peer now asks 16, and doubles that only while a third are silent (a0a93a8). An attacked run of 16 steps then logged 36 pauses, where the release logged 2,029. The
+peer then asked 16, and doubled that only while a third were silent (a0a93a8). An attacked run of 16 steps logged 36 pauses, where the release logged 2,029.
+
+That was not enough. 1,800 peers that started together on 128 cores made no step in 128 s, since overload looks like silence. Now a peer asks at most 32 every 3 s
+(4817ba2), and the same case, run once, made its first step after 32 s. The price is that naming a third of a large swarm as missing takes minutes. The
 simulator could not have shown this, since its signatures are free. Nothing that a timeout starts on every peer may cost a message for each member.
 
 ## What did not help
