@@ -9,7 +9,7 @@ real processes. So no figure could be checked against another.
 
 A case in `benchmarks/cases.py` is only a scenario file. The simulator, `swarmgrad local`, a run on many machines and the release all read the same one, and the simulator's
 notes go through the same report as real logs. The simulator keeps 256 floats a column and sends each blob as slowly as at full size, so 20 steps of 100 peers take 15 s where
-real processes take 10 minutes of CPU and 35 GB.
+real processes take over 10 minutes of CPU and 35 GB.
 
 The roofline is the gradient's time, plus the longest of three things: one gradient on the slowest uplink, two on the mean one, and 2.5 round trips.
 
@@ -41,7 +41,7 @@ Medians, in seconds from the start of a height, on 128 cores. The later code beg
 | 70c8c36, 30 steps | 2.2 | 4.0 | 6.5 | 8.2 | 8.6 | 10.7 | 1 | 73 |
 | 70c8c36, calm | 2.1 | 3.1 | 4.8 | 5.8 | 5.9 | 7.1 | 0 | 146 |
 
-Vetoes took about 40% of the first two runs, and limiting them halved the longest step. But the waits grew by as much, and over 30 steps the release makes 71. With 7.8 peers to a core, 0.5 CPU-s is
+Vetoes took about a third of the first two runs, and limiting them halved the longest step. But the waits grew by as much, and over 30 steps the release makes 71. With 7.8 peers to a core, 0.5 CPU-s is
 3.9 s of each step, and little of it overlaps the gradient. Four times the release would need steps of 2.6 s, which these machines cannot give.
 
 In the third run only 420 of 850 honest peers owned tiles, although all links were equal. The time of a 160 kB input measures round trips and scheduling more than the uplink. Ignoring the
