@@ -470,6 +470,9 @@ The same faults were repeated once on 70c8c36. No verdict broke, and no peer cra
 The longest steps span the loss of all power or a partition. In `rounds`, an honest peer had computed each of the 4,768 rounds that counted, and every
 input had the right bytes. Most attackers that stayed are of kinds that leave no proof. Honest peers were evicted three times, and all came back and finished.
 
+A shorter run followed on f5e2871, with `churn`, `disks`, `text` and 140 steps of `rounds`. It had the kill, freeze, power cuts and partitions of the first 94 s, and
+then the loss of all power, before which `text` had finished. No verdict broke in 131 restarts, no honest peer was suspended, and the longest step took 24 s.
+
 ## Attackers that had stopped attacking
 
 A test with an attacker passes just as well if the attacker does nothing. One broken build showed it: without second audits, four of six allies were still banned.
@@ -487,7 +490,7 @@ and now ask `Attack.view_at`. Their tests still passed.
 
 ## What is left
 
-- Of 2,500 seeded schedules, 350 of them with rounds, and 200 lifetimes, run as the code changed, one failed: schedule 1547, just after d9db88e. All six founders
+- Of 2,250 seeded schedules, 350 of them with rounds, and 200 lifetimes, run as the code changed, one failed: schedule 1547, just after d9db88e. All six founders
   leave, three newcomers join, and two of those get no place in 100 blocks. A roll of nine needs five awake for a new layout, so the rules allow that and the schedule
   does not. Schedule 881, which had failed on an older commit, passes. Its draws have changed since, so that shows nothing.
 - With default rules, uneven machines and 85% behind NAT, the loss of one of three or four dialable peers cost a simulated swarm up to 50 times a gradient and its upload,
