@@ -169,6 +169,8 @@ Once tiles were dealt by speed, all tactics together gave 0.001 +- 0.002 at 20 p
 and lost their tiles. A coalition that took care kept 2.6 of its 3 tiles, so the benchmarks simply switch that rule off.
 
 The trigger runs are of 2b50dfe with the carries of f4eea37. That is before columns were split, before heights ran ahead, and before the rules and tactic for resizing.
+After 6,000 steps the unseen trigger stood at 0.00000, 0.00004 and 0.00000, and the rare one at 0.0032, 0.00014 and 0.00028. No report, one in 250
+steps, passed 0.004. Held-out loss ended at 1.825 to 1.836, against 1.814 to 1.825 in one process.
 One process with no attacker (`--tactics plain`) ended at 0.0015, 0.00005 and 0.0001 for the rare trigger, and peaked at 0.0044.
 
 We could not make that benchmark much cheaper. A step of 100 peers is 7,000 messages, no function takes 4% of it, and the gradients take 5%. An optimized build of
