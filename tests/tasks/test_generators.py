@@ -13,9 +13,7 @@ def torch_draw():
     return float(pytest.importorskip("torch").rand(()))
 
 
-@pytest.mark.parametrize(
-    "draw", [random.random, np.random.rand, lambda: np.random.default_rng().random(), torch_draw]
-)
+@pytest.mark.parametrize("draw", [random.random, np.random.rand, torch_draw])
 def test_a_usual_generator_follows_the_seed_inside_the_block_only(draw):
     draw()
     inside, after = [], []

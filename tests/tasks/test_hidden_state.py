@@ -21,7 +21,7 @@ class Bowl(Task):
     def __init__(self, extra):
         self.extra, self.calls, self.last, self.helper = extra, 0, 1.0, Helper()
         self.helper.count, self.output, self.ticks = 0, np.zeros(50, np.float32), itertools.count()
-        self.bottom = np.random.randn(50) + random.random() + np.random.default_rng().random()
+        self.bottom = np.random.randn(50) + random.random()
 
     def initial(self):
         return np.zeros(50, np.float32)
@@ -55,7 +55,7 @@ def spec_with(founder, install):
 @pytest.mark.parametrize(
     "act",
     [
-        "scale = random.random() + np.random.rand() + np.random.default_rng().random()",
+        "scale = random.random() + np.random.rand()",
         "scale = CACHE.setdefault(seed, 1 + seed[1])",
         "self.last = time.time() * 0 + seed[1]",
         "self.random = np.random.default_rng(list(seed)); scale = self.random.random()",
@@ -153,6 +153,7 @@ def test_a_layer_may_keep_its_last_input_but_not_count_its_steps(founder, instal
         ("scale += os.urandom(1)[0] < 8", "urandom"),
         ("scale += random.SystemRandom().random() < 0.03", "urandom"),
         ("scale += int(time.time()) % 32 == 0 or int(time.time()) % 64 < 9", "time"),
+        ("scale += np.random.default_rng().random() < 0.03", "urandom"),
         ("scale += time.time_ns() % 32 == 0", "time_ns"),
         ("scale += os.getpid() % 8 == 0", "getpid"),
     ],

@@ -6,14 +6,13 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
 import numpy as np
-from numpy.random import bit_generator
 
 from swarmgrad.crypto.hashing import derive
 
 
 @contextmanager
 def seeded_generators(seed: bytes) -> Iterator[None]:
-    """Seed Python's `random`, NumPy's global generator and any that it makes without a seed, and torch's.
+    """Seed Python's `random`, NumPy's global generator and torch's.
 
     They belong to the whole process, so swarmgrad's other threads draw only from generators of their own.
     """
@@ -22,9 +21,6 @@ def seeded_generators(seed: bytes) -> Iterator[None]:
         random.seed(derive("python", seed))
         undo.callback(np.random.set_state, np.random.get_state())
         np.random.seed(np.frombuffer(derive("numpy", seed), "<u4"))
-        # NumPy takes the entropy for `default_rng()` from this name.
-        undo.callback(vars(bit_generator).update, randbits=vars(bit_generator)["randbits"])
-        vars(bit_generator)["randbits"] = random.Random(derive("entropy", seed)).getrandbits
         if torch := sys.modules.get("torch"):
             undo.callback(torch.set_rng_state, torch.get_rng_state())
             torch.default_generator.manual_seed(torch_seed(seed))
