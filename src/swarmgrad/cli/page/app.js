@@ -121,7 +121,8 @@ function ban(record) {
     const needed = record.votes_needed ? `, ${record.votes_needed} needed` : "";
     const votes = `${record.signers.length}${record.jury ? ` of ${record.jury}` : ""} signed${needed}`;
     rows.unshift(["Charge", `${record.charge}, by peer ${record.accuser} against peer ${record.accused}`]);
-    rows.push(["Exhibits", record.exhibits.map(digest)], ["Case", digest(record.case)]);
+    if (record.exhibits.length) rows.push(["Exhibits", record.exhibits.map(digest)]);
+    rows.push(["Case", digest(record.case)]);
     rows.push(["Jury", votes, quiet(`: peers ${record.signers.join(", ")}`)]);
   }
   rows.push(["Check it", element("code", "", "swarmgrad verify"), quiet(" on any peer's folder")]);
