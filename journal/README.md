@@ -82,4 +82,5 @@ scripts are too.
 | [Monitoring](monitoring.md) | How to watch a peer without slowing it? |
 | [Local launcher](local-launcher.md) | How do a thousand peers start on one machine? |
 | **Releases** | |
+| [The manual](manual.md) | What belongs in it, and which lesser limits does it leave out? |
 | [Migration](migration.md) | How do strangers change the rules of a run that has begun? |

@@ -46,8 +46,7 @@ bounds the total, and a ban closes the other cases against the banned.
 
 A gap just above `suspend_gap` may be the accuser's own rounding. So an accusation says whether it is gross, and
 only a gross one stakes the accuser's seat. A refuted small one suspends the right to accuse, for twice as long
-each time. The price is a kind of false accusation that can be repeated: see `cry-wolf` with `gross = false` in
-docs/attacks.md.
+each time. The price is a kind of false accusation that can be repeated: see `cry-wolf` with `gross = false`.
 
 Two gaps in this showed up on reading it as an attacker:
 

@@ -48,6 +48,16 @@ processor time on such lines, since pieces are small.
 
 ## What is left
 
+Each row is one run of `wide_area.py shaped home` with 2M floats, on a busy 32-core machine.
+
+| Peers | Mbit/s | TCP | Median step | Uplinks busy | Commit |
+|---|---|---|---|---|---|
+| 12 | 6 to 30 | emulated | 2.1 s | 64% | 40cd934 |
+| 12 | 6 to 30 | BBR | 3.2 s | 43% | 40cd934 |
+| 12 | 6 to 30 | CUBIC | 7.5 s | 20% | 40cd934 |
+| 40 | 4 to 20 | BBR | 8.4 s | 37% | 996f9f1 |
+| 100 | 3 to 15 | BBR | 11.7 s | 32% | 996f9f1 |
+
 The aim was uplinks that are 85% busy. They are 32 to 43% busy with BBR, and 20% with CUBIC. Even emulated and simulated links reach only 64 to 67%, because
 a step's stages wait for each other and for their slowest peers. Each real stage adds slow starts and a round trip for each loss.
 

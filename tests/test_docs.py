@@ -13,6 +13,7 @@ PAGES = [
     *ROOT.glob("docs/*.md"),
     *ROOT.glob("journal/*.md"),
     *ROOT.glob("benchmarks/*.md"),
+    *ROOT.glob("tests/*/*.md"),
 ]
 
 

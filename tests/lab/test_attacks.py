@@ -5,6 +5,7 @@ import pytest
 
 from swarmgrad.errors import UserError
 from swarmgrad.lab.attacks import BUILT_IN, check_attack
+from swarmgrad.lab.attacks.__main__ import main as list_attacks
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.protocol.rules import cases
@@ -16,6 +17,14 @@ RELAYED = Rules(mesh_peers=8)
 PROVABLE = [name for name, kind in BUILT_IN.items() if kind.punishable]
 UNPROVABLE = [name for name in BUILT_IN if name not in [*PROVABLE, "mixed", "fuzz"]]
 SMALL_TEXT = {"task": "text", "task_options": {"width": 16, "layers": 1, "context": 16, "batch": 8}}
+
+
+def test_the_listing_describes_every_attack_in_its_own_words(capsys):
+    list_attacks()
+    listing = capsys.readouterr().out
+    assert [line.split()[0] for line in listing.splitlines() if line[:1].isalpha()] == list(BUILT_IN)
+    assert "stale [provable] (lag = 4)" in listing
+    assert all(kind.__doc__ for kind in BUILT_IN.values())
 
 
 def assert_unharmed(skirmish):

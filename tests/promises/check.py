@@ -1,4 +1,4 @@
-"""Check the logs that separate machines left against the promises in docs/promises.md.
+"""Check the logs that separate machines left against the promises in tests/promises/README.md.
 
     python tests/promises/check.py logs-a logs-b logs-c
 

@@ -1,4 +1,4 @@
-"""Record a swarm on separate machines, and give it every verdict in docs/promises.md.
+"""Record a swarm on separate machines, and give it every verdict in tests/promises/README.md.
 
     python tests/promises/machines.py run large --hosts a,b,c --host-index 0 --dir /data/run --record part-a
     python tests/promises/machines.py judge large part-a part-b part-c

@@ -1,4 +1,4 @@
-"""Real peers keep every promise in docs/promises.md while faults strike and one of them attacks."""
+"""Real peers keep every promise in tests/promises/README.md while faults strike and one of them attacks."""
 
 import json
 

@@ -28,8 +28,10 @@ class Setup:
     """All that a factory may build on. Only `machine` differs between peers."""
 
     options: dict[str, Any]
+    """The other keys under `[task]` in the run file."""
     seed: int
     shards: tuple[bytes, ...]
+    """The digests of the data's shards."""
     machine: Machine
     dataset: Dataset | None = None
     local_steps: int = 1

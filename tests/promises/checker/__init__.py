@@ -1,1 +1,1 @@
-"""Checks a swarm against its promises from the outside. See docs/promises.md."""
+"""Checks a swarm against its promises from the outside. See tests/promises/README.md."""

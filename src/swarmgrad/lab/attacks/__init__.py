@@ -1,4 +1,4 @@
-"""Hostile peers for the simulator and for `swarmgrad local`. docs/attacks.md lists them."""
+"""Hostile peers for the simulator and for `swarmgrad local`. See docs/attacks.md."""
 
 import importlib
 from collections.abc import Sequence

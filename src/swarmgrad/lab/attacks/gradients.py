@@ -39,6 +39,8 @@ def _direction(floats: int, seed: int) -> Vector:
 
 
 class SignFlip(Attack):
+    """Sends its gradient times minus `scale`."""
+
     scale: Size = 1.0
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
@@ -46,6 +48,8 @@ class SignFlip(Attack):
 
 
 class Constant(Attack):
+    """Sends one fixed direction."""
+
     scale: Size = 1.0
     """As a multiple of the true gradient's length."""
 

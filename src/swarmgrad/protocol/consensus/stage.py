@@ -14,6 +14,8 @@ from swarmgrad.protocol.types.blocks import Block, Entry
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 
 Mark = Literal["gradient", "inputs", "tiles", "plan", "slice", "proposal", "prevote", "prepared", "precommit"]
+"""A stage of one height. In order, this peer has: its gradient, closed its tile's inputs, enough tiles to
+report, the plan, its slice, the proposal, prevoted, a quorum's prevotes, precommitted."""
 
 
 class Stage:
