@@ -1,10 +1,13 @@
 """One attempt at one block: hands each message to its part, and moves the parts along together."""
 
+from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.agreement import Candidate
+from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.consensus.pacemaker import (
     ANNOUNCEMENT,
     AUDITS,
@@ -19,10 +22,11 @@ from swarmgrad.protocol.consensus.voter import Voter
 from swarmgrad.protocol.jobs import ModelState, WalRecord
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules import cases, ledger
-from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.speculation import Speculation
-from swarmgrad.protocol.types.blocks import Block, Certificate, Phase, Signed
+from swarmgrad.protocol.sync.aggregate_store import AggregateStore
+from swarmgrad.protocol.sync.recovery import Recovery
+from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Phase, Signed
 from swarmgrad.protocol.types.messages import (
     Abstain,
     Ask,
@@ -61,18 +65,39 @@ ROUNDS_AHEAD = 2
 """How far ahead of my round I keep a leader's messages."""
 
 
+@dataclass(frozen=True)
+class ModelInDoubt:
+    """An outcome of a review: my model may be what holds the swarm up."""
+
+
 class Height:
-    def __init__(self, stage: Stage, services: Services, record: WalRecord | None) -> None:
-        self.stage, self._services = stage, services
-        self._voter = Voter(stage, record, services.recovery.doubt, self._acceptable, self.touch)
+    def __init__(
+        self,
+        stage: Stage,
+        record: WalRecord | None,
+        new_cell: Callable[[Callable[[], None]], Cell],
+        speculation: Speculation,
+        aggregate_store: AggregateStore,
+        recovery: Recovery,
+        departures: Departures,
+        *,
+        sitting_out: Callable[[int], set[PeerId]],
+        ask: Callable[[list[PeerId]], None],
+        carry: Callable[[Signed], None],
+    ) -> None:
+        """`new_cell` is given what to call on a change, and `sitting_out` names who may not vote in a round.
+
+        `ask` asks peers for what I lack, and `carry` keeps offering an accusation to later leaders.
+        """
+        self.stage, self._speculation, self._aggregate_store = stage, speculation, aggregate_store
+        self._recovery, self._departures = recovery, departures
+        self._sitting_out, self._ask = sitting_out, ask
+        self._voter = Voter(stage, record, recovery.doubt, self._acceptable, self.touch)
         self.agreement = self._voter.agreement
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
-        self._leader = Leader(stage, self._voter, self._flowing_plan, services.court.carry)
-        self._cell = cell = Cell(
-            stage, services.contributor, services.court, services.fetcher, services.server, self.touch
-        )
+        self._leader = Leader(stage, self._voter, self._flowing_plan, carry)
+        self._cell = cell = new_cell(self.touch)
         self._slices, self.auditor = cell.slices, cell.auditor
-        self._speculation = Speculation(stage, services.foresee)
         self._plan: tuple[Signed, Plan] | None = None
         self._round, self._round_began = stage.round, stage.started
         self._asked: set[str] = set()
@@ -204,7 +229,7 @@ class Height:
     def _ask_once(self, about: str, peer: PeerId) -> None:
         if about not in self._asked and peer in self.stage.ctx.links:
             self._asked.add(about)
-            self._services.sync.say("ask", [peer])
+            self._ask([peer])
 
     def on_link_down(self, peer: PeerId) -> None:
         self._cell.on_link_down(peer)
@@ -241,14 +266,14 @@ class Height:
         )
 
     def _acceptable(self, candidate: Candidate) -> bool:
-        stage, block, aggregate_store = self.stage, candidate.block, self._services.aggregate_store
+        stage, block, aggregate_store = self.stage, candidate.block, self._aggregate_store
         if not stage.model_matches(block):
             return False
         repeated = candidate.proposal.justification is not None
         if not (repeated or stage.ctx.stopwatch.allows(block.seconds, stage.ctx.now)):
             return False
         if block.handover:
-            return repeated or self._services.departures.allows_handover(candidate.after)
+            return repeated or self._departures.allows_handover(candidate.after)
         if block.work is None:
             vetoes = cases.justifies_veto(stage.view, candidate.after.news)
             return repeated or block.redraw or vetoes or not stage.training
@@ -276,13 +301,13 @@ class Height:
 
     def _round_is_hopeless(self, *, may_vote: bool) -> bool:
         """Only a certain failure counts, since liars may be most of my links."""
-        stage, ctx, services = self.stage, self.stage.ctx, self._services
+        stage, ctx = self.stage, self.stage.ctx
         if stage.leader in ctx.down or stage.round in (self._resigned_round, self.agreement.divided_round):
             return True
         hurried = stage.training or stage.view.handing_over
-        if hurried and services.departures.outlasted(stage.round, self._round_began):
+        if hurried and self._departures.outlasted(stage.round, self._round_began):
             return True
-        sitting_out = services.status_poll.sitting_out(stage.round) | (set() if may_vote else {ctx.me})
+        sitting_out = self._sitting_out(stage.round) | (set() if may_vote else {ctx.me})
         absent = ctx.down | sitting_out
         if sitting_out and len(stage.grid.voters - absent) < stage.view.quorum:
             return True
@@ -290,8 +315,7 @@ class Height:
         return bool(absent) and stage.round < ledger.REDRAW_ROUND and stage.lacks_a_column(absent)
 
     def _nudge(self) -> None:
-        ctx = self.stage.ctx
-        self._services.sync.say("ask", ctx.some_links(2))
+        self._ask(self.stage.ctx.some_links(2))
         if self._leader.starved:
             self._leader.resign()
         self._leader.give_up()
@@ -319,50 +343,45 @@ class Height:
         self._seconded |= matches and candidate.signed.signer != stage.ctx.me
         return not matches and not self._seconded and stage.round >= ledger.REDRAW_ROUND
 
-    def review(self) -> None:
-        """Let every part act on what has changed."""
+    def review(self) -> Commit | ModelInDoubt | None:
+        """Let every part act on what has changed. Returns the outcome, if this attempt has one."""
         self.dirty = False
-        stage, services = self.stage, self._services
+        stage = self.stage
         if stage.round != self._round:
             self._enter_round()
         self._cell.review()
         if stage.tentative:
-            return self._leader.review()
+            self._leader.review()
+            return None
         candidate = self.agreement.candidate
-        if (
-            candidate
-            and (work := candidate.block.work)
-            and not services.aggregate_store.saved(stage.step, work)
-        ):
+        if candidate and (work := candidate.block.work) and not self._aggregate_store.saved(stage.step, work):
             hint = None if candidate.proposal.justification else self._slices.hint
-            services.aggregate_store.secure(stage.step, work, self.touch, hint)
+            self._aggregate_store.secure(stage.step, work, self.touch, hint)
         if candidate:
             self._speculation.consider(candidate)
-        may_vote = services.recovery.may_vote(stage.round)
+        may_vote = self._recovery.may_vote(stage.round)
         self._pacemaker.expect(self._awaited(), self._cell.worked)
         if candidate and candidate.block.work:
             self._proposed_in.add(stage.round)
         # A column whose majority claims a slice and then withholds its votes defeats every leader alike.
         if stage.doomed or len(self._proposed_in - {stage.round}) >= ledger.REDRAW_ROUND:
             self._leader.give_up()
-        self._leader.offer(services.departures.notices)
+        self._leader.offer(self._departures.notices)
         self._leader.offer(self._cell.checker.confirmed.values() if self._cell.checker else ())
-        if stage.training and services.departures.calls_for_handover(stage.round):
+        if stage.training and self._departures.calls_for_handover(stage.round):
             self._leader.hand_over()
         self._leader.review()
         if commit := self.agreement.commit:
-            return services.commit(commit)
+            return commit
         if may_vote and stage.ctx.me in stage.grid.voters:
             self.agreement.vote()
         self._pacemaker.expect(self._awaited(), self._cell.worked)
         if self._round_is_hopeless(may_vote=may_vote):
             self._pacemaker.leave()
-        if candidate and self._doubts_model(candidate):
-            services.distrust()
-        return None
+        return ModelInDoubt() if candidate and self._doubts_model(candidate) else None
 
     def status(self) -> Status:
-        stage, agreement, recovery = self.stage, self.agreement, self._services.recovery
+        stage, agreement, recovery = self.stage, self.agreement, self._recovery
         return Status(
             "tell",
             stage.height,
@@ -376,13 +395,13 @@ class Height:
             step_seconds=stage.ctx.step_seconds,
         )
 
-    def repair(self, peer: PeerId, theirs: Status) -> None:
-        """Send a peer at my height whatever I have and it lacks."""
+    def repair(self, peer: PeerId, theirs: Status, allow: Callable[[PeerId, bytes], bool]) -> None:
+        """Send a peer at my height whatever I have and it lacks. `allow` charges an item to its quota."""
         stage, agreement, plan = self.stage, self.agreement, self._plan
 
         def send(message: Signed | Locked, name: bytes) -> None:
             """A stranger, or a peer that asks again and again, must not get ahead of the step."""
-            urgent = peer >= 0 and self._services.server.allow(peer, name)
+            urgent = peer >= 0 and allow(peer, name)
             stage.ctx.send([peer], message, urgency="control" if urgent else "background")
 
         for proof in agreement.proofs:

@@ -16,7 +16,7 @@ from swarmgrad.protocol.context import NOBODY, Context, Options
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.evidence_backfill import EvidenceBackfill
 from swarmgrad.protocol.disputes.mempool import Mempool
-from swarmgrad.protocol.height import Height, StepMessage
+from swarmgrad.protocol.height import Height, ModelInDoubt, StepMessage
 from swarmgrad.protocol.jobs import ModelState, WalRecord
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.net.courier import Courier
@@ -31,9 +31,10 @@ from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules.certificates import Forged
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.services import Services
 from swarmgrad.protocol.step.auditor import Auditor
+from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.contributor import Contributor
+from swarmgrad.protocol.step.speculation import Speculation
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
 from swarmgrad.protocol.sync.recovery import Recovery
@@ -108,20 +109,6 @@ class Peer:
         self._evidence_backfill = EvidenceBackfill(ctx, self._court.exhibits, self._neighbourhood.update)
         tail = [decode_block(commit.block) for commit in memory.tail]
         self.replica = Replica(ctx, self.fetcher, self._aggregate_store, tail, self._begin)
-        self._services = Services(
-            self.fetcher,
-            self._server,
-            self._aggregate_store,
-            self._court,
-            self._contributor,
-            self._status_poll,
-            self._recovery,
-            self._sync,
-            self._departures,
-            self._decide,
-            self._run_ahead,
-            self._rebuild,
-        )
         last = memory.tail[-1] if memory.tail else None
         self._chain = Chain(ctx, last, self._end_height, self._saved)
 
@@ -142,9 +129,9 @@ class Peer:
             if ctx.loopback:
                 self._receive(ctx.me, *ctx.loopback.popleft())
             elif self._height and self._height.dirty:
-                self._guarded(self._height.review)
+                self._guarded(self._review, self._height)
             elif self._ahead and self._ahead.dirty:
-                self._guarded(self._ahead.review)
+                self._guarded(self._review, self._ahead)
             elif ctx.timers and ctx.timers[0][0] <= now and isinstance(event, fx.Tick):
                 _, _, scope, action = heapq.heappop(ctx.timers)
                 if scope.open:
@@ -355,7 +342,7 @@ class Peer:
                 if status.height + 1 >= mine or self._server.allow_page(sender, status.height):
                     self._sync.send_commits(sender, status.height)
             elif served and status.height == mine and (height := self._height):
-                height.repair(sender, status)
+                height.repair(sender, status, self._server.allow)
         self._learn(sender, status)
 
     def _learn(self, peer: PeerId, status: wire.Status) -> None:
@@ -415,14 +402,29 @@ class Peer:
 
     def _new_height(self, model: ModelState) -> Height:
         stage = Stage(self.ctx, self._router, model, self._mempool.submit)
-        return Height(stage, self._services, self._record)
+        return Height(
+            stage,
+            self._record,
+            partial(Cell, stage, self._contributor, self._court, self.fetcher, self._server),
+            Speculation(stage, self._run_ahead),
+            self._aggregate_store,
+            self._recovery,
+            self._departures,
+            sitting_out=self._status_poll.sitting_out,
+            ask=partial(self._sync.say, "ask"),
+            carry=self._court.carry,
+        )
 
     def _replay(self, kept: Early) -> None:
         for sender, message, blob in kept.take():
             self._receive(sender, message, blob)
 
-    def _decide(self, commit: Commit) -> None:
-        self._commit([commit])
+    def _review(self, height: Height) -> None:
+        match height.review():
+            case Commit() as commit:
+                self._commit([commit])
+            case ModelInDoubt():
+                self._rebuild()
 
     def _commit(self, commits: Sequence[Commit]) -> bool:
         ended = self._height
