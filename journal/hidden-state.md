@@ -50,3 +50,21 @@ For everything else the peer takes a snapshot of what the task can reach, before
 
 A snapshot cannot see a clock, a file or the system's entropy, nor a value that every batch overwrites and a few read. So founding also runs 48 small batches
 forwards and backwards, which misses a habit of one batch in ten less than once in a hundred times.
+
+## Damaged files
+
+A script's files were hashed when Python's audit hook saw them opened. C's `fopen` and memory maps raise no such event. On four real peers,
+one whose files were spoilt under such a reader was banned at step 12. The hook also hashed a large file whole at each opening.
+
+| Check around each call | Processor time, with 100,000 files | Fault |
+|---|---|---|
+| hash everything | 2.4 to 3.9 s | a pass over the corpus |
+| compare every file's inode, size and times | 0.93 s | still grows with the corpus, and misses what the disk spoils. Kept for systems without inotify |
+| read-only files | none | not tried: `np.memmap` opens for writing by default, and deleting is still allowed |
+| **inotify**, then hash the opened files of up to 32 MB, and 4 MB of the rest in turn | 0.015 s | |
+
+A file is no longer mended in place, since the task may have mapped or cached it. The peer builds the task anew from checked shards. It hashes
+everything when it builds the task, and before it accuses or convicts.
+
+What remains: a disk that silently returns other bytes from a larger file, or from one that the task keeps open, is like a faulty chip until that
+piece's turn comes. Only a file system of our own would see each read. Nor does anything notice a native reader that opens a file outside the run.

@@ -70,3 +70,56 @@ def test_a_peer_whose_data_goes_bad_fetches_it_again_and_is_never_accused(collec
         peer.process.kill()
         peer.wait()
         assert sum(path.stat().st_size for path in (peer.home / "shards").iterdir()) < 1_000_000
+
+
+NATIVE = """
+import ctypes
+import numpy as np
+import torch
+from torch.utils.data import DataLoader
+from swarmgrad.tasks import training_script
+from swarmgrad.tasks.script import ScriptTask
+
+libc = ctypes.CDLL(None)
+libc.fopen.restype = ctypes.c_void_p
+
+class Records:
+    def __init__(self, folder):
+        self.folder, self.labels = folder, np.memmap(folder / "labels", np.uint8, "r")
+
+    def __len__(self):
+        return 64
+
+    def __getitem__(self, at):
+        row = ctypes.create_string_buffer(16)
+        if file := libc.fopen(bytes(self.folder / str(at)), b"rb"):  # As `cv2.imread`, it raises nothing.
+            libc.fread(row, 1, 16, ctypes.c_void_p(file))
+            libc.fclose(ctypes.c_void_p(file))
+        return torch.tensor([byte / 256 for byte in row.raw]), torch.tensor([int(self.labels[at]) / 256])
+
+@training_script
+def main(setup):
+    model, loader = torch.nn.Linear(16, 1), DataLoader(Records(setup.folder / "data"), 8)
+    loss = lambda batch: torch.nn.functional.mse_loss(model(batch[0]), batch[1])
+    return ScriptTask(setup, model, loss, loader, loader, torch.optim.SGD(model.parameters(), 0.01))
+"""
+
+
+def test_a_script_whose_native_reader_meets_damaged_files_is_never_accused(collective):
+    pytest.importorskip("torch")
+    chance, folder = random.Random(0), collective.folder
+    (folder / "native.py").write_text(NATIVE)
+    (folder / "data").mkdir()
+    for name in *range(64), "labels":
+        (folder / f"data/{name}").write_bytes(chance.randbytes(64))
+    collective.found(task={"name": "native:main", "data": "data", "arithmetic": "exact"}, min_peers=4)
+    organizer = collective.join("organizer")
+    organizer.until(lambda: organizer.events("started"))
+    victim, *_ = [collective.join(f"peer{at}", invite) for at, invite in enumerate(collective.invite(3))]
+    victim.advances(10)
+    for _ in range(8):
+        spoil(victim.home / "files/data", chance)
+        victim.advances(8)
+    computed = len(victim.events("computed"))
+    victim.until(lambda: len(victim.events("computed")) >= computed + 10)
+    assert not organizer.events("accused") and not victim.events("skipped") and not victim.events("unfit")

@@ -7,7 +7,7 @@ import pytest
 
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.rates import learning_rate, momentum
-from swarmgrad.tasks.base import HiddenState
+from swarmgrad.tasks.base import DamagedData, HiddenState
 from swarmgrad.tasks.registry import default_optimizer
 
 torch = pytest.importorskip("torch")
@@ -107,12 +107,30 @@ def test_a_script_may_build_everything_at_its_top_level(founder, install, prepar
         assert means(task, 5) == means(inside, 5) and task.initial() == inside.initial()
 
 
-def test_a_damaged_or_missing_file_is_unpacked_again_before_it_is_read(founder, prepare, tmp_path):
-    task = founder.load(prepare(), files=tmp_path / "files")
-    before = means(task, 20)
+def test_a_script_that_writes_to_its_data_is_refused(founder, install, prepare, tmp_path):
+    prepare()
+    source = SCRIPT.replace("LOADER", "batch_size=2").replace("FOLDER", 'setup.folder / "numbers"')
+    install("writing.py", source.replace("return float(", 'return self.files[at].write_text("1") + float('))
+    with pytest.raises(DamagedData, match=r"'numbers/\d.txt' in the script's data folder changed"):
+        means(founder.task("writing:main", tmp_path / "numbers"), 1)
+
+
+def test_a_script_may_add_files_while_it_is_built(founder, prepare):
+    copy = '__import__("shutil").copytree(setup.folder / "numbers", setup.folder / "cache")'
+    assert means(founder.load(prepare(folder=copy)), 5) == means(founder.load(prepare()), 5)
+
+
+def test_damage_gives_no_result_and_a_new_task_has_sound_files(founder, prepare, tmp_path):
+    spec = prepare()
+    before = means(founder.load(spec), 20)
     for harm in lambda path: path.write_text("99"), lambda path: path.unlink():
-        harm(tmp_path / "files/numbers/3.txt")
+        task = founder.load(spec, files=tmp_path / "files")
         assert means(task, 20) == before
+        harm(tmp_path / "files/numbers/3.txt")
+        for call in lambda: means(task, 1), lambda: task.metrics(task.initial()), task.check_files:  # noqa: B023
+            with pytest.raises(DamagedData):
+                call()
+    assert means(founder.load(spec, files=tmp_path / "files"), 20) == before
 
 
 def test_a_file_that_is_not_the_runs_stops_the_task(founder, prepare, tmp_path):

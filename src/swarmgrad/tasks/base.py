@@ -23,6 +23,15 @@ class HiddenState(UserError):
     """A task changes or draws on something that other peers cannot know, so its peer must sign nothing."""
 
 
+class DamagedData(HiddenState):
+    """Files that the task reads by itself have changed, so it must be built anew from sound ones."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(
+            f"{name} changed while in use: check the disk, and that the task does not write there"
+        )
+
+
 @dataclass(frozen=True)
 class Machine:
     """What one volunteer offers a task. None of it may change a gradient by more than rounding error."""
@@ -54,6 +63,8 @@ class Task(ABC):
     """Set for a migrated task, as in `TaskSpec`."""
     between_steps: Callable[[], None] = staticmethod(lambda: None)
     """A round calls this before each local step. Its peer may replace it, and raise to abandon the round."""
+    check_files: Callable[[], None] = staticmethod(lambda: None)
+    """Hashes all of a training script's files, and raises `DamagedData` if one has changed."""
 
     @abstractmethod
     def initial(self) -> Vector:

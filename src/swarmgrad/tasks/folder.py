@@ -8,11 +8,15 @@ import shutil
 import tarfile
 import tempfile
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path, PurePosixPath
+from typing import IO
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import DiskError, UserError
+from swarmgrad.tasks.base import DamagedData
+from swarmgrad.tasks.files_watch import PIECE_BYTES, FilesWatch
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces
 from swarmgrad.tasks.sources import Source
 
@@ -57,40 +61,61 @@ class _Joined(io.RawIOBase):
 
 
 class Folder:
-    def __init__(self, shards: Callable[[], Iterable[bytes]], place: Path | None) -> None:
+    def __init__(self, shards: Iterable[bytes], place: Path | None) -> None:
         """Whatever is at `place` is replaced. Without one, the folder is temporary."""
-        self._shards, self._digests = shards, dict[Path, bytes]()
         self.path = place.absolute() if place else Path(tempfile.mkdtemp(prefix="swarmgrad-"))
         if not place:
             weakref.finalize(self, shutil.rmtree, self.path, ignore_errors=True)
         shutil.rmtree(self.path, ignore_errors=True)
-        self._unpack()
-
-    def holds(self, path: Path) -> bool:
-        """Whether this is one of the run's files. If so, it is now as the founder had it."""
-        if path in self._digests and not self._is_sound(path):
-            self._unpack()
-        return path in self._digests
-
-    def _is_sound(self, path: Path) -> bool:
-        try:
-            return digest(path.read_bytes()) == self._digests.get(path)
-        except OSError:
-            return False
-
-    def _unpack(self) -> None:
-        with tarfile.open(fileobj=_Joined(self._shards()), mode="r|") as archive:
+        self._founders: dict[Path, list[bytes]] = {}
+        """The digests of each file's pieces."""
+        with tarfile.open(fileobj=_Joined(shards), mode="r|") as archive:
             for entry in archive:
                 name, file = PurePosixPath(entry.name), entry.isfile() and archive.extractfile(entry)
                 if not file or name.is_absolute() or ".." in name.parts:
                     raise UserError(f"the run's data would write to {entry.name!r}: do not trust it")
-                if not self._is_sound(path := self.path / name):
-                    self._write(path, file.read())
+                self._write(self.path / name, file)
 
-    def _write(self, path: Path, content: bytes) -> None:
+    def _write(self, path: Path, source: IO[bytes]) -> None:
+        digests = self._founders[path] = []
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(content)
+            with path.open("wb") as file:
+                while piece := source.read(PIECE_BYTES):
+                    file.write(piece)
+                    digests.append(digest(piece))
         except OSError as error:
             raise DiskError(*error.args) from error
-        self._digests[path] = digest(content)
+
+    @contextmanager
+    def building(self) -> Iterator[None]:
+        """A script may add files while it is built, such as a cache. After that nothing may change."""
+        try:
+            yield
+        finally:
+            self._watch = FilesWatch(self.path)
+            for path, digests in self._founders.items():
+                if self._watch.digests.get(path) != digests:
+                    raise self._damaged(path)
+            self._founders.clear()
+
+    @contextmanager
+    def reading(self) -> Iterator[None]:
+        """Damage takes the place of any result or error. A mapped file cut short would end the process."""
+        self.check()
+        try:
+            yield
+        finally:
+            self.check()
+
+    def check(self, *, thorough: bool = False) -> None:
+        if path := self._watch.harmed(thorough=thorough):
+            raise self._damaged(path)
+
+    def _damaged(self, path: Path) -> DamagedData:
+        return DamagedData(f"{str(path.relative_to(self.path))!r} in the script's data folder")
+
+    def holds(self, path: Path) -> bool:
+        """Whether this file, which Python is opening, is one of the run's."""
+        self._watch.opening(path)
+        return path in self._watch.digests

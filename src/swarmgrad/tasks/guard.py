@@ -42,6 +42,11 @@ def guard(task: Task, allowed: Call) -> None:
     checked = seeded_gradient if task.lenient else _Watch(task, allowed, seeded_gradient)
     held_out = seeded_generators(HELD_OUT)
     vars(task).update(gradient=checked, loss=held_out(task.loss), metrics=held_out(task.metrics))
+    if folder := allowed.folder:
+        vars(task).update(
+            {name: folder.reading()(vars(task)[name]) for name in ("gradient", "loss", "metrics")}
+        )
+        task.check_files = lambda: folder.check(thorough=True)
 
 
 class _Watch:

@@ -97,9 +97,12 @@ def load_task(spec: TaskSpec, machine: Machine) -> Task:
         load = import_factory(spec.name, spec.code_digest)
     else:
         load = partial(run_script, spec.name, spec.code_digest)
-        folder = Folder(lambda: map(machine.read, spec.data_shards), machine.files)
+        folder = Folder(map(machine.read, spec.data_shards), machine.files)
         setup = dataclasses.replace(setup, folder=folder.path)
-    with seeded_generators(derive("factory", setup.seed)) if custom and not spec.lenient else nullcontext():
+    with (
+        folder.building() if folder else nullcontext(),
+        seeded_generators(derive("factory", setup.seed)) if custom and not spec.lenient else nullcontext(),
+    ):
         task = load(setup)
     if not isinstance(task, Task):
         raise UserError(f"{spec.name} returned a {type(task).__name__}: return a swarmgrad.tasks.Task")

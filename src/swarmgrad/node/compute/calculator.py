@@ -21,7 +21,7 @@ from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.statements import Input, read_as
-from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.calibrate import proven_batches
 from swarmgrad.tasks.sketch import length, relative_distance
 from swarmgrad.tasks.wobble import nudged
@@ -42,10 +42,13 @@ class NoGradient(Exception):
 
 class Calculator:
     def __init__(
-        self, run: Run, task: Callable[[], Task], compute: Callable[[Vector, GradientSpec], Vector]
+        self,
+        run: Run,
+        control: Callable[[Vector, bytes], Vector],
+        compute: Callable[[Vector, GradientSpec], Vector],
     ) -> None:
-        """`compute` calls the task once."""
-        self._run, self._task, self._compute = run, task, compute
+        """Each calls the task once: `control` on the whole batch of a seed, and `compute` for a step."""
+        self._run, self._control, self._compute = run, control, compute
 
     def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
         """A finite gradient, in the task's own buffer. Raises `NoGradient` if this batch has none."""
@@ -62,7 +65,7 @@ class Calculator:
     def _blame_batch(self, parameters: Vector, spec: GradientSpec, failure: Failure) -> None:
         """If the batches that worked for the founder fail too, the machine or the model is at fault."""
         for seed in proven_batches(self._run.seed):
-            control = _attempt(partial(self._task().gradient, parameters, seed, 1.0))
+            control = _attempt(partial(self._control, parameters, seed))
             if not isinstance(control, Failure) or control.for_memory:
                 return
         if failure.reason == NOT_FINITE:

@@ -29,10 +29,12 @@ from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Finding, Wo
 from swarmgrad.protocol.types.messages import MAX_COMMITS
 from swarmgrad.protocol.types.run import FULL_EFFORT, Run
 from swarmgrad.protocol.types.statements import Charge
-from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.tasks.base import DamagedData, Task, Vector
 from swarmgrad.tasks.calibrate import self_test
 
 SNAPSHOT_BLOCKS = 32
+REBUILDS = 8
+"""Data that goes bad so many times within one call stops the peer."""
 R = TypeVar("R")
 
 
@@ -48,17 +50,18 @@ class Engine:
         load_task: Callable[[], Task],
         disk_bytes: int | None,
         files: Callable[[bytes], Blob | None] = lambda _: None,
-        data_was_sound: Callable[[], bool] = lambda: True,
+        data_was_sound: Callable[[bool], bool] = lambda _: True,
     ) -> None:
         """`disk_bytes` is None for an archive. `files` finds blobs that live outside the store.
 
         `data_was_sound` tells whether the files that the task has been reading by itself are still whole.
+        Given True, it hashes them all.
         """
         self.run, self.store = run, store
         self._load_task, self._files, self._data_was_sound = load_task, files, data_was_sound
-        self.history = History(store, run, lambda: regenerate(self.task, run))
+        self.history = History(store, run, lambda: self._on_sound_data(partial(regenerate, run=run)))
         self._keeper = Keeper(store, run, self.history, disk_bytes)
-        self._calculator = Calculator(run, lambda: self.task, lambda *arguments: self.gradient(*arguments))
+        self._calculator = Calculator(run, self._control, lambda *arguments: self.gradient(*arguments))
         self._versions: Versions | None = None
         self.task_cpu_seconds = 0.0
         self._tested = False
@@ -80,27 +83,37 @@ class Engine:
         finally:
             self.task_cpu_seconds += time.thread_time() - start
 
-    def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
-        """In the task's own buffer, which its next call overwrites.
-
-        A task that may have read damaged data is built anew and asked again, whatever it made of it.
-        """
-        while True:
+    def _on_sound_data(self, work: Callable[[Task], R], *, thorough: bool = False) -> R:
+        """A task that may have read damaged data is built anew and asked again, whatever it made of it."""
+        damage = DamagedData("a shard's file")
+        for _ in range(REBUILDS):
             try:
                 with self._in_task():
-                    gradient = self.task.contribution(parameters, spec.batch_seed, spec.effort, spec.step)
+                    result = work(self.task)
+            except DamagedData as error:
+                damage = error.with_traceback(None)
             except Exception:
-                if self._data_was_sound():
+                if self._data_was_sound(thorough):
                     raise
             else:
-                if self._data_was_sound():
-                    return gradient
+                if self._data_was_sound(thorough):
+                    return result
             self.__dict__.pop("task", None)
+        raise damage
+
+    def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
+        """In the task's own buffer, which its next call overwrites."""
+        arguments = parameters, spec.batch_seed, spec.effort, spec.step
+        return self._on_sound_data(lambda task: task.contribution(*arguments))
+
+    def _control(self, parameters: Vector, seed: bytes) -> Vector:
+        return self._on_sound_data(lambda task: task.gradient(parameters, seed, 1.0))
 
     def metrics(self) -> tuple[int, dict[str, float]] | None:
         """The model's step, and the task's figures for the parameters that an export would hold."""
-        with self._in_task():
-            return (self.model.step, self.task.metrics(self.model.averaged())) if self.model else None
+        if (model := self.model) is None:
+            return None
+        return model.step, self._on_sound_data(lambda task: task.metrics(model.averaged()))
 
     @singledispatchmethod
     def perform(self, job: object) -> Any:
@@ -185,6 +198,8 @@ class Engine:
 
     @perform.register
     def _confirm(self, job: jobs.Confirm) -> Finding | jobs.Unsteady | None:
+        # An accusation or a verdict is rare, and worth a pass over the task's files.
+        self._on_sound_data(lambda task: task.check_files(), thorough=True)
         return self._at_origin(job.spec, lambda at: self._calculator.confirm(at, job.claim))
 
     def _at_origin(self, spec: GradientSpec, work: Callable[[Vector], R]) -> R | None:
@@ -266,8 +281,8 @@ class Engine:
     def _admit(self, first: Model) -> None:
         """Test this machine, and keep the initial parameters for newcomers who cannot compute them."""
         if not self._tested:
-            with self._in_task():
-                self_test(self.task, first.parameters, self.run.calibration, self.run.seed)
+            run = self.run
+            self._on_sound_data(lambda task: self_test(task, first.parameters, run.calibration, run.seed))
             self._tested = True
         if (first.step or not self.run.task.portable_initial) and not self.store.packs("initial"):
             self.store.write_pack(

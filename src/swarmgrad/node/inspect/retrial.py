@@ -80,7 +80,9 @@ def _judge_gradient(claim: Claim, given: Input, reader: Reader, model: Model) ->
     if first := reader.history.checkpoint(run.start):
         self_test(task, first.parameters, run.calibration, run.seed)
     calculator = Calculator(
-        run, lambda: task, lambda at, spec: task.contribution(at, spec.batch_seed, spec.effort, spec.step)
+        run,
+        lambda at, seed: task.gradient(at, seed, 1.0),
+        lambda at, spec: task.contribution(at, spec.batch_seed, spec.effort, spec.step),
     )
     spec, _ = gradients.disputed(claim.accusation)
     result = None

@@ -16,6 +16,7 @@ from swarmgrad.node.storage.files import disk_errors, write_whole
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Machine, Task
+from swarmgrad.tasks.files_watch import Stamp, stamp
 from swarmgrad.tasks.registry import load_task
 
 BLOCK_BYTES = 4096
@@ -23,8 +24,6 @@ BLOCK_BYTES = 4096
 RECENT_BATCHES = 16
 DRAFT = ".partial"
 """One name for all writes, so that crashes leave no litter."""
-
-_Stamp = tuple[int, int, int]
 
 
 def is_right(name: bytes, data: Buffer) -> bool:
@@ -68,7 +67,7 @@ class Shelf:
         self._basic: set[bytes] = set()
         """What the task read while it was being built, and will read again after a restart."""
         self._building = False
-        self._loans: dict[bytes, _Stamp | None] = {}
+        self._loans: dict[bytes, Stamp | None] = {}
         """Files whose paths the task has, as they were then."""
         self._fresh_loans: set[bytes] = set()
         self._spoilt = False
@@ -127,17 +126,17 @@ class Shelf:
             self._fresh_loans.add(name)
             if name in self._write(name, data):
                 raise UserError("one shard of this run's data is over your disk limit: raise --disk-gb")
-            stamp = self._stamp(name)
-            self._spoilt |= self._loans.setdefault(name, stamp) != stamp
+            now = self._stamp(name)
+            self._spoilt |= self._loans.setdefault(name, now) != now
         return self._folder / name.hex()
 
-    def loans_were_sound(self) -> bool:
+    def loans_were_sound(self, thorough: bool = False) -> bool:
         """Whether every file that the task has had the path of is unharmed. If not, it must be built anew.
 
-        Those lent since the last call are hashed again. So is one of the others, in turn.
+        Those lent since the last call are hashed again. So is one other in turn, or if `thorough` all.
         """
         with self._lock:
-            hashed = {*self._fresh_loans, *list(self._loans)[:1]}
+            hashed = {*self._fresh_loans, *list(self._loans)[: None if thorough else 1]}
             for name in hashed & self._loans.keys():
                 self._spoilt |= self._load(name) is None
                 self._loans[name] = self._loans.pop(name)
@@ -148,11 +147,8 @@ class Shelf:
                 self._loans.clear()
             return sound
 
-    def _stamp(self, name: bytes) -> _Stamp | None:
-        with suppress(OSError):
-            status = (self._folder / name.hex()).stat()
-            return status.st_ino, status.st_size, status.st_mtime_ns
-        return None
+    def _stamp(self, name: bytes) -> Stamp | None:
+        return stamp(self._folder / name.hex())
 
     def _bytes_of(self, name: bytes) -> bytes | None:
         with suppress(OSError):
