@@ -113,7 +113,8 @@ class Shell:
         self.evaluator = Evaluator(self.engine, self._workers, partial(self.note, "loss"))
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         whole = Codec(run.calibration.floats, 1, run.precision)
-        self._max_blob = CHUNK_BYTES + max(3 * whole.size("input"), whole.size("tile"), whole.size("slice"))
+        sizes = 3 * whole.size("input"), whole.size("tile"), whole.size("slice"), run.task.batch_bytes
+        self._max_blob = CHUNK_BYTES + max(sizes)
         self._keys: dict[PeerId, bytes] = {}
         self._ids: dict[bytes, PeerId] = {}
         self._guest_ids = itertools.count(-2, -1)

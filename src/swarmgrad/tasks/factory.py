@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -37,6 +37,8 @@ class Setup:
     local_steps: int = 1
     folder: Path = Path()
     """For a training script: where the founder's data files are, each under its own name."""
+    _leaf: dict[merkle.Part, bytes] = field(default_factory=dict, init=False, repr=False, compare=False)
+    """The last one that was read. It is read and checked once for each round, and not for each step."""
 
     def shard(self, index: int) -> bytes:
         """The content of one shard. Blocks while it is being fetched."""
@@ -47,10 +49,13 @@ class Setup:
         if (dataset := self.dataset) is None:
             raise UserError("the task asks for a batch, and its sharder made none: yield BatchData from it")
         batch = dataset.batch(seed)
-        part = batch if self.machine.content else batch.within(dataset.shard_level)
-        leaf = merkle.leaf_of(self.machine.read(part.name), batch.number - (part.number << part.level))
         # One leaf holds the batches of all local steps. `Rounds` says which is meant.
         step = int.from_bytes(seed[:-BATCH_NUMBER_BYTES][-LOCAL_STEP_BYTES:]) % self.local_steps
+        if not step or (leaf := self._leaf.get(batch)) is None:
+            part = batch if self.machine.content else batch.within(dataset.shard_level)
+            leaf = merkle.leaf_of(self.machine.read(part.name), batch.number - (part.number << part.level))
+            self._leaf.clear()
+            self._leaf[batch] = leaf
         size = len(leaf) // self.local_steps
         return leaf[step * size : (step + 1) * size]
 

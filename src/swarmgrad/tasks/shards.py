@@ -14,8 +14,8 @@ import msgspec
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Buffer, digest
 from swarmgrad.errors import UserError
+from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, Dataset
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES as MAX_SHARD_BYTES
-from swarmgrad.protocol.types.run import Dataset
 from swarmgrad.tasks.sources import refuse_secrets
 
 SHARD_LEVEL = 4
@@ -135,13 +135,13 @@ class _DatasetWriter:
 
     def _begin(self, size: int) -> None:
         self._size = size
-        if not 0 < self._leaf_bytes <= MAX_SHARD_BYTES:
+        if not 0 < self._leaf_bytes <= MAX_BATCH_BYTES:
             raise UserError(
                 f"a peer's data for one step has {self._leaf_bytes:,} bytes and may have 1 to "
-                f"{MAX_SHARD_BYTES:,}: change the batch's size"
+                f"{MAX_BATCH_BYTES:,}: change the batch's size{' or local_steps' * (self._local_steps > 1)}"
             )
         wanted = max(SHARD_LEVEL, (self._expected_bytes // self._leaf_bytes // MANY_SHARDS).bit_length())
-        self._level = min(wanted, (MAX_SHARD_BYTES // self._leaf_bytes).bit_length() - 1)
+        self._level = min(wanted, max(MAX_SHARD_BYTES // self._leaf_bytes, 1).bit_length() - 1)
         self.drafts.mkdir(exist_ok=True)
 
     def _head(self, root: bytes, number: int, leaves: int) -> bytes:

@@ -13,7 +13,7 @@ from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import FITTED_BITS, Precision, TensorSpec
 from swarmgrad.protocol.rules.rounds import rounds_per_peer
-from swarmgrad.protocol.types.run import MAX_LOCAL_STEPS, MAX_SHARD_BYTES, Rules, TaskSpec
+from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, MAX_LOCAL_STEPS, Rules, TaskSpec
 from swarmgrad.tasks.arithmetic import may_be_exact
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.registry import least_floats, load_task
@@ -105,7 +105,7 @@ class Forecast:
         """
         longest = min(LONGEST_CHOSEN_ROUND, gradients // FEWEST_ROUNDS)
         if self.task.dataset:
-            longest = min(longest, MAX_SHARD_BYTES // self.task.dataset.batch_bytes)
+            longest = min(longest, MAX_BATCH_BYTES // self.task.dataset.batch_bytes)
         if (
             longest < 2
             or not self.gradient_seconds

@@ -14,6 +14,8 @@ from swarmgrad.protocol.types.run import PeerId
 REPEATS = 3
 """How often one peer may have the same blob from me within a minute."""
 READS_PER_PEER = 8
+RATION_BATCHES = 4
+"""One to refill a hand, and the others for the rounds that a member repeats."""
 URGENT_BLOBS = 2
 """A neighbour spreads its requests, so a step rarely needs more from me. The rest wait for my own work."""
 
@@ -49,11 +51,12 @@ class Server:
             self._urgent.clear()
 
     def _has_ration(self, peer: PeerId) -> bool:
-        """A rationed peer needs no more of me than about one aggregate a step."""
+        """A rationed peer needs no more of me than about one aggregate a step, or a few batches."""
         self._renew()
         view = self._ctx.view
         aggregate = view.grid.columns * view.codec().size("slice")
-        return not self._is_rationed(peer) or self._spent[peer] < max(aggregate, CHUNK_BYTES)
+        ration = max(aggregate, CHUNK_BYTES, RATION_BATCHES * view.run.task.batch_bytes)
+        return not self._is_rationed(peer) or self._spent[peer] < ration
 
     def lane(self, peer: PeerId) -> Urgency:
         """For one more blob of this step that a neighbour has asked for."""

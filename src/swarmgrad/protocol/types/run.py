@@ -20,6 +20,8 @@ LOCAL_STEP_BYTES = 2
 HOSTILE_PERCENT = 15
 MAX_SOURCES = 16
 MAX_SHARD_BYTES = 4_000_000
+MAX_BATCH_BYTES = 64_000_000
+"""Of a member's data for one step, which in a run of rounds is a whole round's. It may be a larger shard."""
 BATCH_NUMBER_BYTES = 6
 """The end of a gradient's seed says which batch of the dataset it reads."""
 
@@ -53,7 +55,7 @@ class Dataset(Struct, frozen=True, forbid_unknown_fields=True):
 
     root: Annotated[bytes, Meta(min_length=ROOT_BYTES, max_length=ROOT_BYTES)]
     batches: Annotated[int, Meta(ge=1, lt=1 << 32)]
-    batch_bytes: Annotated[int, Meta(ge=1, le=1 << 22)]
+    batch_bytes: Annotated[int, Meta(ge=1, le=MAX_BATCH_BYTES)]
     shard_level: Annotated[int, Meta(ge=0, le=22)]
     """A shard holds 2 to the power of this many batches."""
 
@@ -108,6 +110,11 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def has_rounds(self) -> bool:
         return self.local_steps > 1
+
+    @property
+    def batch_bytes(self) -> int:
+        """What a member must fetch to compute, or to repeat, one contribution."""
+        return self.dataset.batch_bytes if self.dataset else 0
 
     @property
     def disk_bytes(self) -> int:
