@@ -157,7 +157,7 @@ class Lifetime:
         self._note("leave", leavers)
 
         def exit_when_free(host: Host, effect: fx.Effect) -> None:
-            if isinstance(effect, fx.Note) and effect.event == "departed":
+            if isinstance(effect, fx.Reached) and effect.milestone is fx.Milestone.DEPARTED:
                 simulation.at(0.1, lambda: simulation.crash(host))
 
         simulation.observers.append(exit_when_free)

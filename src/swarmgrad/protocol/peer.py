@@ -25,6 +25,7 @@ from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.guest_admission import GuestAdmission
 from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.net.punching import Puncher
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.reachability import Reachability
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.serving import Server
@@ -47,6 +48,8 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Certified, EntryBatch, NewRound, Presence, Proposal, Vote
 
 HEARTBEAT_SECONDS = 0.5
+REPLIES_PER_BEAT = 40
+"""Requests of one peer that I answer between two heartbeats."""
 LAST_WORD_SECONDS = 3.0
 """How long proof of a lie delays my finish, since the last blocks' leaders may have kept it out."""
 AGREEING = Proposal, Vote, Certified, wire.Locked
@@ -85,6 +88,7 @@ class Peer:
         self._spare_copies = Early()
         """Of what a tentative height has been given, in case another takes its place."""
         self._entry_batch_due = False
+        self._replies = Quota(REPLIES_PER_BEAT)
         self.fetcher, self._server, self._router = Fetcher(ctx), Server(ctx), Router(ctx)
         self._guest_admission, self._reachability = (
             GuestAdmission(ctx),
@@ -247,14 +251,14 @@ class Peer:
                 self._contributor.deposits.keep(sender, blob)
             case wire.Kept():
                 self._contributor.deposits.on_kept(sender, message)
-            case wire.Submit() if self._sync.may_reply(sender):
+            case wire.Submit() if self._may_reply(sender):
                 self._mempool.submit(message.entry)
-            case wire.Apply() if sender < 0 and self._sync.may_reply(sender):
+            case wire.Apply() if sender < 0 and self._may_reply(sender):
                 if self._guest_admission.on_application(sender, message.application):
                     self._neighbourhood.addresses.tell(sender)
             case wire.Refusal():
                 self._guest_admission.on_refusal(sender, message)
-            case wire.CallBack() if ctx.serves(sender) and self._sync.may_reply(sender):
+            case wire.CallBack() if ctx.serves(sender) and self._may_reply(sender):
                 ctx.effects.append(fx.Probe(sender, message.address))
             case wire.Status():
                 self._on_status(sender, message)
@@ -267,6 +271,10 @@ class Peer:
                         self._sync.say("follow", [sender])
                 elif message.start + len(message.commits) > ctx.view.height:
                     self._neighbourhood.ignored.add(sender)
+
+    def _may_reply(self, sender: PeerId, author: PeerId | None = None) -> bool:
+        """Charge one reply. What is relayed for an `author` has an account of its own."""
+        return self._replies.spend((sender, sender if author is None else author))
 
     def _on_parcel(self, relay: PeerId, parcel: wire.Parcel, blob: Blob | None) -> None:
         if message := self._courier.on_parcel(relay, parcel, blob):
@@ -288,7 +296,7 @@ class Peer:
                 height.on_message(sender, statement.opening, None)
         if isinstance(statement, wire.Poll):
             ctx.view.check_signed(signed)
-            if ctx.me != NOBODY and self._sync.may_reply(sender, signed.signer):
+            if ctx.me != NOBODY and self._may_reply(sender, signed.signer):
                 self._status_poll.answer(sender, signed)
         elif isinstance(statement, wire.StatusReply):
             if statement.asker == ctx.nonce:
@@ -335,7 +343,7 @@ class Peer:
     def _on_status(self, sender: PeerId, status: wire.Status) -> None:
         mine, served = self.ctx.view.height, self.ctx.serves(sender)
         self._sync.hear(sender, status.height, chosen=sender in self._neighbourhood.wanted)
-        if status.mode != "tell" and self._sync.may_reply(sender):
+        if status.mode != "tell" and self._may_reply(sender):
             if status.mode == "hello" or status.height > mine:
                 self._sync.say("tell", [sender])
             if served and (status.mode == "follow" or (status.mode == "ask" and status.height < mine)):
@@ -590,7 +598,7 @@ class Peer:
         ctx.forever.after(HEARTBEAT_SECONDS, self._heartbeat)
         self._router.refill()
         self._courier.refill()
-        self._sync.refill()
+        self._replies.refill()
         self._guest_admission.review()
         self._reachability.review()
         self._puncher.review()

@@ -117,7 +117,7 @@ class Simulation:
     def run_until(self, done: Callable[[], bool], seconds: float) -> bool:
         """Run for at most `seconds`. `done` is asked after each event that leaves a note."""
         end, seen = self.now + seconds, -1
-        with self._thrifty():
+        with self._sharing_work():
             while True:
                 if seen != len(self.notes):
                     seen = len(self.notes)
@@ -127,7 +127,7 @@ class Simulation:
                     return done()
 
     @contextmanager
-    def _thrifty(self) -> Iterator[None]:
+    def _sharing_work(self) -> Iterator[None]:
         """Decode and hash a statement once for all, and collect garbage as seldom as a lone peer does."""
         usual = gc.get_threshold()
         gc.set_threshold(usual[0] * len(self.hosts), *usual[1:])
@@ -208,10 +208,13 @@ class Simulation:
     def feed(self, host: Host, event: fx.Event) -> None:
         if host.peer is None:
             return
+        members = len(host.peer.ctx.view.state.members)
         for effect in host.peer.handle(event, self.now):
             for observer in self.observers:
                 observer(host, effect)
             self._carry_out(host, effect)
+        if len(host.peer.ctx.view.state.members) > members:
+            self._clock.later(host, 0, self._wires.rename, host)
         deadline = host.peer.deadline
         if deadline is not None and (host.tick_at is None or deadline < host.tick_at):
             host.tick_at = deadline
@@ -232,8 +235,6 @@ class Simulation:
                 self._work(host, effect.job.queue)
             case fx.Note():
                 self.notes.append((self.now, host.number, effect))
-                if effect.event == "joined":
-                    self._clock.later(host, 0, self._wires.rename, host)
             case fx.Expire():
                 self._wires.expire(host, effect.below)
             case fx.Connect():

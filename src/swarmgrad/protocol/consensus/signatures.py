@@ -1,14 +1,14 @@
 """Checking one height's signatures, and catching whoever signs two versions of one statement."""
 
-from collections import Counter
 from collections.abc import Callable
 
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Signed
-from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Statement
 
 REMEMBERED_PER_SIGNER = 64
+"""Statements of one signer that I keep in a height, to compare later ones with."""
 
 
 class Signatures:
@@ -16,7 +16,7 @@ class Signatures:
         """`submit` takes a proof of equivocation to the ledger."""
         self._view, self._submit = view, submit
         self._signed: dict[tuple[object, ...], tuple[Signed, Statement]] = {}
-        self._remembered: Counter[PeerId] = Counter()
+        self._remembered = Quota(REMEMBERED_PER_SIGNER)
 
     def verify(self, signed: Signed, statement: Statement) -> None:
         """Check a signature, and report a second version of anything that may be signed only once."""
@@ -28,8 +28,7 @@ class Signatures:
             self._view.check_signed(signed)
             if first and first[1] != statement:
                 self._submit(Equivocation(first[0], signed))
-            if first is None and self._remembered[signed.signer] < REMEMBERED_PER_SIGNER:
-                self._remembered[signed.signer] += 1
+            if first is None and self._remembered.spend(signed.signer):
                 self._signed[key] = signed, statement
         return None
 

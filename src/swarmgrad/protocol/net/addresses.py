@@ -1,10 +1,9 @@
 """Addresses that the ledger does not have yet. A paused swarm cannot record them, so they are gossiped."""
 
-from collections import Counter
-
 from msgspec.structs import replace
 
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import Member, PeerId
 from swarmgrad.protocol.types.statements import Presence
@@ -18,7 +17,7 @@ class Addresses:
         self._ctx = ctx
         self._moves: dict[PeerId, list[tuple[Signed, Presence]]] = {}
         """Each peer's notices at its latest height. The last one counts."""
-        self._taken: Counter[PeerId] = Counter()
+        self._taken = Quota(MOVES_PER_HEIGHT)
         self._height = ctx.view.height
 
     def member(self, peer: PeerId) -> Member:
@@ -40,14 +39,14 @@ class Addresses:
         stale = (
             presence.height <= ctx.view.state.announced.get(peer, 0) or presence.height > ctx.view.height + 1
         )
-        if stale or peer == ctx.me or MOVES_PER_HEIGHT in (len(known), self._taken[peer]):
+        if stale or peer == ctx.me or len(known) == MOVES_PER_HEIGHT or self._taken.is_spent(peer):
             return False
         if any(move[0] == signed or move[1].height > presence.height for move in known):
             return False
         ctx.view.check_signed(signed)
         moved = presence.address != self.member(peer).address
         self._moves[peer] = [*known, (signed, presence)]
-        self._taken[peer] += moved
+        self._taken.spend(peer, moved)
         if moved and stalled:
             ctx.send(sorted(ctx.links - {sender, peer}), signed)
         return moved
@@ -55,7 +54,8 @@ class Addresses:
     def sweep(self) -> None:
         announced = self._ctx.view.state.announced
         if self._height != self._ctx.view.height:
-            self._taken, self._height = Counter(), self._ctx.view.height
+            self._height = self._ctx.view.height
+            self._taken.refill()
         self._moves = {
             p: moves for p, moves in self._moves.items() if moves[-1][1].height > announced.get(p, 0)
         }

@@ -12,7 +12,8 @@ from itertools import count
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Send, expiry
-from swarmgrad.protocol.net.routing import QUOTA_BYTES, Router
+from swarmgrad.protocol.net.quota import Quota
+from swarmgrad.protocol.net.routing import Router, relay_cost
 from swarmgrad.protocol.net.sources import LOYALTY, Sources
 from swarmgrad.protocol.types.blocks import encode, require
 from swarmgrad.protocol.types.messages import (
@@ -75,7 +76,7 @@ class Courier:
         """How often each relay has failed with a letter that another then delivered, less its successes."""
         self._opened: dict[bytes, None] = {}
         """The letters that I have received, oldest first."""
-        self._passed: Counter[PeerId] = Counter()
+        self._quota = Quota(PARCEL_QUOTA)
         self._passed_bytes: Counter[PeerId] = Counter()
         self._urgent_bytes = 0
 
@@ -194,8 +195,7 @@ class Courier:
         ctx, view = self._ctx, self._ctx.view
         if sender != parcel.signed.signer or not self._router.serves(sender):
             return
-        self._passed[sender] += 1 + len(parcel.signed.body) // QUOTA_BYTES
-        if self._passed[sender] > PARCEL_QUOTA:
+        if not self._quota.spend(sender, relay_cost(parcel.signed)):
             return
         piece = view.codec().size("input")
         gradient = view.grid.columns * piece
@@ -214,11 +214,11 @@ class Courier:
             ctx.send([parcel.to], parcel)
 
     def refill(self) -> None:
-        self._passed.clear()
+        self._quota.refill()
 
     def on_commit(self) -> None:
         oldest = self._ctx.view.height - LIFE_BLOCKS
-        self._passed.clear()
+        self._quota.refill()
         self._passed_bytes.clear()
         self._urgent_bytes = 0
         self._open = {name: sent for name, sent in self._open.items() if sent.height >= oldest}

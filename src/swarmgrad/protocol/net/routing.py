@@ -1,8 +1,7 @@
 """Getting signed statements to any member: on a link if there is one, and otherwise through relays."""
 
-from collections import Counter
-
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routes import Routes, routes_of
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Message, Poll, Routed, StatusReply, read_sent
@@ -11,13 +10,17 @@ from swarmgrad.protocol.types.run import PeerId
 RELAY_QUOTA = 24
 """Statements that I pass on for one neighbour in each height or second."""
 QUOTA_BYTES = 16 << 10
-"""A statement counts once more for each so many bytes, since it goes out ahead of my own votes."""
+
+
+def relay_cost(signed: Signed) -> int:
+    """What a statement takes of a quota. Its size counts, since it goes out ahead of my own votes."""
+    return 1 + len(signed.body) // QUOTA_BYTES
 
 
 class Router:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
-        self._used: Counter[tuple[PeerId, bool, type | None]] = Counter()
+        self._quota = Quota(RELAY_QUOTA)
         self._known = ctx.view, routes_of(ctx.view)
 
     @property
@@ -51,7 +54,7 @@ class Router:
         return peer in self.routes.links(ctx.me) or (ctx.seated and peer in view.grid.neighbours(ctx.me))
 
     def refill(self) -> None:
-        self._used.clear()
+        self._quota.refill()
 
     def to(self, peer: PeerId, signed: Signed, *, detour: bool = False) -> None:
         """A detour also goes through random neighbours, in case all the usual relays are at fault."""
@@ -83,15 +86,14 @@ class Router:
         # its own polls may use up the quota for its votes.
         kind = type(read_sent(routed.signed))
         account = sender, own, kind if kind in (Poll, StatusReply) else None
-        self._used[account] += 1 + len(routed.signed.body) // QUOTA_BYTES
-        if self._used[account] > RELAY_QUOTA:
+        if not self._quota.spend(account, relay_cost(routed.signed)):
             return
         if routed.signed.signer == ctx.me:
             # A forgery. If I delivered it, it would look like junk of my own.
             return
         if kind is Poll and routed.to in ctx.links:
             # The poller pays for the answer.
-            self._used[routed.to, True, StatusReply] -= 1
+            self._quota.credit((routed.to, True, StatusReply))
         # In a star, whoever takes calls has a link to everybody that can be reached at all.
         onward = routed.detour and own and not (self.routes.star and ctx.me in ctx.view.dialable)
         if routed.to == ctx.me or routed.to in ctx.links or onward:

@@ -1,6 +1,5 @@
 """Comparing notes with neighbours, and fetching the blocks that I have missed."""
 
-from collections import Counter
 from collections.abc import Callable, Collection
 from statistics import median_low
 from typing import Literal
@@ -15,7 +14,6 @@ from swarmgrad.protocol.types.messages import Commits, Status
 from swarmgrad.protocol.types.run import PeerId
 
 RETRY_SECONDS = 0.5
-REPLIES_PER_BEAT = 40
 NEAR_BLOCKS = 4
 
 
@@ -31,7 +29,6 @@ class Sync:
         self._asked_at = 0.0
         self._timer = ctx.forever.child()
         self._reading: set[PeerId] = set()
-        self._replies: Counter[tuple[PeerId, PeerId]] = Counter()
         self._heights: dict[PeerId, int] = {}
         self._followers: dict[PeerId, int] = {}
         """Who waits for which block that I have not saved yet."""
@@ -72,15 +69,6 @@ class Sync:
         self._heights[peer] = height
         if height > self._ctx.view.height:
             self.notice(peer, height, chosen=chosen)
-
-    def refill(self) -> None:
-        self._replies.clear()
-
-    def may_reply(self, sender: PeerId, author: PeerId | None = None) -> bool:
-        """What a neighbour relays for an `author` counts against neither its own requests nor others'."""
-        account = sender, sender if author is None else author
-        self._replies[account] += 1
-        return self._replies[account] <= REPLIES_PER_BEAT
 
     def notice(self, peer: PeerId, height: int, *, chosen: bool) -> None:
         """A peer claims to be at a later height. A false claim costs me one request to it."""
