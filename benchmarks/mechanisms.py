@@ -41,9 +41,14 @@ NETWORKS = {
     "unpunishable": replace(_HOME, attack="unpunishable"),
     "nat": replace(_HOME, attack="lurk", nat=0.85),
     "churn": replace(_FAR, attack="selective", stragglers=0.1, churn=0.2, blackout=0.05),
+    "stall": replace(_HOME, attack="stall"),
+    "round-trips": Case(floats=10_000, mbit=(0, 0), delay_ms=(100, 100)),
 }
 COURTS = ["drift", "cry-wolf", "storm"]
 """All lie together, all accuse falsely, or a third of them lie behind the false cases of the others."""
+IDLE_DRIFT = "idle-drift"
+"""As `drift`, but gradients take 50 ms in place of a second, so processors are idle."""
+CASES = [*NETWORKS, *COURTS, IDLE_DRIFT]
 STORM_STEPS = 5
 """The liars begin so long after the accusers."""
 
@@ -75,6 +80,7 @@ def edit(function: Callable[..., object], old: str, new: str) -> Switch:
 
 
 WAITS, LINKS = ["silent", "churn"], ["silent", "unpunishable", "nat"]
+AHEAD, AUDITS = [*WAITS, "round-trips"], ["drift", IDLE_DRIFT]
 MECHANISMS: dict[str, tuple[list[str], list[Switch]]] = {
     "hurry": (WAITS, [skip(gather.Gather, "hurry")]),
     "silence": (WAITS, [put(gather, "SILENCE", 1e9)]),
@@ -82,9 +88,9 @@ MECHANISMS: dict[str, tuple[list[str], list[Switch]]] = {
     "write-offs": (WAITS, [skip(column.Column, "write_off")]),
     "early-fallback": (WAITS, [edit(cell.Cell.review, "self._arm_fallback(0)", "pass")]),
     "suspect-attesters": (WAITS, [put(tiles, "SUSPECT_PATIENCE", tiles.ATTESTER_PATIENCE)]),
-    "kept-plans": (WAITS, [skip(height.Height, "_flowing_plan")]),
-    "running-ahead": (WAITS, [skip(speculation.Speculation, "consider")]),
-    "next-leader": (WAITS, [edit(voter.Voter.send_vote, "stage.router.to(ahead.leader(0), signed)", "pass")]),
+    "kept-plans": ([*WAITS, "stall"], [skip(height.Height, "_flowing_plan")]),
+    "running-ahead": (AHEAD, [skip(speculation.Speculation, "consider")]),
+    "next-leader": (AHEAD, [edit(voter.Voter.send_vote, "stage.router.to(ahead.leader(0), signed)", "pass")]),
     "relay-allowance": (["nat"], [skip(gather.Gather, "_detour", 0)]),
     "early-detours": (["nat"], [edit(outbox.Outbox._report, "detour or not any", "detour or False and any")]),
     "relay-failures": (["nat"], [edit(courier.Courier._choose, "self._failures[relay]", "0")]),
@@ -93,14 +99,14 @@ MECHANISMS: dict[str, tuple[list[str], list[Switch]]] = {
     "unoffered-slices": (LINKS, [skip(slices.Slices, "_give_up_on")]),
     "picky-sweeps": (LINKS, [put(fetch, "PICKY_SWEEPS", 1)]),
     "urgent-ration": (["unpunishable"], [put(serving, "URGENT_BLOBS", 1 << 30)]),
-    "audit-slack": (["drift"], [edit(leader.Leader._audits, "len(self._notes) < hoped", "False")]),
-    "withdrawal": (["drift"], [skip(leader.Leader, "_reconsider")]),
-    "volunteers": (["drift"], [skip(audit_policy, "_volunteer_share", 0)]),
+    "audit-slack": (AUDITS, [edit(leader.Leader._audits, "len(self._notes) < hoped", "False")]),
+    "withdrawal": (AUDITS, [skip(leader.Leader, "_reconsider")]),
+    "volunteers": (AUDITS, [skip(audit_policy, "_volunteer_share", 0)]),
     "late-judges": (COURTS, [put(auditor, "OVERRUN_SHARE", 1e9)]),
     "examiners": (COURTS, [skip(juries, "call_examiners"), skip(juries, "_needs_hearing", False)]),
-    "first-jurors": (COURTS, [put(juries, "BENCH_SIZE", 1000), put(juries, "BENCH_VOTES", 26)]),
+    "first-jurors": (COURTS, [put(juries, "FIRST_JURORS", 1000), put(juries, "FIRST_VOTES", 26)]),
     "rota": (COURTS, [put(juror, "ROTA_BLOCKS", 1)]),
-    "vetoes": (["drift"], [put(cases, "MAX_VETOES", 0)]),
+    "vetoes": (AUDITS, [put(cases, "MAX_VETOES", 0)]),
 }
 
 
@@ -119,9 +125,10 @@ class Storm(Attack):
         return self._parts[self.ctx.view.state.step + 1 >= FIRST_STEP + STORM_STEPS]
 
 
-def in_court(attack: str, peers: int, steps: int, seed: int) -> tuple[float, float, float]:
+def in_court(case: str, peers: int, steps: int, seed: int) -> tuple[float, float, float]:
+    attack = "drift" if case == IDLE_DRIFT else case
     name = f"{__name__}:Storm" if attack == "storm" else attack
-    skirmish = Skirmish(name, peers, 10_000, seed, gradient_seconds=1.0)
+    skirmish = Skirmish(name, peers, 10_000, seed, gradient_seconds=0.05 if case == IDLE_DRIFT else 1.0)
     skirmish.simulation.run_until(lambda: steps in skirmish.applied_at, 1e4)
     liars = {"storm": liars_of(skirmish.attackers), "drift": skirmish.attackers}.get(attack, [])
     first = FIRST_STEP + STORM_STEPS * (attack == "storm")
@@ -136,7 +143,7 @@ def measure(peers: int, case: str, off: str, steps: int, seed: int) -> tuple[flo
         for name in filter(None, off.split("+")):
             for switch in MECHANISMS[name][1]:
                 switched.enter_context(switch())
-        if case in COURTS:
+        if case not in NETWORKS:
             return in_court(case, peers, steps, seed)
         report, _ = simulate(plan_of(replace(NETWORKS[case], peers=peers, steps=steps, seed=seed)))
         return report["goodput"], max(report["step_seconds"]), 0
@@ -150,7 +157,7 @@ def summary(values: tuple[float, ...]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--peers", type=int, nargs="+", default=[20])
-    parser.add_argument("--cases", nargs="+", default=[*NETWORKS, *COURTS], choices=[*NETWORKS, *COURTS])
+    parser.add_argument("--cases", nargs="+", default=CASES, choices=CASES)
     parser.add_argument("--off", nargs="+", default=list(MECHANISMS), help="join several with +")
     parser.add_argument("--steps", type=int, default=24)
     parser.add_argument("--seeds", type=int, default=4)
