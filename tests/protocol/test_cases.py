@@ -46,7 +46,7 @@ def equivocation(court, peer):
 
 def test_accusations_alone_ban_nobody(court):
     court.commit(*(court.accusation(accuser, court.input(1)[0]) for accuser in range(2, 20)))
-    court.wait(LIFE + 18 * juries.BENCH_SIZE)
+    court.wait(LIFE + 18 * juries.FIRST_JURORS)
     assert not court.state.banned and not court.state.cases and not court.view.benched
 
 
@@ -172,7 +172,7 @@ def test_the_first_jurors_decide_alone_if_nearly_all_agree(large_court):
     court = large_court
     accusation = accuse(court)
     called = juries.called(court.state.cases[accusation.digest])
-    assert len(called) == juries.BENCH_SIZE
+    assert len(called) == juries.FIRST_JURORS
     assert court.commit(court.verdict(accusation, Finding.GUILTY, called[-25:])) == [("banned", 1)]
 
 
@@ -226,7 +226,7 @@ def test_a_leader_cannot_try_accusations_until_it_likes_the_jury(large_court):
 
 @pytest.mark.parametrize("peers", [60, 240, 1000, 100_000])
 def test_a_hostile_jury_is_out_of_reach(peers):
-    first = hostile_odds(peers, juries.BENCH_SIZE, juries.BENCH_VOTES)
+    first = hostile_odds(peers, juries.FIRST_JURORS, juries.FIRST_VOTES)
     assert first + hostile_odds(peers, juries.JURY_SIZE, juries.JURY_VOTES) < 1e-14
 
 
@@ -251,7 +251,7 @@ def storm(court):
     return made
 
 
-def wary_storm(court):
+def distrusted_storm(court):
     decide(court, accuse(court, 2, 3), Finding.INNOCENT)
     storm(court)
 
@@ -262,7 +262,7 @@ def test_a_storm_calls_a_bounded_share_of_the_swarm_and_every_case_is_tried_in_t
     while court.state.cases:
         sitting = [case for case in court.state.cases.values() if case.panels]
         blocks, jurors = blocks + 1, jurors + sum(case.sitting for case in sitting)
-        assert jurors <= juries.BENCH_SIZE + blocks * 200 / juries.VOTERS_PER_JUROR
+        assert jurors <= juries.FIRST_JURORS + blocks * 200 / juries.VOTERS_PER_JUROR
         court.commit(*(court.verdict(case.accusation, Finding.INNOCENT) for case in sitting))
     assert blocks < 170
 
@@ -282,7 +282,7 @@ def test_a_case_that_examiners_uphold_passes_the_line(large_court):
 @pytest.mark.parametrize(("gross", "age"), [(False, 0), (True, juries.WIDENING_BLOCKS)])
 def test_a_cheap_or_old_sham_keeps_no_examiners_from_a_credible_case(large_court, gross, age):
     court = large_court
-    wary_storm(court)
+    distrusted_storm(court)
     accuse(court, 4, gross=gross)
     court.wait(age)
     real = accuse(court)
@@ -291,7 +291,7 @@ def test_a_cheap_or_old_sham_keeps_no_examiners_from_a_credible_case(large_court
 
 def test_a_sham_that_allies_uphold_keeps_no_examiners_from_another_charge(large_court):
     court = large_court
-    wary_storm(court)
+    distrusted_storm(court)
     claim, recipe, _ = court.claim(1)
     court.commit(sham := court.accusation(4, claim, Charge.SLICE, recipe=recipe))
     assert decide(court, sham, Finding.GUILTY) == []
@@ -379,11 +379,11 @@ def test_a_veto_that_comes_to_nothing_ends_vetoes_for_a_while(court, finding):
     assert 3 in court.view.benched and not court.view.audits.alert
     court.wait(BRIEF_BENCH_BLOCKS)
     assert court.view.benched == court.state.suspended("contributor")
-    court.wait(cases.WARY_BLOCKS)
+    court.wait(cases.DISTRUST_BLOCKS)
     assert vetoes(court, court.accusation(4, court.input(5)[0]))
 
 
-def test_an_accusation_in_the_block_that_refutes_another_is_not_heeded(court):
+def test_an_accusation_in_the_block_that_refutes_another_is_not_acted_on(court):
     refutation = court.verdict(accuse(court), Finding.INNOCENT)
     assert not vetoes(court, refutation, court.accusation(2, court.input(3)[0]))
     assert not court.view.audits.alert
@@ -411,7 +411,7 @@ def test_only_a_proved_lie_keeps_everybody_auditing(court):
 
 def test_a_peer_that_has_lost_a_case_never_vetoes_or_benches_again(court):
     accuse(court)
-    court.wait(cases.OVERDUE_BLOCKS + cases.WARY_BLOCKS)
+    court.wait(cases.OVERDUE_BLOCKS + cases.DISTRUST_BLOCKS)
     assert not vetoes(court, court.accusation(0, court.input(1)[0]))
     assert not court.view.benched
     court.wait(LIFE)

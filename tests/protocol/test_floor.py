@@ -38,7 +38,10 @@ def test_neither_a_column_nor_a_jury_falls_to_the_hostile_of_the_whole_roll(memb
     for _ in range(4):
         case = juries.with_new_panel(state, case, voters)
         panel, needs = case.panels[-1], case.thresholds[-1]
-        for size, votes in (len(panel), needs.votes), (min(len(panel), juries.BENCH_SIZE), needs.bench_votes):
+        for size, votes in (
+            (len(panel), needs.votes),
+            (min(len(panel), juries.FIRST_JURORS), needs.first_votes),
+        ):
             assert hostile_odds(len(voters), size, votes, tolerated(hostile)) < juries.FALSE_VERDICT_ODDS
     # The last panel is decided by the honest alone, with a tenth of them asleep.
     assert needs.votes <= 0.9 * len(panel) * (1 - hostile / len(voters))

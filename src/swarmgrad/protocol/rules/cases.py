@@ -19,15 +19,19 @@ LIMITATION_BLOCKS = 32
 CHALLENGE_BLOCKS = 4
 """A tile's owner keeps its inputs this long, so a challenge must be in an earlier block."""
 TERM_BLOCKS, CHALLENGE_TERM_BLOCKS = 8, 4
+"""A term: how long one panel has for its verdict."""
 TERMS = 4
 """A case gets so many panels. Blocks that only redraw the grid are not counted in a term."""
 OVERDUE_BLOCKS = 4
 """A sound case takes one or two blocks, so a jury that has sat this long suggests a sham."""
 ALERT_BLOCKS = 8
-WARY_BLOCKS = 64
+"""How long everybody audits after a proved lie."""
+DISTRUST_BLOCKS = 64
+"""How long accusations wait for their trials, after one that was acted on has failed."""
 WATCH_BLOCKS = 8192
 """A cheat rarely comes alone, so peers audit more for this long after one is found."""
 MAX_VETOES = 6
+"""How often one step may be redone."""
 VOTERS_PER_VETOING_CASE = 100
 """A veto costs a whole exchange, so it must keep out at least one in so many of the step's inputs."""
 BANNING_OFFENCE = 3
@@ -70,16 +74,16 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     credible = poison and term is None and not (view.lineup and view.lineup.is_certain)
     moot = accusation.charge is Charge.GRADIENT and target in view.benched
     # Not `view.trusting`: a verdict earlier in this very block may have ended the trust.
-    heeded = credible and view.state.height >= state.wary_until and not moot
+    acted_on = credible and view.state.height >= state.distrust_until and not moot
     case = Case(
         signed, accusation.charge, accusation.gross, accused, step, state.height,
-        credible=credible, heeded=heeded,
+        credible=credible, acted_on=acted_on,
     )  # fmt: skip
     state.cases[signed.digest] = case
     if challenge:
         state.suspend(accuser, "challenger", doubling=False)
         return []
-    if heeded:
+    if acted_on:
         # A step that is redone needs no new gradients, so this one block of audits is nearly free.
         state.alert_until = max(state.alert_until, state.height + 1)
     return [LedgerEvent("accused", target, _NAMES[accusation.charge], case)]
@@ -135,7 +139,7 @@ def justifies_veto(view: View, news: Sequence[LedgerEvent], *, refutations: bool
     # An audit often ends just after its step, and a steady liar is then in the step at hand as well.
     oldest = {Charge.GRADIENT: view.state.step, Charge.TILE: view.state.step + 1}
     fresh = {
-        case.accused[0] for case in opened if case.heeded and _step_used(view, case) >= oldest[case.charge]
+        case.accused[0] for case in opened if case.acted_on and _step_used(view, case) >= oldest[case.charge]
     }
     enough = max(1, len(view.grid.voters) // VOTERS_PER_VETOING_CASE)
     return len(fresh) >= enough and view.state.vetoes < MAX_VETOES
@@ -208,7 +212,7 @@ def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
         state.alert_until = max(state.alert_until, min(state.height, dated + OVERDUE_BLOCKS) + ALERT_BLOCKS)
         if not view.audits.watching:
             # A sham may have been meant to cover these lies. Once in a watch, vetoes get another chance.
-            state.wary_until = min(state.wary_until, view.state.height)
+            state.distrust_until = min(state.distrust_until, view.state.height)
         state.watch_until = state.height + WATCH_BLOCKS
     if grounds:
         culprits, dated = (
@@ -250,9 +254,9 @@ def _discredit(state: State, case: Case, reason: str) -> list[LedgerEvent]:
 
 
 def _doubt(state: State, case: Case) -> None:
-    """A heeded case has come to nothing, so for a while accusations wait for their trials."""
-    if case.heeded:
-        state.wary_until = state.height + WARY_BLOCKS
+    """Distrust accusers for a while, if the swarm has acted on this case and it has come to nothing."""
+    if case.acted_on:
+        state.distrust_until = state.height + DISTRUST_BLOCKS
 
 
 def _expire(state: State, case: Case) -> list[LedgerEvent]:

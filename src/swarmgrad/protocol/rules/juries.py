@@ -15,12 +15,15 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Charge
 
 JURY_SIZE, JURY_VOTES = 60, 36
-BENCH_SIZE, BENCH_VOTES = 32, 25
+"""The jurors on a panel, and the votes that a verdict needs."""
+FIRST_JURORS, FIRST_VOTES = 32, 25
 """The first jurors of a panel sit before the rest. So many of them are as safe as the whole jury's votes."""
 FALSE_VERDICT_ODDS = Fraction(1, 10**12)
 """Where members sleep, the hostile are more of the voters. A verdict must then meet these odds."""
 EXAMINERS, EXAMINER_VOTES = 3, 2
+"""The peers that look at a waiting case, and the votes that move it up the queue."""
 URGENT_WIDENING_BLOCKS, WIDENING_BLOCKS = 2, 5
+"""How long the first jurors have before the whole panel is called."""
 VOTERS_PER_JUROR = 32
 """Cases that nothing supports call one juror a block for so many voters, which bounds a storm's cost."""
 VOTERS_PER_TRIAL = 64
@@ -37,11 +40,11 @@ def safe_votes(voters: int, faulty: int, drawn: int) -> int:
 def _threshold(voters: int, faulty: int, panel: tuple[PeerId, ...], newcomers: Iterable[PeerId]) -> Threshold:
     # A panel of all the voters needs no odds: over a third of them cannot be faulty.
     votes = max(2, voters // 3 + 1) if len(panel) == voters else JURY_VOTES
-    bench = BENCH_VOTES
+    first = FIRST_VOTES
     if _is_thinned(voters, faulty):
         votes = safe_votes(voters, faulty, len(panel))
-        bench = max(bench, safe_votes(voters, faulty, min(len(panel), BENCH_SIZE)))
-    return Threshold(votes, bench, frozenset(newcomers).intersection(panel))
+        first = max(first, safe_votes(voters, faulty, min(len(panel), FIRST_JURORS)))
+    return Threshold(votes, first, frozenset(newcomers).intersection(panel))
 
 
 def _is_thinned(voters: int, faulty: int) -> bool:
@@ -73,8 +76,8 @@ def decides(case: Case, signers: set[PeerId]) -> bool:
 
 
 def _has_votes(signers: set[PeerId], panel: tuple[PeerId, ...], needs: Threshold) -> bool:
-    bench = signers.intersection(panel[:BENCH_SIZE])
-    return len(signers.intersection(panel)) >= needs.votes or len(bench) >= needs.bench_votes
+    first = signers.intersection(panel[:FIRST_JURORS])
+    return len(signers.intersection(panel)) >= needs.votes or len(first) >= needs.first_votes
 
 
 def _has_seniors(signers: set[PeerId], seniors: set[PeerId]) -> bool:
@@ -84,7 +87,7 @@ def _has_seniors(signers: set[PeerId], seniors: set[PeerId]) -> bool:
 
 def is_urgent(state: State, case: Case) -> bool:
     """The swarm acts on this accusation alone, so it must soon learn whether that is right."""
-    return case.heeded and case.hearing is None and state.height >= state.wary_until
+    return case.acted_on and case.hearing is None and state.height >= state.distrust_until
 
 
 def is_hung(state: State, case: Case) -> bool:
@@ -123,10 +126,10 @@ def with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
         panel = _draw(state, case, voters, size, "jury")
         needs = _threshold(len(voters), faulty, panel, state.newcomers)
         if roll.seniors_are_displaced(state, voters):
-            needs = replace(needs, votes=len(panel) + 1, bench_votes=len(panel) + 1)
+            needs = replace(needs, votes=len(panel) + 1, first_votes=len(panel) + 1)
     # A small swarm's first jurors have the same share to spare as a large one's.
-    first = needs.votes * BENCH_SIZE // BENCH_VOTES + 1
-    first = min(first, BENCH_SIZE) if needs.bench_votes == BENCH_VOTES else first
+    first = needs.votes * FIRST_JURORS // FIRST_VOTES + 1
+    first = min(first, FIRST_JURORS) if needs.first_votes == FIRST_VOTES else first
     # With newcomers on it, the first jurors might hold too few of the others.
     sitting = len(panel) if case.panels or needs.newcomers else min(first, len(panel))
     panels, thresholds = (*case.panels, panel), (*case.thresholds, needs)

@@ -22,7 +22,7 @@ class Threshold(Struct, frozen=True):
     """What a verdict of one panel takes. It is fixed as the panel is drawn."""
 
     votes: int
-    bench_votes: int
+    first_votes: int
     """So many of the first jurors do as well."""
     newcomers: frozenset[PeerId]
     """Over a third of the jurors other than these must be among the signers."""
@@ -32,6 +32,7 @@ class Case(Struct, frozen=True):
     accusation: Signed
     charge: Charge
     gross: bool
+    """The accuser calls the work wrong, and stakes its membership on that."""
     accused: tuple[PeerId, ...]
     step: int
     """The step whose starting parameters a juror needs, or a later one."""
@@ -49,7 +50,7 @@ class Case(Struct, frozen=True):
     """That finding. It decides how soon the jury sits, and punishes nobody."""
     credible: bool = False
     """A gross charge of poison, by an accuser with a clean record."""
-    heeded: bool = False
+    acted_on: bool = False
     """It acts in full before its trial: it is credible, and was made while accusers were trusted."""
     refuted: bool = False
     """The accused input contradicts a confirmed round."""
@@ -127,6 +128,7 @@ class State(Struct, kw_only=True):
 
     members: list[Member]
     seen: list[int]
+    """For each member, the last height at which the ledger showed it alive."""
     announced: dict[PeerId, int] = {}
     offering: set[PeerId] = set()
     """Members that offer to own tiles although they may have no address."""
@@ -194,6 +196,7 @@ class State(Struct, kw_only=True):
     missed: dict[PeerId, int] = {}
     """Steps in a row at which each owner delivered no tile."""
     resting: dict[PeerId, int] = {}
+    """The height until which each of these owns no tiles."""
     lapses: dict[PeerId, Suspension] = {}
     """The last rest of each owner that its column has certified as failing."""
 
@@ -213,9 +216,13 @@ class State(Struct, kw_only=True):
     juror_debt: int = 0
     """Jurors called beyond the allowance. Those who find against the accused are taken off again."""
     alert_until: int = 0
+    """The height until which every voter audits."""
     watch_until: int = 0
-    wary_until: int = 0
+    """The height until which more voters than usual are drawn to audit."""
+    distrust_until: int = 0
+    """The height until which an accusation alone brings no veto and no alert."""
     vetoes: int = 0
+    """How often the next step has been dropped and redone."""
     idle_blocks: int = 0
     """How many blocks in a row have been made while the swarm did not train."""
 

@@ -22,7 +22,7 @@ from swarmgrad.protocol.types.statements import Charge
 MAX_STEP_GAIN = 1.25
 """When a swarm grows at once, its steps are at most this many times the mean of their inputs."""
 BRIEF_BENCH_BLOCKS = 4
-"""Even a wary swarm does without the accused for as long as a sound case takes."""
+"""How long the accused sit out while accusers are distrusted: as long as a sound case takes."""
 
 
 @dataclass(eq=False)
@@ -149,7 +149,7 @@ class View:
     @property
     def trusting(self) -> bool:
         """Accusations act before their trial, unless one has lately proved empty."""
-        return self.state.height >= self.state.wary_until
+        return self.state.height >= self.state.distrust_until
 
     @property
     def redoing(self) -> bool:
@@ -163,7 +163,7 @@ class View:
             case.accused[0]
             for case in self.state.cases.values()
             if case.benches
-            and ((case.heeded and self.trusting) or self.height <= case.opened + BRIEF_BENCH_BLOCKS)
+            and ((case.acted_on and self.trusting) or self.height <= case.opened + BRIEF_BENCH_BLOCKS)
         }
         suspended = self.state.suspended("contributor") | self.state.suspended("trainer")
         return frozenset(presumed | self._upheld(Charge.GRADIENT) | suspended | self.state.unfit)
