@@ -70,6 +70,39 @@ def test_friends_train_on_while_a_later_crowd_gathers_and_withdrawals_let_it_in(
     assert swarm.run_until(lambda: swarm.contributed(newcomer), 10)
 
 
+def lone_voter_of_six():
+    """With three newcomers the roll needs five awake for a new layout, and has four."""
+    swarm = WatchedSwarm(6)
+    swarm.advance(2)
+    leave(swarm, swarm.hosts[1:], 15)
+    return swarm
+
+
+def test_newcomers_contribute_while_too_few_of_the_roll_are_awake_to_seat_them():
+    swarm = lone_voter_of_six()
+    newcomers = [swarm.join(Profile()) for _ in range(3)]
+    swarm.advance(20)
+    assert swarm.checker.view.grid.voters == {0} and all(map(swarm.contributed, newcomers))
+    for host in newcomers:
+        swarm.crash(host)
+    swarm.advance(5)
+    for host in *newcomers, *swarm.hosts[1:3]:
+        swarm.start(host)
+    assert swarm.run_until(lambda: len(swarm.checker.view.grid.voters) == 7, 30)
+    swarm.advance(3, newcomers)
+
+
+def test_a_lone_voter_goes_on_without_a_liar_that_it_cannot_convict():
+    swarm = lone_voter_of_six()
+    newcomers = [swarm.join(Profile()) for _ in range(2)]
+    join_hostile(swarm, 1, "sign-flip")
+    assert swarm.run_until(lambda: swarm.noted("suspect", swarm.hosts[0]), 30)
+    swarm.advance(3)
+    for _ in range(20):
+        swarm.advance(3)
+        assert all(map(swarm.contributed, newcomers)) and not swarm.contributed(swarm.hosts[-1])
+
+
 @pytest.mark.parametrize(("founders", "puppets"), [(1, 3), (10, 6)])
 def test_members_admitted_after_the_start_cannot_convict_by_themselves(founders, puppets):
     swarm = WatchedSwarm(founders)
@@ -191,7 +224,7 @@ def test_with_slow_steps_the_absent_lose_their_seats_in_a_few_blocks_and_the_pre
     slow_down(swarm, 600)
     swarm.advance(2, seconds=2000)
     swarm.crash(swarm.hosts[4])
-    swarm.advance(8, seconds=8 * 3 * 600)
+    swarm.advance(8, seconds=10_000)
     assert swarm.checker.view.grid.voters == {0, 1, 2, 3}
     assert {news["peer"] for news in swarm.noted("evicted")} == {4}
 

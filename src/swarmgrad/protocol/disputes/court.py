@@ -18,6 +18,7 @@ from swarmgrad.protocol.rules import cases, evidence, gradients, ledger
 from swarmgrad.protocol.rules.claims import Claim, Expected
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding, Signed
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, Charge, Tile, read_as
 
 MAX_PENDING = 8
@@ -28,6 +29,8 @@ class Court:
         self._ctx, self._on_change = ctx, on_change
         self._pending: list[Signed] = []
         self._void: deque[bytes] = deque(maxlen=MAX_PENDING)
+        self.caught: set[PeerId] = set()
+        """Those whose gradients I have found wrong myself."""
         self.exhibits = Exhibits(ctx, fetcher)
         self.health = Health(ctx, on_change)
         self.juror = Juror(ctx, self.exhibits, self.health, on_change, self._follow_up)
@@ -45,6 +48,8 @@ class Court:
         def found(finding: Finding) -> None:
             if finding is not Finding.INNOCENT:
                 ctx.note("suspect", peer=accusation.statement.signer, charge=accusation.charge.name.lower())
+                if accusation.charge is Charge.GRADIENT:
+                    self.caught.add(accusation.statement.signer)
                 made = replace(accusation, gross=finding is Finding.GUILTY)
                 # Jurors will come for the exhibits, and a case without them counts against me.
                 for blob in blobs:
@@ -57,6 +62,10 @@ class Court:
                 if_innocent()
 
         weigh(self.health, ctx.forever, Claim(ctx.view, accusation, blobs, expected, accusing=True), found)
+
+    def keeps_out(self, given: Signed) -> bool:
+        """One voter is no jury, so all that it can do with a liar is to leave its inputs unused."""
+        return given.signer in self.caught and len(self._ctx.view.grid.voters) == 1
 
     def file(self, accusation: Accusation) -> None:
         if not self._is_void(accusation):

@@ -45,8 +45,9 @@ class AuditRules:
 
     @property
     def allows_self_audit(self) -> bool:
-        """With so few contributors, an auditor may find no input but its own."""
-        return len(self._view.grid.place) - len(self._view.benched) < 3
+        """With so few contributors, an auditor may find no input but its own. Only voters must come."""
+        grid, benched = self._view.grid, self._view.benched
+        return len(grid.place) - len(benched) < 3 or len(grid.voters) == 1
 
     @property
     def _audit_rate(self) -> float:

@@ -97,6 +97,12 @@ class Layout(Struct, frozen=True, cache_hash=True):
     def columns(self) -> int:
         return column_count(len(self.seats), self.committees)
 
+    @property
+    def rows(self) -> int:
+        """One for each seat of a column, unless that would give a tile more inputs than a bundle holds."""
+        crowd = ceil((len(self.seats) + len(self.probationers)) / ((BUNDLE_GRADIENTS - 1) * self.columns))
+        return max(len(self.seats) // self.columns, crowd)
+
 
 def draw_layout(
     voters: Sequence[PeerId],
@@ -142,7 +148,7 @@ class Grid:
     ) -> None:
         """`speeds` are by seat."""
         self.columns, count = layout.columns, layout.committees
-        self.rows = len(layout.seats) // self.columns
+        self.rows = layout.rows
         self.voters = frozenset(layout.seats) - banned
         self.place: dict[PeerId, tuple[int, int]] = {}
         self.row_members: list[list[PeerId]] = [[] for _ in range(self.rows)]

@@ -135,7 +135,7 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
         state.redraws += 1
     # In a run of rounds, one more place would redraw the trainers and their checkers.
     if block.work and not view.lineup:
-        _add_contributors(state)
+        _add_contributors(rules, state)
     if state.next_layout is None:
         _prepare_layout(view, state, block)
     if block.handover:
@@ -145,14 +145,25 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
     return [*news, *(LedgerEvent("evicted", peer) for peer in absent)]
 
 
-def _add_contributors(state: State) -> None:
-    """A member's gradients count at once. Only its vote must wait for a layout that nobody could steer."""
+def _add_contributors(rules: Rules, state: State) -> None:
+    """A member's gradients count at once. Only its vote must wait for a layout that nobody could steer.
+
+    That wait has no end while too few of a grown roll are awake, so the room is spent only on those who may
+    be hostile: all on probation, and the roll's hostile share.
+    """
     layout = state.layout
-    room = _room_without_votes(state) - len(layout.probationers)
-    if room > 0 and len(state.members) > len(layout.seats):
-        placed = {*layout.seats, *layout.probationers}
-        if new := [peer for peer in _active(state) if peer not in placed][:room]:
-            state.layout = replace(layout, probationers=(*layout.probationers, *new))
+    if len(state.members) == len(layout.seats):
+        return
+    added, placed = list(layout.probationers), {*layout.seats, *layout.probationers}
+    room, hostile = _room_without_votes(state), roll.hostile(rules, state)
+    untried = sum(peer in state.probation for peer in added)
+    for peer in _active(state):
+        doubted = untried + (peer in state.probation)
+        if peer not in placed and doubted + min(len(added) + 1 - doubted, hostile) <= room:
+            added.append(peer)
+            untried = doubted
+    if len(added) > len(layout.probationers):
+        state.layout = replace(layout, probationers=tuple(added))
 
 
 def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[PeerId]:

@@ -93,7 +93,7 @@ def rounds_per_peer(peers: int, trainers: int, steps: int) -> int:
 
 def _ring(layout: Layout, trainers: int, draw: bytes) -> list[PeerId]:
     """A shuffle of all seats, whose first `trainers` come from each row in turn, so that tiles are even."""
-    seats, rows = layout.seats + layout.probationers, len(layout.seats) // layout.columns
+    seats, rows = layout.seats + layout.probationers, layout.rows
     order, turns = (
         draws.shuffled(range(len(seats)), derive("lineup", draw)),
         defaultdict[int, Iterator[int]](count),

@@ -88,13 +88,16 @@ class Auditor:
         column = self._column
         if not self._audits:
             self._open()
-        if not any(audit.found for audit in self._audits):
-            present = _senders(column.ready_tiles) if column.reported else set()
+        # A failed round may have lacked only a note, which the audit of a liar never gives.
+        spent = self._court.caught if self._stage.setbacks else set()
+        found = [audit for audit in self._audits if audit.found and audit.target not in spent]
+        if not found:
+            present = _senders(column.ready_tiles) - spent if column.reported else set()
             hopeful = self._audits and self._audits[-1].target in present
             if self.plan.may_retarget and not hopeful and (target := self._choose(present)) is not None:
                 self._begin(target)
         for column in self._columns.values():
-            for audit in [audit for audit in self._audits if audit.found][:1] or self._audits[-1:]:
+            for audit in found[:1] or self._audits[-1:]:
                 if column.index not in audit.inspected:
                     self._inspect(audit, column.ready_tiles)
             for recipe, _ in filter(None, column.results.values()):

@@ -56,7 +56,7 @@ class Cell:
         tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []
         lineup = stage.view.lineup
         self.checker = Checker(stage, lineup, court, on_change) if lineup and stage.training else None
-        refuted = self.checker.refutes if self.checker else lambda _: False
+        refuted = self.checker.refutes if self.checker else court.keeps_out
         self._owned = {tile: TileOwner(stage, *tile, contributor.deposits, refuted) for tile in tiles}
         self.auditor = Auditor(stage, self.columns, contributor, court, fetcher)
         self._hurried: set[tuple[int, int]] = set()
