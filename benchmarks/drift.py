@@ -4,7 +4,7 @@
     python benchmarks/drift.py lies --peers 100 --starts together alone sacrifice --trials 40
 
 Both run the real protocol and arithmetic in the simulator, on an exact task. backdoor.py attacks one that is
-not, and drift_policies.py compares other policies.
+not.
 """
 
 import argparse
@@ -31,7 +31,7 @@ from swarmgrad.node.shell import Parts
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.effects import Effect, Perform
-from swarmgrad.protocol.rules import claims, view
+from swarmgrad.protocol.rules import audits, claims
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.grid import most_hostile
 from swarmgrad.protocol.step import audit_policy
@@ -91,7 +91,7 @@ def curve(bias: float, audited: bool, peers: int, steps: int, seed: int) -> dict
     check = claims.check if audited else lambda _: Finding.INNOCENT
     # A small swarm would audit more than a large one. It is held to the large one's share.
     with (
-        patch.multiple(view, MIN_EXPECTED_AUDITS=0, SAFE_DUTY=0),
+        patch.multiple(audits, MIN_EXPECTED_AUDITS=0, SAFE_DUTY=0),
         patch.multiple(audit_policy, LARGE_VOTERS=0, SAFE_DUTY=0),
         patch.object(claims, "check", check),
     ):
@@ -168,10 +168,10 @@ def count_lies(trial: Trial) -> dict[str, Any]:
     def observe(host: Host, effect: Effect) -> None:
         if (
             isinstance(effect, Perform)
-            and isinstance(job := effect.job, jobs.Measure)
-            and job.gradient is not None
+            and isinstance(job := effect.job, jobs.Check)
+            and job.claim.expected is not None
         ):
-            signed = job.accusation.statement
+            signed = job.claim.accusation.statement
             step = read_as(signed, Input).step
             if host.number >= len(begins):
                 checked.add((step, signed.signer))

@@ -66,7 +66,7 @@ check every slice of their target, and so their columns say nothing. The reserve
 | now, real processes, 100 steps on a busy machine | 1.02, 1.03 | 1.03, 1.29 | 1.04, 1.31 |
 | peers that contribute | 75% | 81% | 84% |
 
-The simulator (`benchmarks/audit_timing.py`) draws each gradient from 0.9 to 1.2 times the nominal time, so 1.2 is
+The simulator (`benchmarks/audit_timing.py`, last in 16d82df) draws each gradient from 0.9 to 1.2 times the nominal time, so 1.2 is
 its floor. With 15% silent, the mean is 1.29 at 8 peers and one step in twenty loses a round.
 
 Things that went wrong on the way:

@@ -47,7 +47,7 @@ is counted is processor time, because one frame may cost a microsecond or a pair
 for each link would let the rudest win each refill, so links wait in one line. Handshakes, visitors and distant
 members have a line each, so that a flood of one kind does not hold up the others.
 
-Goodput of 4 peers with 1M floats, from `benchmarks/visitors.py`, one run each on a busy machine:
+Goodput of 4 peers with 1M floats, from `benchmarks/visitors.py` (last in 16d82df), one run each on a busy machine:
 
 | Visitors that flood every peer | Before | After |
 |---|---|---|

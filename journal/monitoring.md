@@ -14,7 +14,7 @@ loaded machine.
 | Replay without them | 0.11 ms a block | 11 s, extrapolated |
 | Take the peer's snapshot, and search raw records for the tag of a verdict | | 1.3 to 2.0 s for the whole first look, 87 MB of log included |
 
-The last was measured with `benchmarks/overview.py`, with the ban near the end. Later looks with no new block took
+The last was measured with `benchmarks/overview.py` (last in 16d82df), with the ban near the end. Later looks with no new block took
 under 1 ms. A run without bans skips the search.
 
 The search has two prices. It must know whom a verdict bans, so it shares `cases.grounds_for_ban` with the ledger,

@@ -12,7 +12,7 @@ outlive a damaged database.
 
 ## How to write
 
-`benchmarks/disk.py`: 32 writers, 16 packs of 6 MiB each, the last two kept. Medians of three runs on a
+`benchmarks/disk.py` (last in 16d82df): 32 writers, 16 packs of 6 MiB each, the last two kept. Medians of three runs on a
 virtual disk with ext4 and no journal, shared with other work. The host's cache absorbs bursts of this size,
 so the rates say little about a disk that is limited by its bandwidth.
 

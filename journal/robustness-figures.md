@@ -115,7 +115,7 @@ in turn among idle processors, and otherwise up to a fifth. A lone liar leaves u
 
 ## What audits cost a compute-bound swarm
 
-`python benchmarks/audit_timing.py` simulates gradients of 3 s. With `--real --steps 100`, on real processes
+`benchmarks/audit_timing.py` (last in 16d82df) simulates gradients of 3 s. With `--real --steps 100`, on real processes
 with 100,000 floats, no round was lost:
 
 | Peers | 8 | 16 | 32 |

@@ -55,6 +55,8 @@ Every block held a step, all peers reached the same state hash, and nobody was b
 
 ## The cost model
 
+It describes the protocol of a9ad0b6, and its scripts and recorded runs are in that commit.
+
 ```sh
 python benchmarks/cost_model.py --errors     # the weights, and the error on every recorded run
 python benchmarks/cost_runs.py               # measure those runs again, and refit

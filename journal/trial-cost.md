@@ -105,7 +105,7 @@ against a tile whose inputs are gone, and an accused that is down or whose devic
 
 ## Each mechanism, switched off
 
-`benchmarks/trials.py` runs 40 steps with 1 s gradients, with six seeds at 20 peers and three at 100 (133f60c). In `storm` two thirds of the attackers accuse
+`benchmarks/trials.py`, now part of `mechanisms.py`, ran 40 steps with 1 s gradients, with six seeds at 20 peers and three at 100 (133f60c). In `storm` two thirds of the attackers accuse
 falsely, and the others begin to lie five steps later. Cells give the goodput, the longest step in seconds, and the committed lies of each liar.
 Standard errors are at most 0.15 of goodput at 20 peers and 1.1 at 100, 0.5 s, and 2.5 lies.
 

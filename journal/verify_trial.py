@@ -14,7 +14,7 @@ from contextlib import closing
 from pathlib import Path
 
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node.compute.history import PROMISES, SNAPSHOT
+from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.storage.store import Store
@@ -66,7 +66,7 @@ def kill_and_verify(folder: Path, draw: random.Random) -> Counter[str]:
 
 def contents(home: Path) -> object:
     with closing(Store(home, readonly=True)) as store:
-        return store.records(1, 1 << 30), store.get(PROMISES), store.get(SNAPSHOT)
+        return store.records(1, 1 << 30), store.get(WAL_RECORD), store.get(SNAPSHOT)
 
 
 def flip_and_verify(folder: Path, draw: random.Random) -> Counter[str]:
