@@ -1,5 +1,9 @@
 """An ordinary training script as a task: its optimizer, its loaders and its files."""
 
+import os
+import re
+import subprocess
+import sys
 import textwrap
 
 import numpy as np
@@ -105,6 +109,52 @@ def test_a_script_may_build_everything_at_its_top_level(founder, install, prepar
     spec = founder.prepare("flat:main", tmp_path / "numbers")
     for task in founder.load(spec), founder.load(spec):
         assert means(task, 5) == means(inside, 5) and task.initial() == inside.initial()
+
+
+@pytest.mark.parametrize("where", ["class Numbers", "    data = Numbers"])
+def test_a_leftover_parser_gets_its_defaults(founder, install, prepare, tmp_path, monkeypatch, where):
+    monkeypatch.setattr("sys.argv", ["swarmgrad", "join", "--size", "8"])
+    prepare()
+    source = SCRIPT.replace("LOADER", "batch_size=size").replace("FOLDER", 'setup.folder / "numbers"')
+
+    def steps(module, argument):
+        parser = "import argparse; parser = argparse.ArgumentParser(); "
+        parser += f"parser.add_argument('--size', type=int, {argument}); size = parser.parse_args().size\n"
+        install(f"{module}.py", source.replace(where, "    " * where[0].isspace() + parser + where))
+        return founder.prepare(f"{module}:main", tmp_path / "numbers").script_optimizer.decay_steps
+
+    assert steps("optional", "default=4") == 6
+    with pytest.raises(UserError, match="gets no command line: give each argument a default"):
+        steps("demanding", "required=True")
+
+
+def test_local_runs_for_the_scripts_epochs_and_shows_its_metrics(prepare, tmp_path):
+    prepare()
+    words = [
+        sys.executable,
+        "-m",
+        "swarmgrad",
+        "local",
+        "--task",
+        "ported:main",
+        "--peers",
+        "2",
+        "--dir",
+        "run",
+    ]
+
+    def local(*more):
+        paths = os.pathsep.join(filter(None, ["site", os.environ.get("PYTHONPATH")]))
+        return subprocess.check_output(
+            [*words, *more], cwd=tmp_path, env=os.environ | {"PYTHONPATH": paths}, text=True
+        )
+
+    output = local("--data", "numbers")
+    first, last = map(
+        float, re.search(r"^12 steps, .*\nslope (\S+) -> (\S+)$", output, re.MULTILINE).groups()
+    )
+    assert first - last == pytest.approx(4 * (0.1 + 0.05 + 0.025) * 3.5, rel=0.4)
+    assert "\n12 steps, " in local() and "\n15 steps, " in local("--steps", "15")
 
 
 def test_a_script_that_writes_to_its_data_is_refused(founder, install, prepare, tmp_path):

@@ -32,12 +32,14 @@ def _inspect_model(home: Home, report: Report) -> str | None:
     task = load_task(run.task, Machine(Shelf(home.shards).path))
     with closing(Store(home.path, readonly=True)) as store:
         history = History(store, run, lambda: regenerate(task, run))
-        for key, step in (("first_loss", 0), ("last_loss", report["steps"])):
-            sampled = key == "last_loss" and type(task).sample is not Task.sample
+        for end, step in (("first", 0), ("last", report["steps"])):
+            sampled = end == "last" and type(task).sample is not Task.sample
             if (sampled or step not in losses) and (model := history.model_at(step)):
-                losses.setdefault(step, task.loss(model.averaged()))
+                if step not in losses:
+                    report[f"{end}_metrics"] = metrics = dict(task.metrics(model.averaged()))
+                    losses[step] = metrics.pop("loss")
                 sample = task.sample(model.parameters) if sampled else None
-            report[key] = losses.get(step)
+            report[f"{end}_loss"] = losses.get(step)
     report["losses"] = sorted(losses.items())
     return sample
 

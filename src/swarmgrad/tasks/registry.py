@@ -17,7 +17,7 @@ from swarmgrad.numeric.rates import in_rounds, stretched
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import MAX_LOCAL_STEPS, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
-from swarmgrad.tasks.custom import code_digest, import_factory, is_script, run_script
+from swarmgrad.tasks.custom import code_digest, import_factory, is_script, run_factory, run_script
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.folder import Folder, pack, room_unpacked
 from swarmgrad.tasks.generators import seeded_generators
@@ -94,7 +94,8 @@ def load_task(spec: TaskSpec, machine: Machine) -> Task:
     if not custom:
         load = BUILT_IN[spec.name].load
     elif not is_script(spec.name):
-        load = import_factory(spec.name, spec.code_digest)
+        import_factory(spec.name, spec.code_digest)  # Before the seeding, which an import must not disturb.
+        load = partial(run_factory, spec.name, spec.code_digest)
     else:
         load = partial(run_script, spec.name, spec.code_digest)
         folder = Folder(map(machine.read, spec.data_shards), machine.files)
@@ -135,6 +136,11 @@ def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
     if not spec.has_rounds:
         return plain
     return replace(in_rounds(plain, spec.local_steps), name="muon", final_rate_share=0.0)
+
+
+def script_steps(spec: TaskSpec) -> int | None:
+    """The length of a run that takes as many optimizer steps as its training script would."""
+    return -(-spec.script_optimizer.decay_steps // spec.local_steps) if spec.script_optimizer else None
 
 
 def least_floats(spec: TaskSpec) -> int:

@@ -49,7 +49,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--task", help=f"text, synthetic, hf or module:factory (default: {usual.task})")
     add("--data", type=Path, action="append", metavar="PATH", help="a file or folder to train on")
     add("--floats", type=between(1, 1 << 34), help="the length of the synthetic task's vector")
-    add("--steps", type=between(1, 1 << 40), help=f"stop after this step (default: {usual.steps})")
+    add("--steps", type=between(1, 1 << 40), help=f"the last step (default: a script's, or {usual.steps})")
     add("--attack", type=_attack, action="append", metavar="NAME:COUNT", help="make COUNT peers attack")
     add("--scenario", type=Path, metavar="FILE", help="a TOML file of speeds, links, attacks and faults")
     add("--seed", type=between(0, (1 << 63) - 1), help=f"(default: {usual.seed})")

@@ -133,6 +133,8 @@ def build_report(
         "late_rounds": chronicle.late_rounds,
         "first_loss": losses[0][1] if losses else None,
         "last_loss": losses[-1][1] if losses else None,
+        "first_metrics": trace.metrics.get(0, {}),
+        "last_metrics": trace.metrics.get(len(chronicle.steps), {}),
         "attackers": sorted(trace.attackers),
         "banned": banned,
         "suspended": sorted(numbers[peer] for peer in chronicle.suspended),
@@ -158,16 +160,18 @@ def write_report(path: Path, report: Report) -> None:
 
 
 def summary(report: Report) -> str:
-    def shown(key: str, form: str, scale: float = 1) -> str:
-        return "unknown" if report[key] is None else format(report[key] * scale, form)
+    def shown(key: str, form: str, scale: float = 1, table: Report = report) -> str:
+        return "unknown" if table.get(key) is None else format(table[key] * scale, form)
 
     cpu, sent = (
         shown("cpu_seconds_per_peer_step", ".1f", 1e3),
         shown("upload_bytes_per_peer_step", ".2f", 1e-6),
     )
     step, goodput = shown("median_step_seconds", ".3f"), shown("goodput", ".1f")
+    first, last = report["first_metrics"], report["last_metrics"]
     lines = [
         f"{report['steps']} steps, held-out loss {shown('first_loss', '.4g')} -> {shown('last_loss', '.4g')}",
+        *(f"{name} {shown(name, '.4g', 1, first)} -> {shown(name, '.4g', 1, last)}" for name in last),
         f"median step {step} s, goodput {goodput}/s, {shown('honest_share', '.1%')} of honest gradients used",
         f"per peer and step: {cpu} ms of CPU besides gradients, {sent} MB sent",
     ]

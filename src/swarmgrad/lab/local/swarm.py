@@ -28,7 +28,7 @@ from swarmgrad.node.storage.files import lock_directory, sync_directory, write_d
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import MAX_SOURCES, PeerId, Rules, Run
 from swarmgrad.protocol.types.signing import Domain, member_of
-from swarmgrad.tasks.registry import default_optimizer, prepare_task
+from swarmgrad.tasks.registry import default_optimizer, prepare_task, script_steps
 from swarmgrad.terminal import say
 
 PEERS, UNFINISHED = "peers", ".founding"
@@ -145,14 +145,15 @@ def _make_home(home: Home, key_seed: bytes, run: bytes, initial: Sequence[Blob])
     settle(home, run, initial)
 
 
-def _charter(plan: Plan, data: Sequence[Path], shards: Path) -> Charter:
+def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
     scenario = plan.scenario
     options = scenario.task | ({"floats": plan.floats} if plan.floats else {})
-    task = prepare_task(plan.task, options, data, shards, plan.seed, say)
-    chosen = msgspec.to_builtins(default_optimizer(task, plan.steps)) | scenario.optimizer
+    task = prepare_task(plan.task, options, given.data or (), shards, plan.seed, say)
+    steps = given.steps or script_steps(task) or plan.steps
+    chosen = msgspec.to_builtins(default_optimizer(task, steps)) | scenario.optimizer
     optimizer = msgspec.convert(chosen, OptimizerSpec)
     rules = structs.replace(scenario.rules, sources=_sources(plan))
-    return Charter("local", plan.seed, plan.steps, task, optimizer, scenario.precision, rules)
+    return Charter("local", plan.seed, steps, task, optimizer, scenario.precision, rules)
 
 
 def _sources(plan: Plan) -> tuple[PeerId, ...]:
@@ -167,12 +168,12 @@ def _sources(plan: Plan) -> tuple[PeerId, ...]:
     return tuple([number for number in able if number not in struck][:1] or able[:MAX_SOURCES] or [PeerId(0)])
 
 
-def _found(folder: Path, plan: Plan, data: Sequence[Path], site: Site) -> Run:
+def _found(folder: Path, plan: Plan, given: argparse.Namespace, site: Site) -> Run:
     shards, numbers = folder / "shards", [number for number in range(plan.peers) if site.holds(number)]
     if not numbers:
         raise UserError(f"{plan.peers} peers leave none for this machine: raise --peers")
     budget.check_memory(len(numbers), plan.floats or 0)
-    charter = _charter(plan, data, shards)
+    charter = _charter(plan, given, shards)
     seeds = [site.key_seed(plan.seed, number) for number in range(plan.peers)]
     members = [member_of(Identity(seed), _address(plan, site, number)) for number, seed in enumerate(seeds)]
     run, initial = found(charter, shards, members)
@@ -238,7 +239,8 @@ def open_swarm(options: argparse.Namespace, site: Site) -> Iterator[Swarm]:
             shutil.rmtree(unfinished, ignore_errors=True)
             unfinished.mkdir()
             try:
-                run = _found(unfinished, plan, options.data or (), site)
+                run = _found(unfinished, plan, options, site)
+                plan = structs.replace(plan, steps=run.steps)
                 peers = sum(map(site.holds, range(plan.peers)))
                 budget.check_memory(peers, run.calibration.floats)
                 budget.check_disk(folder, run, peers, archive=options.archive)

@@ -70,6 +70,8 @@ class Trace:
     efforts: dict[tuple[int, int], int] = field(default_factory=dict)
     """By peer and step, where it was less than full. An auditor that was excused has zero."""
     losses: dict[int, float | None] = field(default_factory=dict)
+    metrics: dict[int, dict[str, float | None]] = field(default_factory=dict)
+    """The task's other figures, by step."""
     marks: defaultdict[str, "array[float]"] = field(default_factory=lambda: defaultdict(lambda: array("f")))
     links: "array[int]" = field(default_factory=lambda: array("I"))
     memory_bytes: int = 0
@@ -101,6 +103,7 @@ class Trace:
                     self.marks[mark].append(seconds)
             case "loss":
                 self.losses[event["step"]] = event["loss"]
+                self.metrics[event["step"]] = event.get("metrics", {})
             case "banned":
                 self.banned.add(event["peer"])
             case "resumed" if event["step"] < self.applied[number]:
