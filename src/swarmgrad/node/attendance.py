@@ -31,11 +31,8 @@ QUIET_SECONDS = 3.0
 class _Listener(Peer):
     """A peer that notes how far its neighbours have come, and when one last asked for data."""
 
-    def __init__(
-        self, options: Options, memory: RecoveredState, on_effect: Callable[[fx.Effect], None]
-    ) -> None:
+    def __init__(self, options: Options, memory: RecoveredState) -> None:
         super().__init__(options, memory)
-        self._on_effect = on_effect
         self.heights: dict[PeerId, int] = {}
         self.asked_at = 0.0
 
@@ -45,9 +42,7 @@ class _Listener(Peer):
                 self.asked_at = now
             elif isinstance(event.message, Status) and event.sender >= 0:
                 self.heights[event.sender] = event.message.height
-        for effect in (effects := super().handle(event, now)):
-            self._on_effect(effect)
-        return effects
+        return super().handle(event, now)
 
 
 class Attendance:
@@ -64,7 +59,9 @@ class Attendance:
         breaks: Breaks | None = None,
     ) -> None:
         """It trains on past `leave_at` until its seat is gone: an idle seat would stall a small swarm."""
-        self.shell = Shell(home, Parts(peer=self._make_peer, observers=observers))
+        self.shell = Shell(
+            home, Parts(peer=self._make_peer, observers=observers, on_outcome=self._on_outcome)
+        )
         self._ctx, self._leave_at, self._stay = self._peer.ctx, leave_at, stay
         self._home, self._reported_at = home, time.monotonic()
         self._interrupted = self._for_good = for_good
@@ -74,10 +71,10 @@ class Attendance:
         self._finished = self._departed = False
 
     def _make_peer(self, options: Options, memory: RecoveredState) -> Peer:
-        self._peer = _Listener(options, memory, self._on_effect)
+        self._peer = _Listener(options, memory)
         return self._peer
 
-    def _on_effect(self, effect: fx.Effect) -> None:
+    def _on_outcome(self, effect: fx.Reached | fx.Refused) -> None:
         # Room on probation comes with time. Nothing else that the ledger objects to ever changes.
         if isinstance(effect, fx.Refused) and effect.reason != NO_ROOM_ON_PROBATION:
             self._refusal = effect.reason

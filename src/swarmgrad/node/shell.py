@@ -58,6 +58,9 @@ class Parts:
     punches: Callable[[bytes], bool] = lambda _: True
     """Stands for the router, which may let no link to some key be punched."""
     observers: list[Callable[[Event], None]] = field(default_factory=list)
+    """They get each event of the log, to show or record it."""
+    on_outcome: Callable[[fx.Reached | fx.Refused], None] = lambda _: None
+    """Gets what a command may act on, such as by stopping the peer."""
 
 
 class Shell:
@@ -186,6 +189,9 @@ class Shell:
                 self._on_note(effect.event, effect.fields)
             case fx.Reached():
                 self._on_milestone(effect)
+                self._parts.on_outcome(effect)
+            case fx.Refused():
+                self._parts.on_outcome(effect)
             case fx.Expire():
                 self.transport.expire(effect.below)
             case fx.Connect():

@@ -116,8 +116,12 @@ async def _serve(role: Role, wait_for_start: Callable[[], None] | None) -> None:
     home, traits, loop = Home(Path(role.home)), role.traits, asyncio.get_running_loop()
     line = EmulatedLink(traits.upload_mbit, traits.download_mbit, traits.delay_ms / 1000)
     parts = replace(_parts(role, line), punches=partial(lets_through, traits.punch_odds, home.identity().key))
-    parts.observers.append(lambda event: shell.stop() if event["event"] == "departed" else None)
-    shell = Shell(home, parts)
+
+    def stop_once_departed(outcome: fx.Reached | fx.Refused) -> None:
+        if isinstance(outcome, fx.Reached) and outcome.milestone is fx.Milestone.DEPARTED:
+            shell.stop()
+
+    shell = Shell(home, replace(parts, on_outcome=stop_once_departed))
 
     def obey() -> None:
         orders = read_orders(home)
