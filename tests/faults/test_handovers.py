@@ -33,7 +33,7 @@ def admit(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> None:
 
 
 def force_redraws(patch: pytest.MonkeyPatch, heights: range) -> None:
-    """The leaders of these heights find nothing to plan. They look for long enough that dockets come."""
+    """The leaders of these heights find nothing to plan. They look for long enough that entries come."""
     plan = Leader._plan
 
     def fail(self):

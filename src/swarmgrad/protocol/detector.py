@@ -12,8 +12,9 @@ from swarmgrad.protocol.types.run import PeerId
 MEMORY_HEIGHTS = 16
 """A failure is held against a peer for this long, so that failing now and then does not pay."""
 SAMPLES = 8
+"""The heights for which I keep each duty's lateness."""
 TIMEOUT_POINTS, MOST_POINTS = 2, 6
-"""An answer takes one point off, so that answering every other request does not pay."""
+"""A timeout's points, and the most. An answer takes off only one, so answering half does not pay."""
 
 
 class Duty(NamedTuple):

@@ -40,7 +40,9 @@ from swarmgrad.protocol.types.statements import (
 )
 
 ENTRIES_PER_PEER = 8
-DOCKETS_PER_PEER, ENTRY_BATCH_BYTES_PER_PEER = 32, 1 << 19
+"""The entries that I take from one batch."""
+ENTRY_BATCHES_PER_PEER, ENTRY_BATCH_BYTES_PER_PEER = 32, 1 << 19
+"""The batches of entries, and their bytes, that I take from one peer in a height."""
 AUDIT_SLACK = 0.2
 """Short enough that followers do not take this wait for a failure."""
 
@@ -99,7 +101,7 @@ class Leader:
     def on_entry_batch(self, signed: Signed, entry_batch: EntryBatch) -> None:
         stage, known = self._stage, self._entry_batches.setdefault(signed.signer, {})
         full = (
-            len(known) >= DOCKETS_PER_PEER
+            len(known) >= ENTRY_BATCHES_PER_PEER
             or sum(known.values()) + len(signed.body) > ENTRY_BATCH_BYTES_PER_PEER
         )
         if full or signed.digest in known:

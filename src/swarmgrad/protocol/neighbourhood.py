@@ -1,6 +1,5 @@
 """Which links I keep, and what to tell the volunteer when too few of them work."""
 
-from collections import Counter
 from collections.abc import Callable
 
 from swarmgrad.protocol.context import Context
@@ -9,14 +8,18 @@ from swarmgrad.protocol.effects import Connect, Disconnect
 from swarmgrad.protocol.net.addresses import Addresses
 from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.net.punching import Puncher
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.rules.fitness import cause_of_halt
 from swarmgrad.protocol.rules.grid import Grid, Layout, quorum
 from swarmgrad.protocol.types.run import PeerId, name_peers
 
 GUEST_LINKS = 12
+"""The members that I dial while I have no seat."""
 REJECTS_PER_BEAT = 200
+"""The invalid messages between two heartbeats at which I drop a link."""
 PAUSE_SECONDS, STUCK_SECONDS = 2, 10
+"""Without progress, I report a known cause after the first, and poll distant voters after the second."""
 
 
 class Neighbourhood:
@@ -33,7 +36,7 @@ class Neighbourhood:
         self._paused = ""
         self._cut_off = False
         """Too few of my own neighbours are linked."""
-        self._rejects: Counter[PeerId] = Counter()
+        self._rejects = Quota(REJECTS_PER_BEAT)
         self.ignored: set[PeerId] = set()
         """Peers that have made me check a forgery since the last heartbeat."""
 
@@ -94,15 +97,14 @@ class Neighbourhood:
             ctx.down.add(peer)
 
     def rejected(self, peer: PeerId, reason: str) -> None:
-        self._rejects[peer] += 1
-        if self._rejects[peer] == REJECTS_PER_BEAT:
+        if self._rejects.spend(peer) and self._rejects.is_spent(peer):
             self._ctx.effects.append(Disconnect(peer, reason))
 
     def watch(self, complaint: str, look_for: Callable[[set[PeerId]], set[PeerId]]) -> None:
         """Call on each heartbeat, with any other reason why I cannot go on, and `StatusPoll.look_for`."""
         ctx = self._ctx
         ctx.detector.forget_strangers(ctx.links)
-        self._rejects.clear()
+        self._rejects.refill()
         self.ignored.clear()
         if self._progress[0] != ctx.view.height:
             self._progress = ctx.view.height, ctx.now

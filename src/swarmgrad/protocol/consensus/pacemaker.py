@@ -7,15 +7,19 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.types.statements import Vote
 
 MIN_PATIENCE_SECONDS = 0.12
+"""The shortest wait for a leader."""
 MAX_REPEAT_SECONDS = 1.5
+"""The longest pause between repeats of my timeout vote, unless steps are slow."""
 IDLE_SECONDS = 0.25
+"""A leader's shortest rest before a block without a step."""
 HALTED_SECONDS = 5.0
-"""A halt lasts until people have acted, and its blocks only carry their peers' reports."""
+"""The same during a halt, which lasts until people have acted."""
 BACKOFF = 1.5
+"""The factor by which each round that times out lengthens the waits."""
 GRACE = 0.75
 """After a reminder, the leader has this share of my patience to answer: over a round trip."""
 LEADERS_GRACE = 3
-"""A leader's own timeout vote ends its round for everybody, and it may be the quickest of them."""
+"""The grace that a leader gives itself. It is longer, since its timeout vote ends the round for all."""
 SLICES = "slices"
 """The wait for a proposal's slices. It is rarely the leader's fault, and a new round would not shorten it."""
 PREPARE = "prepare"
@@ -26,6 +30,7 @@ ANNOUNCEMENT, EMPTY_PREPARE, COMMIT = ROUND_TRIPS = "announcement", "empty prepa
 MAX_JITTER_SECONDS = 1.0
 """What a busy machine may add to a round trip."""
 COLLECTORS = 8
+"""How many of the coming leaders get my repeated timeout votes, in turn."""
 OUTLIER = 4
 """A wait counts for at most this many times my patience, so that a pause does not set the next timeout."""
 

@@ -22,6 +22,7 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, Charge, Tile, read_as
 
 MAX_PENDING = 8
+"""The accusations that I keep offering to leaders."""
 
 
 class Court:

@@ -12,7 +12,7 @@ from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.rules.view import View
 
 PAGE_BLOCKS = 32
-"""Few, since a step may wait for a job that is queued behind a page."""
+"""The blocks that one job searches. They are few, since a step may wait behind that job."""
 FIRST_PAUSE_SECONDS = 10.0
 
 

@@ -16,6 +16,7 @@ from swarmgrad.protocol.types.statements import Charge
 SMALL_EVIDENCE_BYTES = 1 << 20
 """Every peer keeps a ban's exhibits up to this size. Larger ones stay with jurors and archives."""
 SHARING_JURORS = 6
+"""How many of a case's jurors I dial for its exhibits."""
 
 
 def _parties(case: Case) -> list[PeerId]:

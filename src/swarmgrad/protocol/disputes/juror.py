@@ -22,6 +22,7 @@ ROTA_BLOCKS = 3
 ROTA_SHARE = 0.25
 """Judges give up their gradients in turns, over up to so many blocks if more than this share is called."""
 MIN_ROTA_VOTERS = 16
+"""In a smaller swarm, judges keep their own gradients."""
 
 
 @dataclass

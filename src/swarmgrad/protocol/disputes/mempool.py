@@ -21,9 +21,11 @@ from swarmgrad.protocol.types.messages import Submit
 from swarmgrad.protocol.types.statements import Accusation, Invitations, read
 
 MAX_WAITING = 6
+"""The entries that I hold for the next leader."""
 MAX_CARRIED_BYTES = 32 << 10
-"""A leader refuses a large batch whole, so a large entry would sink my own accusations and ballots."""
+"""The largest entry that I pass on. A leader refuses a large batch whole, with my own ballots in it."""
 KNOCK_BLOCKS, KNOCK_SECONDS = 4, 0.4
+"""I ask for a seat again once either has passed."""
 
 
 class Mempool:

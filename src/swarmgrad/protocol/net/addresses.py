@@ -9,7 +9,7 @@ from swarmgrad.protocol.types.run import Member, PeerId
 from swarmgrad.protocol.types.statements import Presence
 
 MOVES_PER_HEIGHT = 4
-"""Of one peer, for each height that it names and each that I am at. A move may go over every link."""
+"""The moves that I take from one peer, for each height of its own or mine. Each may go over every link."""
 
 
 class Addresses:

@@ -28,11 +28,11 @@ from swarmgrad.protocol.types.messages import (
 from swarmgrad.protocol.types.run import PeerId
 
 MAX_COPIES = 4
-"""Of one letter. A receiver that sends no receipts can cost its sender no more."""
+"""The relays that I try for one letter. A receiver that sends no receipts can cost me no more."""
 LIFE_BLOCKS = 2
 """A letter from further back or ahead is ignored."""
 REMEMBERED_LETTERS = 1024
-"""So that a second copy is not acted on. That would only waste work."""
+"""The letters that I know again. To act on a second copy would only waste work."""
 JITTER_SECONDS = 0.05
 PARCEL_QUOTA = 96
 """Parcels that I pass on for one neighbour in each height or heartbeat."""

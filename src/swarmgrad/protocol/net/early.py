@@ -14,7 +14,7 @@ from swarmgrad.protocol.types.run import PeerId
 MAX_MESSAGES, MAX_BYTES = 256, MAX_MESSAGE_BYTES
 """What I keep for one neighbour, besides blobs."""
 MAX_DISTANT_BYTES = MAX_BYTES // 16
-"""For any other member. A block that I have yet to see may have made it my neighbour."""
+"""What I keep for any other member. A block that I have yet to see may have made it my neighbour."""
 
 
 class _Kept(NamedTuple):

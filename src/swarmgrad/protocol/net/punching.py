@@ -15,12 +15,12 @@ from swarmgrad.protocol.types.messages import Meet
 from swarmgrad.protocol.types.run import PeerId
 
 FIRST_SECONDS, GROWTH, LONGEST_SECONDS = 3.0, 3, 1800.0
-"""From one attempt to the next. Many pairs will never succeed."""
+"""The pause between attempts, its factor and its limit. Many pairs will never succeed."""
 DEFERENCE_SECONDS = 1.0
 """The higher number waits so long for the lower to begin."""
 STARTS_PER_BEAT = 24
 ANSWER_SECONDS = 1.0
-"""Between my answers to one member, which could otherwise have me open ports without end."""
+"""The least time between my answers to one member, which could otherwise have me open ports without end."""
 OFFER_SHARE, WITHDRAW_SHARE, WITHDRAW_SECONDS = 1 / 3, 1 / 6, 30.0
 """I offer to own tiles once links to this share of my partners are up, which the hostile cannot fake."""
 

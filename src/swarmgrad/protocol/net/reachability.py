@@ -8,10 +8,10 @@ from swarmgrad.protocol.types.messages import CallBack
 from swarmgrad.protocol.types.run import PeerId
 
 FIRST_SECONDS, LONGEST_SECONDS = 0.5, 60.0
-"""Between two requests for a call. The wait doubles, and so does the number of neighbours that I ask."""
+"""The pause between requests for a call. It doubles, and so does the number of neighbours that I ask."""
 MAX_ASKED = 16
 CLOSED_AFTER = 4
-"""Rounds of requests. A refused call fails at once, and a lost first packet has been sent again by then."""
+"""The rounds of requests after which my port counts as closed. A lost first packet is resent by then."""
 
 
 class Reachability:

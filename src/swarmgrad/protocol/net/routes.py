@@ -17,12 +17,12 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId
 
 LOSS_ODDS = 0.05
-"""Of a message at its first attempt. A quorum can spare that many votes, and a repeat takes other relays."""
+"""The chance that all of a message's first relays are hostile. A quorum can spare that many votes."""
 MIN_RELAYS, MAX_RELAYS = 2, 16
 TEAMS = 64
 """Pairs of peers share so many independent draws of relays, so that an unlucky draw cuts off few."""
 TRIAL_PARTNERS = 4
-"""On each side of a member in the ring of those behind NAT. They show it whether it can punch."""
+"""The peers on each side, in the ring of those behind NAT, with which a member learns if it can punch."""
 
 
 @cache

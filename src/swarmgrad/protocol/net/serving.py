@@ -7,6 +7,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.jobs import CHUNK_BYTES, ReadBlobs
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES
 from swarmgrad.protocol.types.messages import Give, Lack
 from swarmgrad.protocol.types.run import PeerId
@@ -14,10 +15,11 @@ from swarmgrad.protocol.types.run import PeerId
 REPEATS = 3
 """How often one peer may have the same blob from me within a minute."""
 READS_PER_PEER = 8
+"""The reads from disk that one peer may have under way."""
 RATION_BATCHES = 4
-"""One to refill a hand, and the others for the rounds that a member repeats."""
+"""The batches that a voter may fetch in a step: one to refill its hand, and the rounds that it repeats."""
 URGENT_BLOBS = 2
-"""A neighbour spreads its requests, so a step rarely needs more from me. The rest wait for my own work."""
+"""The blobs that one neighbour gets at once in a step. It spreads its requests, so the rest can wait."""
 
 
 class Server:
@@ -25,12 +27,12 @@ class Server:
 
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
-        self._served: Counter[tuple[PeerId, bytes]] = Counter()
+        self._served = Quota(REPEATS)
         self._reading: Counter[PeerId] = Counter()
         self._shards = frozenset(ctx.view.run.task.shards)
         self._since = 0.0
         self._spent: Counter[PeerId] = Counter()
-        self._urgent: Counter[PeerId] = Counter()
+        self._urgent = Quota(URGENT_BLOBS)
         self._renewed = -1, 0.0
         """The height and the time at which the rations were last renewed."""
 
@@ -48,7 +50,7 @@ class Server:
         if self._renewed[0] != ctx.view.height or ctx.now > self._renewed[1] + ctx.step_seconds:
             self._renewed = ctx.view.height, ctx.now
             self._spent.clear()
-            self._urgent.clear()
+            self._urgent.refill()
 
     def _has_ration(self, peer: PeerId) -> bool:
         """A rationed peer needs no more of me than about one aggregate a step, or a few batches."""
@@ -61,15 +63,13 @@ class Server:
     def lane(self, peer: PeerId) -> Urgency:
         """For one more blob of this step that a neighbour has asked for."""
         self._renew()
-        self._urgent[peer] += 1
-        return "step" if self._urgent[peer] <= URGENT_BLOBS else "background"
+        return "step" if self._urgent.spend(peer) else "background"
 
     def allow(self, peer: PeerId, what: bytes) -> bool:
         if self._ctx.now - self._since > 60:
-            self._served.clear()
+            self._served.refill()
             self._since = self._ctx.now
-        self._served[peer, what] += 1
-        return self._served[peer, what] <= REPEATS
+        return self._served.spend((peer, what))
 
     def allow_page(self, peer: PeerId, start: int) -> bool:
         """A page of the ledger counts like a blob of the largest size that it may have."""
@@ -98,7 +98,7 @@ class Server:
         if (blob := ctx.blobs.held(digest)) or self._reading[sender] >= READS_PER_PEER:
             answer(blob, fresh=self._is_neighbour(sender) and digest not in ctx.blobs.unhurried)
         elif not self._has_ration(sender) or (
-            not repeatable and self._served[sender, digest] >= REPEATS and not self.allow(sender, digest)
+            not repeatable and self._served.is_spent((sender, digest)) and not self.allow(sender, digest)
         ):
             answer(None, fresh=False)
         else:

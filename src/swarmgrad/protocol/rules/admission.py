@@ -9,7 +9,7 @@ from swarmgrad.protocol.types.statements import Invitations
 
 MAX_MEMBERS = 100_000
 SPARE_WITHDRAWALS = 1000
-"""Every peer keeps the withdrawn keys for good, so there may be only so many more than the cap."""
+"""The withdrawals allowed beyond the cap on invitations. Every peer keeps their keys for good."""
 
 
 def admit(view: View, state: State, application: Application) -> list[LedgerEvent]:

@@ -15,7 +15,9 @@ if TYPE_CHECKING:
     from swarmgrad.protocol.rules.view import View
 
 MIN_EXPECTED_AUDITS = 4
+"""The fewest auditors that are drawn for a step, on average."""
 MAX_REQUIRED_AUDITS = 4
+"""The most audit notes that a block needs."""
 SAFE_DUTY = 6
 """With so many auditors on duty, the chance that all are hostile is negligible."""
 COVERT_SHARE = 0.02

@@ -25,7 +25,7 @@ FIRST_BATCHES = 32
 NOTICE_BATCHES = 16
 """A hand is this much longer than its shuffle buffer, which gives its member time to fetch a new shard."""
 BUFFER_BYTES = 1 << 28
-"""Large batches make for a shorter buffer than the run's rules ask for."""
+"""The largest shuffle buffer, whatever the run's rules ask for."""
 _NUMBER = np.dtype(">u4")
 """Hands are packed, since each block copies a thousand batches' numbers for each member."""
 

@@ -10,9 +10,11 @@ from swarmgrad.protocol.types.run import Rules
 MIN_TICK_SECONDS, MAX_TICK_SECONDS = 30, 3600
 """A block advances the clock within these bounds, or not at all. So a long pause counts as an hour."""
 SLACK_SECONDS = 3
-"""Voters do not commit at the same instant. Hostile leaders can use this to run the clock a ninth fast."""
+"""How far a tick may exceed a voter's own measure. Hostile leaders can so run the clock a ninth fast."""
 PACE_BLOCKS = 8
+"""The recent blocks from which the ledger's pace is taken."""
 ABSENCE_SECONDS = 1800
+"""The silence that costs a seat, if `absence_blocks` would take longer."""
 MIN_ABSENCE_BLOCKS = 4
 PRESENCES_PER_BLOCK = 128
 

@@ -22,8 +22,9 @@ from swarmgrad.protocol.types.blocks import Work
 from swarmgrad.protocol.types.run import PeerId
 
 LANES = 4
+"""The steps after which an unused slice is due again."""
 RESEND_STEPS = 16
-"""An older slice must be computed again, since a jury could not replay the parameters behind it."""
+"""The age beyond which a slice is computed again, since a jury could not replay its parameters."""
 KEEP_STEPS, FORGIVE_STEPS = 32, 192
 """An unused batch, and an unpaid debt, are waived at this age, since the batch may be one that fails.
 

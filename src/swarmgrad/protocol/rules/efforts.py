@@ -11,6 +11,7 @@ from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import Effort
 
 LEVELS = (1, 2, 4, FULL_EFFORT)
+"""The sizes that a batch may have, in eighths."""
 SETTLING_BLOCKS = 64
 """A batch may shrink at any time, since its peer is missing steps. It grows only this long after a change.
 
@@ -18,6 +19,7 @@ A member can hold back the batches that it dislikes, and send them small. So eac
 to its next wait, and what it gains rises only with the root of time.
 """
 FRESH_BLOCKS = 16
+"""The age up to which a signed change of size may go in a block."""
 
 
 def may_change(state: State, peer: PeerId, effort: int) -> bool:

@@ -14,6 +14,7 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId
 
 KEEPERS = 3
+"""The members that keep each shard."""
 
 
 class Ring:

@@ -19,7 +19,7 @@ JURY_SIZE, JURY_VOTES = 60, 36
 FIRST_JURORS, FIRST_VOTES = 32, 25
 """The first jurors of a panel sit before the rest. So many of them are as safe as the whole jury's votes."""
 FALSE_VERDICT_ODDS = Fraction(1, 10**12)
-"""Where members sleep, the hostile are more of the voters. A verdict must then meet these odds."""
+"""The odds of a hostile verdict that a panel must meet while many members sleep."""
 EXAMINERS, EXAMINER_VOTES = 3, 2
 """The peers that look at a waiting case, and the votes that move it up the queue."""
 URGENT_WIDENING_BLOCKS, WIDENING_BLOCKS = 2, 5

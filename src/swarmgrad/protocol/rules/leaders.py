@@ -9,6 +9,7 @@ from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.run import PeerId
 
 FAVOURED_ROUNDS = 4
+"""The first rounds of a height, which only recent and reliable voters lead."""
 SPARE_TURNS = 1
 """A voter that has lost more turns than this, beyond the usual allowance, is not among the first leaders."""
 LIVELY_BLOCKS = 12

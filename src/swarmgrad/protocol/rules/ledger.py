@@ -59,7 +59,7 @@ from swarmgrad.protocol.types.statements import (
 )
 
 REDRAW_ROUND = 2
-"""Two leaders must have failed before one may give up on a layout."""
+"""The first round whose leader may give up on a layout. Two leaders have failed by then."""
 TURNOUT_STEPS = 32
 """The usual number of inputs is a mean over about so many steps."""
 

@@ -31,7 +31,9 @@ ROLL_CALL_BLOCKS = 12
 HANDOVER_BLOCKS = 48
 """The most blocks without a step that one handover takes. That is room for two tries."""
 GATHERING_SECONDS = 600
+"""The longest that a large swarm gathers changes for its next layout."""
 PROBATION_AUDITS = 3
+"""The audits that a member on probation must pass."""
 NO_ROOM_ON_PROBATION = "too many peers are on probation: try later"
 
 

@@ -16,11 +16,13 @@ from swarmgrad.protocol.types.blocks import Lapse, Work, require
 from swarmgrad.protocol.types.run import PeerId
 
 MISSES_BEFORE_REST = 2
+"""The steps in a row without a tile that cost an owner its tiles."""
 SILENT_MISSES = 4
 """An owner that has cast no vote in as many missed steps is taken for dead, not slow."""
 REST_BLOCKS = 24
+"""For how long."""
 LAPSE_BLOCKS, LAPSE_GROWTH, MAX_LAPSES = 64, 4, 4
-"""A lapse can cost as much as dozens of steps, so an owner that keeps lapsing gets ever fewer chances."""
+"""The rest for a first lapse, its factor for each further one, and the most that count."""
 FORGIVEN_BLOCKS = 1024
 """So long after its rest, an owner starts afresh."""
 

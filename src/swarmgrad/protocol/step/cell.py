@@ -26,6 +26,7 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Attestation, Claim, Input, Plan, Tile
 
 MIN_FALLBACK_SECONDS = 0.5
+"""The shortest wait before the fallback closes my tiles."""
 TILE_LIMIT = 0.4
 """In steps. An owner may itself have waited for an input, or own a tile of the last column."""
 

@@ -26,18 +26,19 @@ from swarmgrad.protocol.types.statements import Deferral, Effort
 COMPUTE_BOUND_SHARE = 0.35
 """Above this share of a step, a second gradient no longer hides behind the exchange."""
 DOMINANCE = 4
+"""A gradient that takes so many times the exchange is nearly all of a step."""
 MIN_DOMINANT_SECONDS = 0.5
-"""Shorter steps jitter by as much as an audit takes, and are not worth giving up gradients for."""
+"""It must also take this long. Shorter steps jitter by as much as an audit takes."""
 HEAD_START_FACTOR = 10
 """A gradient of up to so many times the voting is begun on the proposal."""
 MAX_MISSES = 6
-"""An audit or a trial can make any peer miss a few steps. Shrinking for that would hurry all the others."""
+"""The steps that I may miss in a row before I shrink my batch. An audit or a trial can cost a few."""
 TIMELY_SHARE = 0.5
 """A gradient that takes at most this share of a step is not what makes its peer late."""
 TIMELY_FACTOR = 1.25
 """A gradient that is ready within this multiple of the usual input's time would be waited for."""
 HOPEFUL_SHARE = 0.9
-"""Where all gradients take most of a step, a full batch could never come back under the share above."""
+"""A batch may grow to take this share of a step. Where all take most of one, half would be too little."""
 
 Slices = dict[int, tuple[GradientSpec, Blob]]
 """By column."""

@@ -15,6 +15,7 @@ from swarmgrad.protocol.types.messages import Deposit, Kept
 from swarmgrad.protocol.types.run import PeerId
 
 KEPT_HEIGHTS = LANES + 2
+"""How long an owner keeps a deposited slice."""
 
 
 class _Left(NamedTuple):

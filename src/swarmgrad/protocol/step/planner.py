@@ -12,6 +12,7 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Claim, Holdings, TileList
 
 MIN_ROW_SHARE = 0.45
+"""The share of each column's tiles that a plan needs, until a round has failed."""
 
 
 class Planner:

@@ -10,7 +10,7 @@ from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.sync import stripes
 
 MANIFEST_BYTES, MANIFEST_BYTES_PER_STRIPE = 1 << 16, 128
-"""Ample for any manifest. The wait for a blob follows the largest size that it may have."""
+"""The most that a manifest may have: a base, and so much for each stripe. The wait for it follows this."""
 
 
 class Download:

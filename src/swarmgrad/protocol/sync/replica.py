@@ -18,6 +18,7 @@ from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Work
 
 STEPS_AHEAD = 4
+"""The aggregates that I fetch at once, and how far behind I may be to count as nearly current."""
 STALLED_SECONDS = 5
 
 

@@ -12,12 +12,13 @@ from swarmgrad.protocol.types.messages import Poll, Routed, Status, StatusReply
 from swarmgrad.protocol.types.run import PeerId
 
 POLLS_PER_LINK = 10
-"""Fits within what a relay passes on for me in one heartbeat."""
+"""The polls that I send through one link at once. A relay passes on that many in one heartbeat."""
 SEARCH_SECONDS = 3.0
 """While the ledger stands still, I ask this often after the distant voters that are silent."""
 ANSWER_LIFE_SECONDS = 60.0
+"""How long an answer shows that a voter is there."""
 SOUGHT_AT_ONCE = 16
-"""Silence may come of overload, so it must not bring on more polls."""
+"""The new voters that one search polls. Silence may come of overload, so they are few."""
 
 
 class StatusPoll:

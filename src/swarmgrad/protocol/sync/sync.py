@@ -14,7 +14,9 @@ from swarmgrad.protocol.types.messages import Commits, Status
 from swarmgrad.protocol.types.run import PeerId
 
 RETRY_SECONDS = 0.5
+"""My first guess of how long a peer takes to send blocks."""
 NEAR_BLOCKS = 4
+"""A peer that is at most so many blocks behind counts as abreast."""
 
 
 class Sync:
