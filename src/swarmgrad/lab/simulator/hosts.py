@@ -42,6 +42,18 @@ class Profile:
     parts: Parts = field(default_factory=Parts)
 
 
+@dataclass(eq=False, slots=True)
+class Upload:
+    """One blob on its way to one host."""
+
+    to: int
+    serial: int
+    send: fx.Send
+    bytes_left: float
+    began: float = 0.0
+    """When it last got the uplink."""
+
+
 @dataclass(eq=False)
 class Host:
     number: int
@@ -69,7 +81,7 @@ class Host:
     )
     """Heaps, in the order of a real peer's workers."""
     working: dict[Queue, fx.Perform] = field(default_factory=dict)
-    uploads: deque[tuple[int, int, fx.Send]] = field(default_factory=deque)
+    uploads: deque[Upload] = field(default_factory=deque)
     arrivals: dict[int, float] = field(default_factory=dict)
     tick_at: float | None = None
     sent_bytes: float = 0

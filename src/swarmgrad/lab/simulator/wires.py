@@ -4,12 +4,13 @@ import itertools
 import random
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from functools import partial
 from math import inf
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.links import lets_through
-from swarmgrad.lab.simulator.hosts import Action, Clock, Host
+from swarmgrad.lab.simulator.hosts import Action, Clock, Host, Upload
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.run import PeerId
@@ -201,34 +202,46 @@ class Wires:
             if send.blob is None:
                 self._transmit(host, other.number, serial, send)
             else:
-                # Behind the blob that is being sent.
-                place = len(host.uploads)
-                while place > 1 and _order(send) < _order(host.uploads[place - 1][2]):
-                    place -= 1
-                host.uploads.insert(place, (other.number, serial, send))
-                if len(host.uploads) == 1:
-                    self._upload(host)
+                self._enqueue(host, Upload(other.number, serial, send, send.blob.size * self._scale))
+
+    def _enqueue(self, host: Host, upload: Upload) -> None:
+        """It waits for the blob that is being sent, unless it is of a step and that one is not."""
+        uploads, send = host.uploads, upload.send
+        if uploads and send.urgency == "step" != uploads[0].send.urgency:
+            halted = uploads[0]
+            sent = (self._clock.now - halted.began) * host.profile.upload_bytes_per_second
+            host.sent_bytes += sent
+            uploads[0] = replace(halted, bytes_left=max(0, halted.bytes_left - sent))
+            place = 0
+        else:
+            place = len(uploads)
+            while place > 1 and _order(send) < _order(uploads[place - 1].send):
+                place -= 1
+        uploads.insert(place, upload)
+        if place == 0:
+            self._upload(host)
 
     def expire(self, host: Host, below: int) -> None:
         """The blob that is being sent is finished in any case."""
         host.uploads = deque(
-            item
-            for place, item in enumerate(host.uploads)
-            if place == 0 or item[2].expires is None or item[2].expires >= below
+            upload
+            for place, upload in enumerate(host.uploads)
+            if place == 0 or upload.send.expires is None or upload.send.expires >= below
         )
 
     def _upload(self, host: Host) -> None:
         """Blobs share the uplink one after another. Control messages overtake them."""
         if host.uploads:
-            blob = host.uploads[0][2].blob
-            size = (blob.size if blob else 0) * self._scale
-            seconds = size / host.profile.upload_bytes_per_second
-            self._clock.later(host, seconds, self._uploaded, host, size)
+            upload = host.uploads[0]
+            upload.began, seconds = self._clock.now, upload.bytes_left / host.profile.upload_bytes_per_second
+            self._clock.later(host, seconds, self._uploaded, host, upload)
 
-    def _uploaded(self, host: Host, size: float) -> None:
-        host.sent_bytes += size
-        self._transmit(host, *host.uploads.popleft())
-        self._upload(host)
+    def _uploaded(self, host: Host, upload: Upload) -> None:
+        if host.uploads and host.uploads[0] is upload:
+            host.uploads.popleft()
+            host.sent_bytes += upload.bytes_left
+            self._transmit(host, upload.to, upload.serial, upload.send)
+            self._upload(host)
 
     def _transmit(self, host: Host, number: int, serial: int, send: fx.Send) -> None:
         now, delay = self._clock.now, host.profile.delay_seconds * self._random.uniform(1, 1.3)
