@@ -24,11 +24,13 @@ TICKS = 128
 MISSING_LAG, LAGGING = 3 * TICKS // 4, TICKS // 5
 """The lag of an input that never came, which is also the most, and the mean lag of a laggard."""
 QUICK_UPLOAD = TICKS // 32
-"""Added to each upload's time, so that uplinks far quicker than a step needs count as alike."""
+"""No upload counts as shorter, so that uplinks far quicker than a step needs count as alike."""
+MIDDLE_UPLOAD = 64
+"""Uploads are summed in this unit of their column's middle one, since a tick changes with the step's time."""
 TIMED_INPUTS = 2048
 """A larger swarm's columns take turns to report, which keeps blocks small."""
-SLOWEST = 4
-"""An upload counts as at most this many times the middle one, whatever its owner says."""
+MOST_RATIO = 4
+"""An upload counts as within this factor of the middle one, whatever its owner says."""
 TELLING_STEPS, TELLING_ABSENCES = 4, 3
 """Fewer steps, or fewer missed in a row, may be chance or audits."""
 SUMS = 6
@@ -127,8 +129,7 @@ def _speeds(sums: NDArray[np.int32]) -> dict[PeerId, int]:
     variance = int((squares - uploads * uploads // came).sum()) / repeats
     usual = median_low((means := uploads / came).tolist())
     margin = 2 * np.sqrt(variance / came)
-    ticks = np.clip(usual, means - margin, means + margin)
-    speeds = np.rint(USUAL_SPEED * (QUICK_UPLOAD + usual) / (QUICK_UPLOAD + ticks)).astype(np.int64)
+    speeds = np.rint(USUAL_SPEED * usual / np.clip(usual, means - margin, means + margin)).astype(np.int64)
     return dict(zip(map(PeerId, measured.tolist()), speeds.tolist(), strict=True))
 
 
@@ -138,7 +139,9 @@ def _add(sums: NDArray[np.int32], result: SliceResult, due: set[PeerId]) -> None
         return  # Only a captured committee signs that.
     arrivals, uploads = np.frombuffer(result.timings, np.uint8).reshape(-1, 2).astype(np.int32).T
     lags = np.clip(arrivals - np.sort(arrivals)[len(senders) // 2], 0, MISSING_LAG)
-    uploads = np.minimum(uploads, SLOWEST * (1 + np.sort(uploads)[len(senders) // 2]))
+    uploads = np.maximum(uploads, QUICK_UPLOAD)
+    uploads = MIDDLE_UPLOAD * uploads // np.sort(uploads)[len(senders) // 2]
+    uploads = np.clip(uploads, MIDDLE_UPLOAD // MOST_RATIO, MIDDLE_UPLOAD * MOST_RATIO)
     sums[senders, :-1] += np.stack(
         [np.ones_like(lags), np.zeros_like(lags), lags, uploads, uploads**2], axis=1
     )

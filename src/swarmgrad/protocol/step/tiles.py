@@ -166,8 +166,10 @@ class TileOwner:
         self._ask_attesters(tile, result.parts[0])
         if result.blob.size > SMALL_TILE_BYTES:
             # Its attester clips it anyway, and what that saves pays for the carry in the bundle.
-            members = stage.grid.column_members[self._column]
-            stage.outbox.post([peer for peer in members if peer not in self._asked], tile, result.blob)
+            members = [peer for peer in stage.grid.column_members[self._column] if peer not in self._asked]
+            # The quickest serve most copies of the slice, so they need the tile first.
+            members.sort(key=stage.view.state.speeds.of, reverse=True)
+            stage.outbox.post(members, tile, result.blob)
         else:
             self._unsent = result.blob
 
