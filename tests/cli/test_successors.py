@@ -89,3 +89,51 @@ def test_a_successor_with_another_model_or_an_earlier_step_is_refused(finished):
             "init", folder / "more.toml", "--from", folder / "a", "--address", finished.address()
         ).stderr
     )
+
+
+def test_the_command_that_joined_still_resumes_after_two_successors(collective):
+    """A service or a container repeats its first command at every start."""
+    collective.found(steps=4, min_peers=2)
+    (first,) = collective.invite()
+    peers = [collective.join("organizer"), collective.join("a", first)]
+    assert [peer.wait() for peer in peers] == [0, 0]
+    for steps in 8, 12:
+        (collective.folder / "more.toml").write_text(f'name = "test"\nsteps = {steps}\n')
+        link = continue_run(collective)
+        peers = [collective.join("organizer"), collective.join("a", link)]
+        assert [peer.wait() for peer in peers] == [0, 0]
+        again = collective.join("a", first, "--stay")
+        again.until(lambda again=again: again.events("started"))
+        again.process.kill()
+        again.wait()
+    assert state_of(collective.folder / "a")[0].step == 12
+
+
+def test_a_successor_that_the_members_have_outrun_can_be_undone(collective):
+    """The organizer stops first and the others train on, so they must refuse its successor."""
+    collective.found(min_peers=2)
+    folder, (invitation,) = collective.folder, collective.invite()
+    organizer = collective.join("organizer")
+    member = collective.join("a", invitation, "--address", collective.address()).takes_part()
+    member.advances(10)
+    organizer.leave()
+    member.advances()
+    member.leave()
+    (folder / "more.toml").write_text('name = "test"\nsteps = 200000\n')
+    link = continue_run(collective)
+    organizer = collective.join("organizer")
+    refused = collective.join("a", link)
+    assert refused.wait() == 2 and "init --undo" in refused.output
+    organizer.leave()
+
+    collective.succeed("init", "--undo", "--home", folder / "organizer")
+    member, organizer = collective.join("a"), collective.join("organizer").takes_part()
+    organizer.advances(10)
+    member.leave()
+    organizer.leave()
+    assert "No fault found" in collective.succeed("verify", folder / "organizer")
+    link = continue_run(collective)
+    organizer = collective.join("organizer")
+    collective.join("a", link).advances()
+    organizer.leave()
+    assert "would lose" in collective.command("init", "--undo", "--home", folder / "organizer").stderr

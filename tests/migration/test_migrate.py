@@ -1,5 +1,6 @@
 """Folders that commit a9ad0b6 wrote open whole, and train on."""
 
+import base64
 import itertools
 import json
 import os
@@ -12,17 +13,21 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 from safetensors.numpy import load_file
 
 from swarmgrad.cli.main import main
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.events import parse_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.format3.folder import Folder
 from swarmgrad.node.migration.procedure import check_old_ledger, migrate
+from swarmgrad.node.setup.invitations import read_invite
 from swarmgrad.node.storage.store import Store
+from swarmgrad.node.succession.checks import continues
 from swarmgrad.node.succession.swap import earlier
 
 LAST_STEP = {"synthetic": 21, "text": 5, "hf": 3, "custom": 4}
@@ -172,3 +177,12 @@ def test_an_interruption_at_any_write_loses_nothing(released, monkeypatch, follo
         assert check_old_ledger(home).steps == 21
         assert_exports_as_released(released, "synthetic")
     assert limit > 20
+
+
+def test_an_invitation_of_the_release_still_names_the_migrated_run(released):
+    """Its pass has two fields, and it has no anchor."""
+    home = peer(released, 0)
+    body = msgpack.encode([home.run_blob().digest, "machine", [[bytes(32), "127.0.0.1:1"]], [bytes(32), b""]])
+    text = base64.b32encode(body + derive("invite", body)[:5]).decode()
+    migrate(home)
+    assert continues(home, read_invite(f"swarmgrad1-{text}").run_id) and not continues(home, bytes(32))

@@ -19,7 +19,7 @@ from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.bootstrap import fetch_run
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.setup.invitations import Invite, check_admission, read_invite, terms
-from swarmgrad.node.succession.checks import predecessor
+from swarmgrad.node.succession.checks import continues, predecessor
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.node.succession.swap import exclusive
 from swarmgrad.numeric import aggregation
@@ -44,6 +44,8 @@ def enrol(arguments: Namespace) -> None:
 
 def _prepare(home: Home, arguments: Namespace) -> None:
     invite = read_invite(" ".join(arguments.invite)) if arguments.invite else None
+    if invite and continues(home, invite.run_id):
+        invite = None  # The command that first joined goes on resuming, as a service needs it to.
     new = not home.run_file.exists()
     settings = home.settings() if home.settings_file.exists() else Settings()
     settings = _with_options(settings, arguments)

@@ -20,6 +20,7 @@ from swarmgrad.node.setup.invitations import Invite, terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
 from swarmgrad.node.succession.continuation import copy_peer, found_successor
 from swarmgrad.node.succession.swap import exclusive
+from swarmgrad.node.succession.undoing import undo
 from swarmgrad.protocol.types.run import Run, TaskSpec
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.terminal import duration, say
@@ -38,12 +39,17 @@ def configure(parser: ArgumentParser) -> None:
         "--without", type=between(0, 1 << 30), nargs="+", default=(), metavar="PEER",
         help="with --from: members to take off the roll, so that the run does not wait for them",
     )  # fmt: skip
+    parser.add_argument(
+        "--undo", action="store_true", help="go back to the earlier run, if its successor has taken no step"
+    )
     parser.set_defaults(home=None)
 
 
 def run(arguments: Namespace) -> None:
     if arguments.example:
         return _write_example(arguments.file)
+    if arguments.undo:
+        return _undo(arguments.home or home_at(DEFAULT_HOME))
     if arguments.without and not arguments.earlier:
         raise UserError("--without names members of an earlier run: add --from")
     old = Home(arguments.earlier.resolve()) if arguments.earlier else None
@@ -68,6 +74,13 @@ def run(arguments: Namespace) -> None:
         home.save_settings(settings)
         founded = found_successor(old, home, charter, settings.address, arguments.without)
     return _describe(founded, home, settings, charter.expected)
+
+
+def _undo(home: Home) -> None:
+    home.run()  # It refuses a folder without a run.
+    with exclusive(home):
+        undo(home)
+    say(f"{home.path} is back in run {home.run_blob().digest.hex()[:12]}. Catch up with `swarmgrad join`.")
 
 
 def _with_address(settings: Settings, arguments: Namespace) -> Settings:

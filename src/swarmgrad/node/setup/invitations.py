@@ -9,7 +9,7 @@ import base64
 import binascii
 import re
 import secrets
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec import Meta, Struct
@@ -28,8 +28,13 @@ MAX_CONTACTS = 4
 _CHECKSUM_BYTES = 5
 _START = re.compile(r"swarmgrad(\d{1,4})-(.*)")
 
-Secret = tuple[Digest, bytes, Count]
-"""The fields of a `Pass`."""
+
+class Secret(NamedTuple):
+    """The fields of a `Pass`."""
+
+    seed: Digest
+    grant: bytes
+    issued: Count = 0
 
 
 class Invite(Struct, frozen=True, array_like=True):
@@ -81,7 +86,7 @@ def read_invite(text: str) -> Invite:
 def new_secret(inviter: Identity, run_id: bytes, issued: int = 0) -> Secret:
     """`issued` tells the ledger how many others to expect, even if the inviter's peer is not running."""
     seed = secrets.token_bytes(32)
-    return seed, inviter.sign(Domain(run_id).grant(Identity(seed).key, issued)), issued
+    return Secret(seed, inviter.sign(Domain(run_id).grant(Identity(seed).key, issued)), issued)
 
 
 def check_admission(invite: Invite, run: Run) -> None:

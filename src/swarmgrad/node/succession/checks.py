@@ -9,7 +9,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.succession.swap import earlier
-from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.run import FORMAT, Run, format_of
 
 
 class Knowledge(NamedTuple):
@@ -29,17 +29,33 @@ def predecessor(home: Home, run: Run) -> Home:
         return home
     if not run.origin or not (old := earlier(home, run.origin.run_id)).run_file.exists():
         raise UserError(f"{home.path} belongs to another run: choose another --home")
+    check_untrained(home)
+    return old
+
+
+def check_untrained(home: Home) -> None:
     with closing(Reader(home)) as reader:
         if reader.view().state.step > reader.run.start:
-            raise UserError(f"{home.path} has trained on in another successor, and would lose those steps")
-    return old
+            raise UserError(f"{home.path} has trained on in a successor, and would lose those steps")
+
+
+def continues(home: Home, run_id: bytes) -> bool:
+    """Whether the folder's run descends from that one."""
+    folder = home
+    while folder.run_file.exists() and format_of(bytes(folder.run_blob().data)) == FORMAT:
+        if (origin := folder.run().origin) is None:
+            return False
+        if origin.run_id == run_id:
+            return True
+        folder = earlier(home, origin.run_id)
+    return False
 
 
 def check_successor(run: Run, known: Knowledge) -> None:
     if run.start < known.step:
         raise UserError(
             f"that run starts from step {run.start}, and this peer has saved step {known.step}: "
-            "have the others follow this peer instead"
+            "have the others follow this peer instead, or have its founder run `swarmgrad init --undo`"
         )
     if known.checkpoint and known.checkpoint[0].digest != run.checkpoint:
         raise UserError(f"that run has another model at step {run.start} than this peer: do not follow it")

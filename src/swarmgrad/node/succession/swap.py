@@ -40,7 +40,12 @@ def swap(home: Home, run: bytes, first_checkpoint: Sequence[Blob]) -> None:
     draft = home.path / DRAFT
     shutil.rmtree(draft, ignore_errors=True)
     settle(Home(draft), run, first_checkpoint)
-    draft.rename(home.path / READY)
+    install(home, Home(draft))
+
+
+def install(home: Home, source: Home) -> None:
+    """Make the run in `source`, which is inside the folder, the folder's own."""
+    source.path.rename(home.path / READY)
     sync_directory(home.path)
     _finish(home)
 
