@@ -1,6 +1,6 @@
 """The blobs that a peer keeps in memory, each until some height is committed."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from swarmgrad.crypto.hashing import Blob
 
@@ -23,6 +23,7 @@ class BlobCache:
         for digest in digests:
             self._blobs.pop(digest, None)
 
-    def sweep(self, height: int) -> None:
-        self._blobs = {digest: entry for digest, entry in self._blobs.items() if entry[1] >= height}
+    def sweep(self, height: int, is_due: Callable[[bytes], bool]) -> None:
+        """A blob outlives its height for as long as it `is_due`."""
+        self._blobs = {name: held for name, held in self._blobs.items() if held[1] >= height or is_due(name)}
         self.unhurried &= self._blobs.keys()

@@ -198,10 +198,15 @@ class Context:
     def sweep(self) -> None:
         """Forget what the last commit made useless."""
         self.committed_at = self.now
-        self.blobs.sweep(self.view.height)
+        self.blobs.sweep(self.view.height, self._is_residue)
         self.detector.forget(self.view.height)
         self.timers = [timer for timer in self.timers if timer[2].open]
         heapq.heapify(self.timers)
+
+    def _is_residue(self, name: bytes) -> bool:
+        """Whether the ledger says that the next slice or tile must add this back."""
+        carries = self.view.state.carries
+        return name in carries.slices or any(name in column.fingerprints for column in carries.tiles)
 
     def schedule(self, delay: float, scope: "Scope", action: Callable[[], None]) -> None:
         heapq.heappush(self.timers, (self.now + delay, next(self._order), scope, action))
