@@ -3,6 +3,7 @@ from functools import partial
 import numpy as np
 import pytest
 from blake3 import blake3
+from msgspec.structs import replace
 
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model, learning_rate
@@ -15,6 +16,7 @@ SPECS = [
     OptimizerSpec(name, 0.01, weight_decay=0.1, warmup_steps=3, decay_steps=12, nesterov=nesterov)
     for name, nesterov in (("adamw", False), ("sgd", False), ("sgd", True))
 ]
+SHORT = replace(SPECS[2], short_momentum=True)
 
 
 def normal(seed):
@@ -52,7 +54,9 @@ def moves(torch, spec, steps, slices_at):
     return weights.numpy() - normal(0), model.parameters - normal(0)
 
 
-@pytest.mark.parametrize(("spec", "tolerance"), [(SPECS[0], 4e-4), (SPECS[1], 1e-5), (SPECS[2], 1e-5)])
+@pytest.mark.parametrize(
+    ("spec", "tolerance"), [(SPECS[0], 4e-4), (SPECS[1], 1e-5), (SPECS[2], 1e-5), (SHORT, 4e-3)]
+)
 def test_steps_agree_with_torch(torch, spec, tolerance):
     theirs, ours = moves(torch, spec, 15, slices)
     np.testing.assert_allclose(ours, theirs, atol=tolerance)
@@ -141,7 +145,7 @@ def test_the_moments_of_a_small_value_owe_nothing_to_its_neighbours():
     np.testing.assert_allclose(*moves, atol=0.05 * abs(moves[0]).mean())
 
 
-@pytest.mark.parametrize("spec", SPECS)
+@pytest.mark.parametrize("spec", [*SPECS, SHORT])
 def test_the_arrays_are_the_complete_state(spec):
     first = Model(spec, FLOATS - 5, normal(0))
     first.apply(CODEC, slices(0), RADIUS)
@@ -164,7 +168,7 @@ def test_a_refused_step_changes_nothing():
     assert model.step == 0 and np.array_equal(model.parameters, normal(0))
 
 
-@pytest.mark.parametrize("spec", SPECS)
+@pytest.mark.parametrize("spec", [*SPECS, SHORT])
 @pytest.mark.parametrize("byte", [0x00, 0x7F, 0x80, 0xFF])
 def test_hostile_slices_leave_the_state_finite(spec, byte):
     model = Model(spec, FLOATS - 5, normal(0))
@@ -173,7 +177,7 @@ def test_hostile_slices_leave_the_state_finite(spec, byte):
     assert all(np.isfinite(array).all() for array in model.arrays)
 
 
-@pytest.mark.parametrize("spec", SPECS)
+@pytest.mark.parametrize("spec", [*SPECS, SHORT])
 @pytest.mark.parametrize("floats", [100, 300_001])
 def test_previews_lead_to_the_same_bytes_as_steps_in_place(spec, floats):
     """Layouts change from step to step, some previews are dropped, and two buffers take turns."""

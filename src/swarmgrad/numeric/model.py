@@ -1,10 +1,11 @@
 """The state that all peers share, and the optimizer that advances it to the same bytes everywhere."""
 
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Buffer, digest
 from swarmgrad.numeric import _kernels
@@ -21,6 +22,8 @@ SMALLEST = 2.0**-100
 """Smaller values become zero, so that it does not matter whether a processor flushes subnormal numbers."""
 
 Spans = tuple[tuple[int, float, float], ...]
+Zeros = Callable[[int, type], NDArray[Any]]
+"""Makes an array of zeros with this length and type."""
 
 
 class Update(NamedTuple):
@@ -46,26 +49,47 @@ class Preview(NamedTuple):
 
 
 def state_arrays(spec: OptimizerSpec) -> int:
-    """How many arrays the state has. All but the first have one word for each trained float."""
+    """How many arrays the state has. All but the first have one item for each trained float."""
     return 3 if spec.average_decay else 2
+
+
+def _moment_type(spec: OptimizerSpec) -> type:
+    return np.uint16 if spec.name == "sgd" and spec.short_momentum else np.float32
+
+
+def moment_bytes(spec: OptimizerSpec) -> int:
+    """For each trained float, in all arrays but the first."""
+    return np.dtype(_moment_type(spec)).itemsize + 4 * (state_arrays(spec) - 2)
+
+
+def resident_zeros(length: int, kind: type) -> NDArray[Any]:
+    """`np.zeros` would leave the system to find these pages during the first step, while others wait."""
+    return np.full(length, 0, kind)
 
 
 class Model:
     """The first `trainable` floats follow the optimizer. The rest are buffers, which move by `-gradient`."""
 
-    def __init__(self, spec: OptimizerSpec, trainable: int, parameters: Floats, step: int = 0) -> None:
-        """Takes ownership of `parameters`."""
+    def __init__(
+        self,
+        spec: OptimizerSpec,
+        trainable: int,
+        parameters: Floats,
+        step: int = 0,
+        zeros: Zeros = resident_zeros,
+    ) -> None:
+        """Takes ownership of `parameters`. `zeros` makes the other arrays."""
         if parameters.ndim != 1 or not 0 <= trainable <= len(parameters):
             raise ValueError(f"cannot train {trainable} floats of an array of shape {parameters.shape}")
         self.spec = spec
         self.trainable = trainable
         self.step = step
         self.parameters: Floats = np.require(parameters, np.float32, ["C", "A", "W"])
-        # `np.zeros` would leave the system to find these pages during the first step, while others wait.
-        self._moments = np.full(trainable, 0, np.float32)
+        self._moments = zeros(trainable, _moment_type(spec))
         """SGD's momentum, or both of AdamW's moments in 16 bits each."""
-        self._average = self.parameters[: trainable * bool(spec.average_decay)].copy()
+        self._average = zeros(trainable * bool(spec.average_decay), np.float32)
         """The moving average of the trained floats, up to the step before the last."""
+        self._average[:] = self.parameters[: len(self._average)]
         self._owed: tuple[Update, ...] = ()
         """An adopted step that the moments have yet to take. They take it in the next pass over them."""
 

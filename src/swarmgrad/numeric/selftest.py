@@ -8,10 +8,11 @@ from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision
 
-EXPECTED = "4bbc30a627f7ac2e", "c93d5ddd002b2fbf"
+EXPECTED = "4bbc30a627f7ac2e", "c93d5ddd002b2fbf", "a378710c6680f626"
 _CASES = (
     (Precision(3, 4, 8), OptimizerSpec(warmup_steps=2, decay_steps=4)),
     (Precision(2, 2, 2), OptimizerSpec("sgd", nesterov=True)),
+    (Precision(2, 2, 2), OptimizerSpec("sgd", nesterov=True, short_momentum=True)),
 )
 _RADII = (1e9, 30.0, 0.25, 1e9)
 

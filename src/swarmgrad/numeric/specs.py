@@ -96,6 +96,8 @@ class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     final_rate_share: Annotated[float, Meta(ge=0, le=1)] = 0.1
     nesterov: bool = False
     """For SGD: whether a step looks ahead along the momentum."""
+    short_momentum: bool = False
+    """For SGD: whether its momentum has 16 bits, rounded without bias as AdamW's is."""
     muon_gain: Annotated[float, Meta(gt=0)] = 1.0
     """For Muon: the hidden matrices' rate, as a multiple of the rate at which AdamW moves the rest."""
     schedule: Literal["linear", "cosine", "wsd"] | Points = "linear"

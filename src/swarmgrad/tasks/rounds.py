@@ -18,7 +18,9 @@ from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, LOCAL_
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.local_optimizer import LocalOptimizer, Place, places_of
 
-OUTER = OptimizerSpec("sgd", learning_rate=1.0, momentum=0.7, weight_decay=0.0, nesterov=True)
+OUTER = OptimizerSpec(
+    "sgd", learning_rate=1.0, momentum=0.7, weight_decay=0.0, nesterov=True, short_momentum=True
+)
 """The swarm's step along the mean of the rounds. They have followed the schedule already."""
 TRIAL_STEPS = 2
 """Enough to use every operation of a round."""

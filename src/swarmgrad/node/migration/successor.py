@@ -55,7 +55,8 @@ def _charter(old: Folder, shards: Path) -> Charter:
         return charter
     # Its local steps were RMSprop's, and the swarm's optimizer applied the rate to twice their sum.
     local = replace(optimizer, name="adamw", momentum=0.0)
-    return dataclasses.replace(charter, optimizer=local, outer=replace(OUTER, momentum=optimizer.momentum))
+    outer = replace(OUTER, momentum=optimizer.momentum, short_momentum=False)
+    return dataclasses.replace(charter, optimizer=local, outer=outer)
 
 
 def _members(ledger: Ledger) -> list[Member]:

@@ -55,6 +55,8 @@ def found_successor(old: Home, home: Home, charter: Charter, address: str, witho
     optimizer = charter.swarms_optimizer
     if optimizer.name != run.optimizer.name:
         raise UserError(f"the optimizer's state is that of {run.optimizer.name}: keep that optimizer")
+    if not run.task.has_rounds and optimizer.short_momentum != run.optimizer.short_momentum:
+        raise UserError("the momentum cannot change its size during training: keep `short_momentum`")
     if bool(optimizer.average_decay) != bool(run.optimizer.average_decay):
         raise UserError("a moving average can neither begin nor end during training: keep `average_decay`")
     if not all((home.shards / name.hex()).exists() for name in charter.task.shard_names):
@@ -66,7 +68,8 @@ def found_successor(old: Home, home: Home, charter: Charter, address: str, witho
     dealt = state.dealt if (charter.task.dataset, charter.seed) == (run.task.dataset, run.seed) else 0
     origin = Origin(reader.run_id, model.step, next(groups), next(groups), next(groups), dealt)
     members = [replace(member, address=address) if member.key == key else member for member in state.members]
-    charter = dataclasses.replace(charter, rules=replace(charter.rules, sources=(me,)))
+    outer = replace(charter.outer, short_momentum=run.optimizer.short_momentum)
+    charter = dataclasses.replace(charter, rules=replace(charter.rules, sources=(me,)), outer=outer)
     parameters, *moments = model.arrays
     inheritance = Inheritance(origin, parameters, moments, key, run.task.tensors)
     successor, first_checkpoint = found(charter, home.shards, members, inheritance)

@@ -138,6 +138,15 @@ static bool borrow_spans(Loan **loans, PyObject *listed, Update *update) {
     return spans && (stop == update->trainable || refuse("spans must cover the trainable floats"));
 }
 
+static bool borrow_moments(Loan **loans, PyObject *owner, Update *update) {
+    Py_buffer *view = borrow(loans, owner, PyBUF_WRITABLE | PyBUF_C_CONTIGUOUS | PyBUF_FORMAT);
+    if (!view) return false;
+    bool halved = !update->adamw && !strcmp(view->format, "H") && view->len == 2 * update->trainable;
+    update->halves = halved ? view->buf : NULL;
+    update->moments = NULL;
+    return halved || borrow_floats(loans, owner, update->trainable, PyBUF_WRITABLE, &update->moments);
+}
+
 /* From a `model.Update`. */
 static bool borrow_update(Loan **loans, PyObject *fields, Update *update) {
     long long step, trainable;
@@ -155,7 +164,7 @@ static bool borrow_update(Loan **loans, PyObject *fields, Update *update) {
     update->trainable = trainable;
     update->after = NULL;
     return borrow_spans(loans, spans, update) && borrow_floats(loans, before, floats, 0, &update->before) &&
-           borrow_floats(loans, moments, trainable, PyBUF_WRITABLE, &update->moments) &&
+           borrow_moments(loans, moments, update) &&
            (after == Py_None || borrow_floats(loans, after, floats, PyBUF_WRITABLE, &update->after));
 }
 

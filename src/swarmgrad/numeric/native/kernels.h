@@ -152,6 +152,7 @@ typedef struct {
     int64_t trainable;
     float *before, *after; /* The parameters. `after` may be the same array, or NULL. */
     float *moments;        /* One word for each trainable float. See update.h. */
+    uint16_t *halves;      /* SGD may have these instead: the top half of each word. */
     int moves_moments;
 } Update;
 

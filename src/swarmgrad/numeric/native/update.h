@@ -139,6 +139,16 @@ INLINE void sgd(Rates rates, float *restrict values, int64_t count, const float 
     }
 }
 
+INLINE void short_sgd(Rates rates, float *restrict values, int64_t count, const float *restrict weights,
+                      uint16_t *restrict halves, uint64_t noise, bool nesterov, bool moves_moments) {
+    float moments[BLOCK] ALIGNED;
+    for (int64_t i = 0; i < count; i++) moments[i] = bits_float((uint32_t)halves[i] << 16);
+    sgd(rates, values, count, weights, moments, nesterov, moves_moments);
+    for (int64_t i = 0; moves_moments && i < count; i++) {
+        halves[i] = (uint16_t)((float_bits(moments[i]) + ((uint32_t)noise & ~MEAN_BITS)) >> 16);
+    }
+}
+
 /* A buffer that is small beside its step may change sign. Otherwise only rounding may have carried the step
  * that far, and a variance must stay positive. So the buffer shrinks instead, and a true crossing follows. */
 INLINE float moved_buffer(float value, float step) {
@@ -159,18 +169,21 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
         restore_run(&update->aggregate, run, values);
         const float *weights = update->before + start;
         int64_t trained = run_length(layout, start, update->trainable);
-        if (trained) fetch_ahead(update->moments + start, 2048, sizeof values);
+        if (trained && update->moments) fetch_ahead(update->moments + start, 2048, sizeof values);
         if (moves_weights) fetch_ahead(weights, 2048, sizeof values);
         for (int64_t i = 0; update->gain != 1 && i < trained; i++) values[i] *= (float)update->gain;
         for (int64_t at = 0, end; at < trained; at = end) {
             while (span->stop <= start + at) rates = rates_of(update, ++span);
             end = span->stop < start + trained ? span->stop - start : trained;
-            float *moments = update->moments + start + at;
             if (update->adamw) {
-                adamw(rates, values + at, end - at, weights + at, moments, draw(key, (uint64_t)run),
-                      moves_weights, moves_moments);
+                adamw(rates, values + at, end - at, weights + at, update->moments + start + at,
+                      draw(key, (uint64_t)run), moves_weights, moves_moments);
+            } else if (update->halves) {
+                short_sgd(rates, values + at, end - at, weights + at, update->halves + start + at,
+                          draw(key, (uint64_t)run), update->nesterov, moves_moments);
             } else {
-                sgd(rates, values + at, end - at, weights + at, moments, update->nesterov, moves_moments);
+                sgd(rates, values + at, end - at, weights + at, update->moments + start + at, update->nesterov,
+                    moves_moments);
             }
         }
         if (!moves_weights) continue;
