@@ -122,7 +122,10 @@ def test_an_architecture_has_an_exact_gradient_close_to_the_plain_one(founder, s
     task = founder.task("hf", story, model=str(folder), context=CONTEXT, batch=2)
     plain = task.gradient(task.initial(), SEED, 1).copy()
     task.set_arithmetic(exact=True)
-    assert 0 < np.linalg.norm(task.gradient(task.initial(), SEED, 1) - plain) < 3e-3 * np.linalg.norm(plain)
+    exact = task.gradient(task.initial(), SEED, 1).copy()
+    assert 0 < np.linalg.norm(exact - plain) < 3e-3 * np.linalg.norm(plain)
+    task.recompute_activations(True)
+    assert task.gradient(task.initial(), SEED, 1).tobytes() == exact.tobytes()
 
 
 def test_a_head_of_its_own_stays_apart_although_the_configuration_ties_it(founder, story, tmp_path):

@@ -15,7 +15,7 @@ from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.specs import Group, OptimizerSpec, Precision, TensorSpec
 from swarmgrad.protocol.types.run import decode_run
 from swarmgrad.protocol.types.signing import member_of
-from swarmgrad.tasks import Machine, Setup, Task, torch_task, torch_workspace
+from swarmgrad.tasks import Machine, Setup, Task, device_memory, torch_task
 from swarmgrad.tasks.exact.compute import fastest, using
 from swarmgrad.tasks.exact.kernels import Kernels
 from swarmgrad.tasks.rounds import OUTER, Rounds, seed_of_step
@@ -120,10 +120,11 @@ def test_an_abandoned_round_leaves_no_trace(founder):
 
 
 @pytest.mark.parametrize("device", DEVICES)
-@pytest.mark.parametrize("how", ["fastest", "specification", "short of memory"])
+@pytest.mark.parametrize("how", ["fastest", "specification", "short of memory", "no room"])
 def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, device, how):
-    if how == "short of memory":
-        monkeypatch.setattr(torch_workspace, "is_roomy", lambda *_: False)
+    if how in ("short of memory", "no room"):
+        monkeypatch.setattr(device_memory, "free_bytes", lambda _: 1e6 + 25_000 * (how != "no room"))
+        monkeypatch.setattr(device_memory, "peak_bytes", lambda _, work: work() or 1e6 / device_memory.SLACK)
         monkeypatch.setattr(torch_task, "is_beside", lambda *_: False)
     spec = founder.prepare("text", **TINY, local_steps=3, arithmetic="exact")
     optimizer = OptimizerSpec("muon", 0.01, clip_norm=0.5, warmup_steps=1, decay_steps=4)
@@ -133,7 +134,7 @@ def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, device, how):
         for step in 1, 2:
             point = point - travel(task, step=step, start=point)
     assert task.loss(point) < task.loss(task.initial())
-    assert digest(point.tobytes()).hex()[:16] == "07d5ca709ce96086"
+    assert digest(point.tobytes()).hex()[:16] == "982513624233a2ad"
 
 
 def test_muon_takes_the_hidden_matrices_alone(founder):

@@ -170,6 +170,16 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         # Grouped products take another path on each kind of device.
         self._model.set_experts_implementation("eager" if exact else self._usual_experts)
 
+    def recompute_activations(self, wanted: bool) -> None:
+        model = self._model
+        kind = "activation" if hasattr(model, "activation_checkpointing_enable") else "gradient"
+        if model.supports_gradient_checkpointing and wanted != getattr(model, f"is_{kind}_checkpointing"):
+            if wanted:
+                options = {f"{kind}_checkpointing_kwargs": {"use_reentrant": False}}
+                getattr(model, f"{kind}_checkpointing_enable")(**options)
+            else:
+                getattr(model, f"{kind}_checkpointing_disable")()
+
     def logits(self, model: PreTrainedModel, tokens: Tensor) -> Tensor:
         scores: Tensor = forward(model, tokens).logits
         return scores

@@ -25,7 +25,10 @@ class Place(NamedTuple):
         return self.tensor.shape[0] if len(self.tensor.shape) > 1 else 1
 
     def matrix(self, vector: Array) -> Array:
-        return vector[..., self.span].reshape(*vector.shape[:-1], self.rows, -1)
+        return self.shaped(vector[..., self.span])
+
+    def shaped(self, part: Array) -> Array:
+        return part.reshape(*part.shape[:-1], self.rows, -1)
 
 
 def places_of(table: Sequence[TensorSpec]) -> Iterator[Place]:
@@ -57,45 +60,49 @@ class LocalOptimizer:
         self._forgotten *= kept
         excess = self._excess(gradient) if self._spec.clip_norm else None
         for number, (place, spec) in enumerate(zip(self._places, self._specs, strict=True)):
-            weights, slope = place.matrix(self._point), self._space.fetch(place.matrix(gradient))
+            weights, slope = place.matrix(self._point), self._slope(gradient, place)
             if place.tensor.role == "averaged":
                 weights -= slope
                 continue
             rate = spec.learning_rate if time is None else learning_rate(spec, time, stride)
-            move = self._direction(number, slope if excess is None else slope / excess, kept) * rate
+            slope = slope if excess is None else slope / excess
             if spec.weight_decay:
                 weights *= 1 - rate * spec.weight_decay
-            weights -= move
+            weights -= self._direction(number, slope, kept) * rate
+
+    def _slope(self, gradient: Array, place: Place) -> Array:
+        return place.shaped(self._space.part(gradient, place.span))
 
     def _excess(self, gradient: Array) -> Array:
         """How many times longer than `clip_norm` the gradient is, and at least 1."""
         square: Array = 0.0
         for place in self._places:
             if place.tensor.role == "trained":
-                slope = self._space.fetch(place.matrix(gradient))
+                slope = self._slope(gradient, place)
                 square = self._space.mean(slope * slope, MATRIX) * place.tensor.size + square
         return (self._space.sqrt(square) * (1 / self._spec.clip_norm)).clip(min=1)
 
     def _direction(self, number: int, slope: Array, kept: float) -> Array:
-        spec, space = self._spec, self._space
-        earlier = space.fetch(self._sums[number]) if number in self._sums else 0.0
-        total = earlier * kept + slope
-        self._sums[number] = space.stow(total)
+        spec, space, earlier = self._spec, self._space, self._sums.get(number)
+        muon = spec.name == "muon" and self._places[number].tensor.hidden and self._exact
+        total = (0.0 if earlier is None else space.fetch(earlier)) * kept + slope
+        # Muon's iterations round it to 8 bits anyway.
+        self._sums[number] = space.stow(total, earlier, short=muon)
         if spec.name == "sgd":
             return total * kept + slope if spec.nesterov else total
-        if spec.name == "muon" and self._places[number].tensor.hidden and self._exact:
+        if muon:
             return orthogonalized(total * kept + slope, space) * spec.muon_gain
         return total / self._spread(number, slope) * ((1 - kept) / (1 - self._forgotten))
 
     def _spread(self, number: int, slope: Array) -> Array:
         """AdamW's divisor."""
         spec, space, square = self._spec, self._space, slope * slope
-        earlier = (
-            space.fetch(self._squares[number]) if number in self._squares else space.mean(square, MATRIX)
-        )
+        earlier = self._squares.get(number)
+        kept = (space.mean(square, MATRIX) if earlier is None else space.fetch(earlier)) * spec.beta2
         square *= 1 - spec.beta2
-        square += earlier * spec.beta2
-        self._squares[number] = space.stow(square)
+        square += kept
+        del kept
+        self._squares[number] = space.stow(square, earlier)
         if not self._exact:
             square = square + space.mean(square, MATRIX)
         return space.sqrt(square) + spec.epsilon

@@ -1,12 +1,14 @@
 """Turns any `torch.nn.Module` and its loss into a task."""
 
 import math
+import os
 import warnings
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import cached_property, partial
+from itertools import islice
 from typing import Generic, SupportsFloat, TypeVar, get_args
 
 import numpy as np
@@ -17,6 +19,7 @@ from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Role, TensorSpec
 from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
+from swarmgrad.tasks.device_memory import Footprint
 from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.device_test import prove
@@ -72,6 +75,7 @@ class TorchTask(Task, Generic[Model]):
         self._model = self._build_on_cpu().to(self.device)
         self._untouched = True
         self._exact = False
+        self._footprint = Footprint(self.device, self.recompute_activations)
         self._slots = find_slots(self._model)
         if not any(slot.trainable for slot in self._slots.values()):
             raise UserError("the model has no trainable parameters: freeze fewer of them")
@@ -115,8 +119,12 @@ class TorchTask(Task, Generic[Model]):
         entries = self._with_role("trained", "averaged")
         # Building again is rare, and saves keeping a copy of the weights for the whole run.
         slots = self._slots if self._untouched else find_slots(self._build_on_cpu())
-        parts = (self._built.get(entry.name, slots[entry.name].tensor) for entry in entries)
-        return torch.cat([part.detach().cpu().flatten() for part in parts]).numpy()
+        vector = torch.empty(self._floats)
+        for entry, part in zip(entries, self._views(vector).values(), strict=True):
+            part.copy_(self._built.get(entry.name, slots[entry.name].tensor).detach())
+            if slots is not self._slots:
+                slots[entry.name].put(torch.empty(0))
+        return vector.numpy()
 
     def set_arithmetic(self, *, exact: bool) -> None:
         self.bit_reproducible = self._exact = exact
@@ -125,22 +133,32 @@ class TorchTask(Task, Generic[Model]):
         if self._exact:
             prove(self.device)
 
+    def recompute_activations(self, wanted: bool) -> None:
+        """Save memory by activation checkpointing, or stop that, if the task can without changing a bit."""
+
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
-        self._write_gradient(_share_memory(parameters).to(self.device), seed, share, self._output)
+        point = self._on_device(parameters)
+        self._add_gradient(point, seed, share, list(self._views(self._output.zero_()).values()))
         return self._output.cpu().numpy()
 
     def workspace(self) -> Workspace:
         if type(self).gradient is not TorchTask.gradient:
             return super().workspace()
-        return TorchWorkspace(self._write_gradient, self.device, self._floats)
+        self._drop_weights()
+        sizes = [entry.size for entry in self._with_role("trained", "averaged")]
+        return TorchWorkspace(self._add_gradient, self.device, sizes, self._footprint)
 
-    def _write_gradient(self, point: Tensor, seed: bytes, share: float, out: Tensor) -> None:
-        """If `out` is not on the device, each tensor's gradient leaves for it as soon as it is made."""
-        gradients = self._views(out.zero_())
+    def _add_gradient(self, point: Tensor, seed: bytes, share: float, out: Sequence[Tensor] | None) -> None:
+        """A tensor's gradient leaves the device as soon as it is made, if its part of `out` is not there.
+
+        Without `out` this takes one pass, and keeps nothing.
+        """
+        entries = self._with_role("trained", "averaged") if out else ()
+        gradients = {e.name: part.view(e.shape) for e, part in zip(entries, out or (), strict=True)}
         with self._holding(point), ExitStack() as hooks:
             for entry in self._with_role("trained"):
-                weight, total = self._slots[entry.name].tensor, gradients[entry.name]
-                if is_beside(total, weight):
+                weight, total = self._slots[entry.name].tensor, gradients.get(entry.name)
+                if total is not None and is_beside(total, weight):
                     weight.grad = total
                 else:
                     hook = weight.register_post_accumulate_grad_hook(partial(_hand_over, total))  # type: ignore[no-untyped-call]
@@ -150,10 +168,10 @@ class TorchTask(Task, Generic[Model]):
                 torch.enable_grad(),
                 ExactMode() if self._exact else nullcontext(),
             ):
-                for part in self._loss_parts(seed, share):
+                for part in islice(self._loss_parts(seed, share), None if out else 1):
                     torch.autograd.backward(part)
             before = self._views(point)
-            for entry in self._with_role("averaged"):
+            for entry in self._with_role("averaged") if out else ():
                 after = self._slots[entry.name].current()
                 if after is None or after.shape != entry.shape:
                     raise HiddenState(f"a batch changed the shape of {entry.name!r}: keep it the same")
@@ -174,12 +192,21 @@ class TorchTask(Task, Generic[Model]):
 
     def model_at(self, parameters: Vector) -> AbstractContextManager[Model]:
         """The model with these parameters, in evaluation mode and without autograd."""
-        return self._holding(_share_memory(parameters).to(self.device))
+        return self._holding(self._on_device(parameters))
+
+    def _on_device(self, parameters: Vector) -> Tensor:
+        self._drop_weights()
+        return _share_memory(parameters).to(self.device)
+
+    def _drop_weights(self) -> None:
+        """Those that the model was built with make room for the first that it is given."""
+        for entry in self._with_role("trained") if self._untouched else ():
+            self._slots[entry.name].put(self._slots[entry.name].tensor.new_empty(0))
+        self._untouched = False
 
     @contextmanager
     def _holding(self, point: Tensor) -> Iterator[Model]:
         values = self._views(point)
-        self._untouched = False
         for entry in self._with_role("averaged", "scratch"):
             start = values.get(entry.name, self._built[entry.name]).clone()
             # Rounding noise can push a tiny variance below zero.
@@ -275,10 +302,10 @@ def is_beside(one: Tensor, other: Tensor) -> bool:
     return one.device == other.device
 
 
-def _hand_over(total: Tensor, weight: Tensor) -> None:
-    if weight.grad is not None:
+def _hand_over(total: Tensor | None, weight: Tensor) -> None:
+    if total is not None and weight.grad is not None:
         total += weight.grad.to(total.device)
-        weight.grad = None
+    weight.grad = None
 
 
 def _form(name: str, slot: Slot) -> tuple[tuple[int, ...], str, tuple[str, ...]]:
@@ -307,6 +334,8 @@ def _share_memory(vector: Vector) -> Tensor:
 
 
 def open_device(name: str) -> torch.device:
+    # Or small tensors would settle in the blocks of large ones, and the next large one would find no room.
+    os.environ.setdefault("PYTORCH_CUDA_ALLOC_CONF", "max_split_size_mb:128")
     try:
         device = torch.device(name)
         torch.zeros(1, device=device).cpu()

@@ -12,8 +12,15 @@ class Workspace(Arithmetic):
     """For one round. This one is NumPy's, and suits any task. A task with a device has its own."""
 
     def __init__(self, gradient: Callable[[Array, bytes, float], Array]) -> None:
-        self.gradient = gradient
-        """As `Task.gradient`, at a point that `load` made. Its parts must be fetched before use."""
+        self._compute = gradient
+
+    def gradient(self, point: Array, seed: bytes, share: float) -> Array:
+        """As `Task.gradient`, at a point that `load` made. It is to be read with `part`."""
+        return self._compute(point, seed, share)
+
+    def part(self, gradient: Array, span: slice) -> Array:
+        """One tensor's stretch of a gradient, on the device."""
+        return gradient[..., span]
 
     def load(self, vector: Floats) -> Array:
         """A copy on the device."""
@@ -23,8 +30,11 @@ class Workspace(Arithmetic):
         """The values on the host. They may share the array's memory."""
         return np.asarray(array)
 
-    def stow(self, array: Array) -> Array:
-        """Put something away until the next step: on the host, if the device is short of memory."""
+    def stow(self, array: Array, earlier: Array | None, *, short: bool = False) -> Array:
+        """Put something away in place of `earlier`: on the host, if the device has no room.
+
+        If it may be `short`, a kind of workspace keeps it in 16 bits either on all machines or on none.
+        """
         return array
 
     def fetch(self, array: Array) -> Array:
