@@ -9,9 +9,11 @@ class Pace:
 
     def __init__(self) -> None:
         self._samples: dict[str, deque[float]] = {}
+        self._medians: dict[str, float] = {}
 
     def record(self, name: str, seconds: float) -> None:
         self._samples.setdefault(name, deque(maxlen=9)).append(seconds)
+        self._medians.pop(name, None)
 
     def forget(self, name: str) -> None:
         self._samples.pop(name, None)
@@ -21,4 +23,8 @@ class Pace:
 
     def typical(self, name: str, default: float, fewest_samples: int = 1) -> float:
         samples = self._samples.get(name, ())
-        return median(samples) if len(samples) >= fewest_samples else default
+        if len(samples) < fewest_samples:
+            return default
+        if name not in self._medians:
+            self._medians[name] = median(samples)
+        return self._medians[name]

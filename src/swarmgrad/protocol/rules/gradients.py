@@ -1,5 +1,6 @@
 """Which gradient is meant. Whoever computes, audits, judges or verifies one starts from the same record."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import islice
@@ -84,25 +85,30 @@ def disputed(accusation: Accusation) -> tuple[GradientSpec, Input]:
 
 
 class OwedInputs:
-    """The inputs that one step accepts, given the hash of the parameters that it starts from."""
+    """The inputs that one step accepts, given the hash of the parameters that it starts from.
+
+    Only the digest at an input's end is the signer's to choose, so an input needs no decoding.
+    """
 
     def __init__(self, view: View, state_hash: bytes) -> None:
-        self._view, self._state_hash = view, state_hash
-        self._heads: dict[tuple[int, PeerId | None], bytes | None] = {}
+        self._view, self._state_hash, state = view, state_hash, view.state
+        self._unusual = view.dues.members if state.hands else view.dues.unusual | state.efforts.keys()
+        self._heads: defaultdict[int, dict[PeerId | None, bytes | None]] = defaultdict(dict)
+        """By column and member. All the usual members share one, under None."""
 
     def include(self, inputs: Iterable[Signed], column: int) -> bool:
-        """Whether each of these is the input that its signer owes to a column at this step.
-
-        Only the digest at an input's end is the signer's to choose, so it needs no decoding.
-        """
-        efforts, unusual = self._view.state.efforts, self._view.dues.unusual
+        """Whether each of these is the input that its signer owes to a column at this step."""
+        heads, unusual = self._heads[column], self._unusual
         for given in inputs:
-            peer = given.signer
-            key = column, peer if peer in unusual or peer in efforts or self._view.state.hands else None
-            if key not in self._heads:
-                spec = owed(self._view, peer, column, self._state_hash)
-                blank = spec and spec.statement(self._view.height, column, self._view.grid.columns, bytes(32))
-                self._heads[key] = encode(blank)[:-32] if blank else None
-            if given.body[:-32] != self._heads[key]:
+            key = given.signer if given.signer in unusual else None
+            if key not in heads:
+                heads[key] = self._head(given.signer, column)
+            if given.body[:-DIGEST_BYTES] != heads[key]:
                 return False
         return True
+
+    def _head(self, peer: PeerId, column: int) -> bytes | None:
+        view = self._view
+        spec = owed(view, peer, column, self._state_hash)
+        blank = spec and spec.statement(view.height, column, view.grid.columns, bytes(DIGEST_BYTES))
+        return encode(blank)[:-DIGEST_BYTES] if blank else None

@@ -4,11 +4,11 @@ A committee must be large for its majority to be honest, and each member needs e
 committees are far larger than they are many, each serves several narrow columns of few tiles.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from fractions import Fraction
-from functools import cache, lru_cache
-from itertools import product, repeat
+from functools import cache, cached_property, lru_cache
+from itertools import filterfalse, product, repeat
 from math import ceil, comb, isqrt
 
 from msgspec import Struct
@@ -126,18 +126,61 @@ def draw_layout(
     return Layout(tuple(order), tuple(probationers), committees, len(willing), hostile, len(dialable))
 
 
-def apportion(tiles: int, speeds: Mapping[PeerId, int], skew: float) -> Counter[PeerId]:
-    """How many tiles each owns, so that all are done soonest. Earlier peers win ties.
-
-    Nobody gets over `skew` times an even share, rounded up.
-    """
-    most = ceil(skew * tiles / len(speeds))
+def apportion(tiles: int, speeds: Mapping[PeerId, int], most: int) -> Counter[PeerId]:
+    """How many tiles each owns, up to `most`, so that all are done soonest. Earlier peers win ties."""
     bids = sorted(
         ((1 + TILE_GRADIENTS * count) / (speed + 1), place, peer)
         for place, (peer, speed) in enumerate(speeds.items())
         for count in range(1, most + 1)
     )
     return Counter(peer for _, _, peer in bids[:tiles])
+
+
+class _Seating:
+    """The part of a grid that lasts as long as its layout and bans. Grids share it, so nobody may change it."""
+
+    def __init__(self, layout: Layout, banned: frozenset[PeerId]) -> None:
+        columns, rows, count = layout.columns, layout.rows, layout.committees
+        self.voters = frozenset(layout.seats) - banned
+        self.place: dict[PeerId, tuple[int, int]] = {}
+        self.row_members: list[list[PeerId]] = [[] for _ in range(rows)]
+        self.members: list[list[PeerId]] = [[] for _ in range(count)]
+        spare = rows * columns
+        for seat, peer in enumerate(layout.seats + layout.probationers):
+            if peer not in banned:
+                # Seats that do not fill a last row are spread over the others.
+                row = seat // columns if seat < spare else (seat - spare) % rows
+                self.place[peer] = row, seat % columns
+                self.row_members[row].append(peer)
+                self.members[seat % count].append(peer)
+        self.committees = [list(filter(self.voters.__contains__, members)) for members in self.members]
+
+
+_seating_of = lru_cache(maxsize=2)(_Seating)
+
+
+@lru_cache(maxsize=128)
+def _choose_owners(
+    seated: tuple[PeerId, ...],
+    fit: tuple[PeerId, ...],
+    speeds: tuple[int, ...],
+    rows: int,
+    columns: int,
+    most: int,
+) -> tuple[PeerId, ...]:
+    """The owner of each of a committee's tiles, row by row. `speeds` are those of the `fit`."""
+    left = apportion(rows * columns, dict(zip(fit, speeds, strict=True)), most)
+    owners = {tile: peer for tile, peer in enumerate(seated[: rows * columns]) if peer in left}
+    left.subtract(owners.values())
+    in_column = Counter((tile % columns, peer) for tile, peer in owners.items())
+    for tile in range(rows * columns):
+        if tile not in owners:
+            # Search onward from the vacant seat, so that one vacancy rarely moves another's stand-in.
+            onward = filter(left.get, seated[tile:] + seated[:tile])
+            owners[tile] = owner = min(onward, key=lambda peer: in_column.get((tile % columns, peer), 0))
+            left[owner] -= 1
+            in_column[tile % columns, owner] += 1
+    return tuple(map(owners.__getitem__, range(rows * columns)))
 
 
 class Grid:
@@ -147,74 +190,57 @@ class Grid:
         self, layout: Layout, banned: frozenset[PeerId], unfit: frozenset[PeerId], speeds: Sequence[int] = ()
     ) -> None:
         """`speeds` are by seat."""
-        self.columns, count = layout.columns, layout.committees
-        self.rows = layout.rows
-        self.voters = frozenset(layout.seats) - banned
-        self.place: dict[PeerId, tuple[int, int]] = {}
-        self.row_members: list[list[PeerId]] = [[] for _ in range(self.rows)]
-        members: list[list[PeerId]] = [[] for _ in range(count)]
-        spare = self.rows * self.columns
-        for seat, peer in enumerate(layout.seats + layout.probationers):
-            if peer not in banned:
-                # Seats that do not fill a last row are spread over the others.
-                row = seat // self.columns if seat < spare else (seat - spare) % self.rows
-                self.place[peer] = row, seat % self.columns
-                self.row_members[row].append(peer)
-                members[seat % count].append(peer)
-        self.committees = [[peer for peer in committee if peer in self.voters] for committee in members]
+        self._layout, self._unfit, self._speeds, seating = layout, unfit, speeds, _seating_of(layout, banned)
+        self.columns, self.rows = layout.columns, layout.rows
+        self.voters, self.place, self.row_members = seating.voters, seating.place, seating.row_members
+        self.committees = seating.committees
         """The voters of each. Column c is served by committee c mod their number."""
-        self.column_voters = self.committees * (self.columns // count)
-        self.column_members = members * (self.columns // count)
+        self.column_voters = self.committees * (self.columns // layout.committees)
+        self.column_members = seating.members * (self.columns // layout.committees)
         """With the probationers."""
-        self._owners: dict[tuple[int, int], PeerId] = {}
-        speed_of = dict(zip(layout.seats, speeds or repeat(USUAL_SPEED), strict=False))
-        # Attackers may have the quickest links. Speed must not give them over a third of the tiles.
-        self._skew = min(max(len(self.voters - unfit) / (3 * layout.hostile or 1), 1), MOST_SKEW)
-        for committee in range(count):
-            self._choose_owners(layout, committee, unfit, speed_of)
-        self._owned: defaultdict[PeerId, list[tuple[int, int]]] = defaultdict(list)
-        for tile, owner in self._owners.items():
-            self._owned[owner].append(tile)
         self._neighbours: dict[PeerId, frozenset[PeerId]] = {}
+        self._owned: dict[PeerId, list[tuple[int, int]]] = {}
 
-    def _choose_owners(
-        self, layout: Layout, committee: int, unfit: frozenset[PeerId], speeds: Mapping[PeerId, int]
-    ) -> None:
-        seated, voters = layout.seats[committee :: layout.committees], self.committees[committee]
-        fit = [peer for peer in voters if peer not in unfit] or voters or seated
-        tiles = list(product(range(self.rows), range(committee, self.columns, layout.committees)))
-        left = apportion(len(tiles), {peer: speeds[peer] for peer in fit}, self._skew)
-        owners = {tile: peer for tile, peer in zip(tiles, seated, strict=False) if left[peer]}
-        left.subtract(owners.values())
-        for seat, tile in enumerate(tiles):
-            if tile not in owners:
-                # Search onward from the vacant seat, so that one vacancy rarely moves another's stand-in.
-                onward = (peer for peer in seated[seat:] + seated[:seat] if left[peer])
-                in_column = Counter(owners.get((row, tile[1])) for row in range(self.rows))
-                owners[tile] = min(onward, key=in_column.__getitem__)
-                left[owners[tile]] -= 1
-        self._owners |= owners
+    @cached_property
+    def _owners(self) -> list[tuple[PeerId, ...]]:
+        """By column and row."""
+        layout, unfit, count = self._layout, self._unfit, len(self.committees)
+        speed_of = dict(zip(layout.seats, self._speeds or repeat(USUAL_SPEED), strict=False))
+        # Attackers may have the quickest links. Speed must not give them over a third of the tiles.
+        skew = min(max(len(self.voters - unfit) / (3 * layout.hostile or 1), 1), MOST_SKEW)
+        served, chosen = self.columns // count, []
+        for committee, voters in enumerate(self.committees):
+            seated = layout.seats[committee::count]
+            fit = tuple(filterfalse(unfit.__contains__, voters)) or tuple(voters) or seated
+            speeds, most = tuple(map(speed_of.__getitem__, fit)), ceil(skew * (self.rows * served) / len(fit))
+            chosen.append(_choose_owners(seated, fit, speeds, self.rows, served, most))
+        return [chosen[column % count][column // count :: served] for column in range(self.columns)]
 
     def columns_of(self, peer: PeerId) -> range:
         """Those whose slices a seated peer recomputes."""
         return range(self.place[peer][1] % len(self.committees), self.columns, len(self.committees))
 
     def owner(self, row: int, column: int) -> PeerId:
-        return self._owners[row, column]
+        return self._owners[column][row]
 
     def owners(self, column: int) -> list[PeerId]:
         """By row."""
-        return [self._owners[row, column] for row in range(self.rows)]
+        return list(self._owners[column])
 
     def tiles_owned(self, peer: PeerId) -> Sequence[tuple[int, int]]:
         """The row and the column of each."""
-        return self._owned.get(peer, ())
+        if peer not in self.place:
+            return ()
+        if peer not in self._owned:
+            tiles = product(range(self.rows), self.columns_of(peer))
+            self._owned[peer] = [(row, column) for row, column in tiles if self._owners[column][row] == peer]
+        return self._owned[peer]
 
     def neighbours(self, peer: PeerId) -> frozenset[PeerId]:
         """Those with whom a seated peer exchanges inputs and tiles."""
         if peer not in self._neighbours:
             row, column = self.place[peer]
-            found = {self._owners[row, other] for other in range(self.columns)}
+            found = {owners[row] for owners in self._owners}
             found.update(*map(self.owners, self.columns_of(peer)))
             for owned, _ in self.tiles_owned(peer):
                 found.update(self.row_members[owned], self.column_members[column])

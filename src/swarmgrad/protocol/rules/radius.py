@@ -6,14 +6,15 @@ members count as no louder than the rest. A column reports its own inputs' lengt
 its slice's radius, but can widen it only as far as other columns, or those of an earlier layout, have gone.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
-from math import frexp, fsum, inf, ldexp, sqrt
+from math import frexp, fsum, inf, sqrt
 from statistics import median_low
-from struct import iter_unpack
 from typing import NamedTuple
 
+import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.types import bitmap
@@ -35,6 +36,9 @@ FIRST_PERIOD, LONGEST_PERIOD = 4, 128
 SAMPLE = 48
 """The lengths of this many members' inputs go into a block."""
 LENGTH_BYTES = 2
+
+Table = NDArray[np.float64]
+"""One row for each slice. Single operations on floats and `fsum` give the same bits on every machine."""
 
 
 class Tally(Struct, frozen=True, array_like=True, gc=False):
@@ -65,7 +69,8 @@ class Gauge(NamedTuple):
     """What the last step alone called for. Among few peers that is often chance, so it takes two steps."""
     earlier: Tally = NOTHING
     """A typical member's last period."""
-    members: Mapping[PeerId, Tally] = {}
+    tallies: bytes = b""
+    """This period's, as three doubles for each of the first members in `Radii.tallied`."""
 
     @property
     def reach(self) -> float:
@@ -81,6 +86,8 @@ class Radii(NamedTuple):
     """The height at which the layout began that these are for."""
     steps: int = 0
     """Since the vector was last cut into another number of slices."""
+    tallied: tuple[PeerId, ...] = ()
+    """The members that have been in this period's sample."""
 
     @property
     def whole(self) -> float:
@@ -143,8 +150,21 @@ def follow(
     """The radii after a step."""
     steps, share = radii.steps + 1, 1 / sqrt(len(slices))
     closes = steps % LONGEST_PERIOD == 0 or (steps >= FIRST_PERIOD and steps.bit_count() == 1)
+    tallied = tuple(dict.fromkeys((*radii.tallied, *sampled)))
+    sent, squares = _squared_lengths(sampled, slices)
+    signals, noise = _signal_and_noise(radii.gauges, slices, sent, squares)
+    tallies = _add(radii.gauges, tallied, sampled, sent, noise)
+    medians = _ranked(noise, sent, sent.sum(1) // 2)
     measured = [
-        _measure(gauge, sampled, result, closes) for gauge, result in zip(radii.gauges, slices, strict=True)
+        _measure(gauge, signal, median, typical, None if closes else row.tobytes())
+        for gauge, signal, median, typical, row in zip(
+            radii.gauges,
+            signals,
+            medians.tolist(),
+            _typical_members(tallies, len(sampled)),
+            tallies,
+            strict=True,
+        )
     ]
     usual = DRIFT * median_low(wanted for _, wanted in measured)
     gauges = []
@@ -153,58 +173,97 @@ def follow(
         radius = min(max(granted, gauge.radius / DRIFT), gauge.radius * DRIFT)
         radius = min(max(radius, calibration.radius_floor * share), calibration.radius_cap * share)
         gauges.append(gauge._replace(radius=radius, wanted=wanted if wanted > granted else 0.0))
-    return Radii(tuple(gauges), beacon if closes else radii.draw, radii.dealt, steps)
+    return Radii(
+        tuple(gauges), beacon if closes else radii.draw, radii.dealt, steps, () if closes else tallied
+    )
 
 
 def _measure(
-    gauge: Gauge, sampled: Sequence[PeerId], result: SliceResult, closes: bool
+    gauge: Gauge, signal: float, median_noise: float, typical: Tally, tallies: bytes | None
 ) -> tuple[Gauge, float]:
-    """The gauge with this step's inputs, and the radius that it asks for."""
-    (signal, squares), members = _signal_and_noise(sampled, result, gauge.reach), dict(gauge.members)
-    for peer, square in squares.items():
-        old = members.get(peer, NOTHING)
-        members[peer] = Tally(old.steps + 1, old.total + square, square if square > old.peak else old.peak)
-    typical = _typical_member(list(members.values()), len(sampled))
+    """The gauge with this step's inputs, and the radius that it asks for. No `tallies` end the period."""
     window = gauge.earlier.join(typical)
     spread = sqrt(max(window.total, 0) / max(window.steps, 1))
-    peak, median = sqrt(window.peak), sqrt(max(median_low(squares.values() or [0]), 0))
+    peak, median = sqrt(window.peak), sqrt(max(median_noise, 0))
     present = max(MEDIANS_PER_RADIUS * median, NORMS_PER_RADIUS * sqrt(signal))
     wanted = max(min(max(peak, FEWEST_SPREADS * spread), MOST_SPREADS * spread), min(present, gauge.latest))
-    gauge = gauge._replace(peak=peak, latest=present)
-    gauge = gauge._replace(earlier=typical, members={}) if closes else gauge._replace(members=members)
+    earlier = typical if tallies is None else gauge.earlier
+    gauge = gauge._replace(peak=peak, latest=present, earlier=earlier, tallies=tallies or b"")
     # Zeros fit any radius. If most members have sent nothing else, rare inputs still need this one.
     return gauge, wanted if window.peak else max(wanted, gauge.radius)
 
 
-def _signal_and_noise(
-    sampled: Sequence[PeerId], result: SliceResult, reach: float
-) -> tuple[float, dict[PeerId, float]]:
-    """Estimates of the true gradient's square, and of each sampled input's squared distance from it."""
-    senders = bitmap.among(result.contributors, sampled)
-    require(len(result.lengths) == LENGTH_BYTES * len(senders), "lengths of other inputs than the sample's")
-    count, norm = bitmap.count(result.contributors), min(result.outcome.norm, 1e100)
-    squares = [length * length for length in unpack_lengths(result.lengths)]
-    if count == 1:  # A lone input has no spread, but must fit within half the radius.
-        return 0.0, {peer: 4 * square for peer, square in zip(senders, squares, strict=True)}
-    # The mean of a few inputs is longer than the true gradient, by its share of their noise as clipped.
-    most = reach * reach
-    usual = fsum([square if square < most else most for square in squares]) / max(len(squares), 1)
-    signal = max(count * norm * norm - usual, 0) / (count - 1)
-    return signal, {peer: square - signal for peer, square in zip(senders, squares, strict=True)}
-
-
-def _typical_member(tallies: Sequence[Tally], sampled: int) -> Tally:
-    """The members' mean, once the loudest have been brought down to the next one."""
-    if not tallies:
-        return NOTHING
-    doubted = min(sampled // 3, len(tallies) // 2)
-    loudest = sorted([tally.total / tally.steps for tally in tallies])[-1 - doubted]
-    peak = sorted([tally.peak for tally in tallies])[-1 - doubted]
-    counts = [tally.steps for tally in tallies]
-    mean = fsum(map(min, [tally.total for tally in tallies], [loudest * steps for steps in counts])) / sum(
-        counts
+def _squared_lengths(
+    sampled: Sequence[PeerId], slices: Sequence[SliceResult]
+) -> tuple[NDArray[np.bool], Table]:
+    """Whether each slice has an input of each sampled member, and that input's square or else zero."""
+    size = max(sampled, default=0) // 8 + 1
+    bitmaps = np.frombuffer(
+        b"".join(result.contributors[:size].ljust(size, b"\0") for result in slices), np.uint8
     )
-    return Tally(max(counts), mean * max(counts), peak)
+    sent = np.unpackbits(bitmaps.reshape(-1, size), axis=1, bitorder="little")[:, list(sampled)].astype(bool)
+    sizes = [len(result.lengths) for result in slices]
+    require(sizes == (LENGTH_BYTES * sent.sum(1)).tolist(), "lengths of other inputs than the sample's")
+    squares = np.zeros(sent.shape)
+    squares[sent] = np.square(unpack_lengths(b"".join(result.lengths for result in slices)))
+    return sent, squares
+
+
+def _signal_and_noise(
+    gauges: Sequence[Gauge], slices: Sequence[SliceResult], sent: NDArray[np.bool], squares: Table
+) -> tuple[list[float], Table]:
+    """Estimates of the true gradient's square, and of each sampled input's squared distance from it."""
+    # The mean of a few inputs is longer than the true gradient, by its share of their noise as clipped.
+    clipped = np.minimum(squares, np.square([[gauge.reach] for gauge in gauges]))
+    counts, signals = [bitmap.count(result.contributors) for result in slices], []
+    for result, count, row, senders in zip(
+        slices, counts, clipped.tolist(), sent.sum(1).tolist(), strict=True
+    ):
+        norm, usual = min(result.outcome.norm, 1e100), fsum(row) / max(senders, 1)
+        signals.append(max(count * norm * norm - usual, 0) / (count - 1) if count > 1 else 0.0)
+    # A lone input has no spread, but must fit within half the radius.
+    noise = np.where(np.array(counts)[:, None] == 1, 4 * squares, squares - np.array(signals)[:, None])
+    return signals, np.where(sent, noise, 0)
+
+
+def _add(
+    gauges: Sequence[Gauge],
+    tallied: Sequence[PeerId],
+    sampled: Sequence[PeerId],
+    sent: NDArray[np.bool],
+    noise: Table,
+) -> Table:
+    """The fields of a `Tally` for each slice and tallied member, with this step's `noise`."""
+    packed = bytearray().join(gauge.tallies.ljust(3 * 8 * len(tallied), b"\0") for gauge in gauges)
+    tallies = np.frombuffer(packed).reshape(len(gauges), len(tallied), 3)
+    places = list(map(tallied.index, sampled))
+    steps, total, peak = tallies[:, places].transpose(2, 0, 1)
+    tallies[:, places] = np.stack([steps + sent, total + noise, np.maximum(peak, noise)], 2)
+    return tallies
+
+
+def _ranked(values: Table, present: NDArray[np.bool], above: NDArray[np.int64]) -> Table:
+    """In each row, the present value that has so many `above` it, or zero if none is present."""
+    ordered = np.sort(np.where(present, values, -inf), 1)
+    return np.where(present.any(1), ordered[np.arange(len(ordered)), -1 - above], 0)
+
+
+def _typical_members(tallies: Table, sampled: int) -> list[Tally]:
+    """For each slice the members' mean, once the loudest have been brought down to the next one."""
+    steps, total, peak = tallies.transpose(2, 0, 1)
+    seen = steps > 0
+    doubted = np.minimum(sampled // 3, seen.sum(1) // 2)
+    loudest = _ranked(total / np.maximum(steps, 1), seen, doubted)
+    figures = (
+        np.minimum(total, loudest[:, None] * steps),
+        steps.sum(1),
+        steps.max(1),
+        _ranked(peak, seen, doubted),
+    )
+    return [
+        Tally(int(most), fsum(totals) / max(count, 1) * most, highest)
+        for totals, count, most, highest in zip(*(figure.tolist() for figure in figures), strict=True)
+    ]
 
 
 def pack_lengths(lengths: Iterable[float]) -> bytes:
@@ -214,5 +273,6 @@ def pack_lengths(lengths: Iterable[float]) -> bytes:
     return b"".join(min(max(int(code), 0), 0xFFFF).to_bytes(LENGTH_BYTES) for code in codes)
 
 
-def unpack_lengths(packed: bytes) -> list[float]:
-    return [code and ldexp(256 + code % 256, code // 256 - 136) for (code,) in iter_unpack(">H", packed)]
+def unpack_lengths(packed: bytes) -> NDArray[np.float64]:
+    codes = np.frombuffer(packed, ">u2").astype(np.int32)
+    return np.where(codes > 0, np.ldexp(256.0 + codes % 256, codes // 256 - 136), 0)

@@ -1,7 +1,11 @@
 """What the ledger implies for one height: the grid, the radii, and what each member owes."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, lru_cache
+from itertools import compress, count
+from operator import attrgetter
+from typing import cast
 
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.numeric.aggregation import rule_named
@@ -24,6 +28,8 @@ MAX_STEP_GAIN = 1.25
 BRIEF_BENCH_BLOCKS = 4
 """How long the accused sit out while accusers are distrusted: as long as a sound case takes."""
 
+_codec_of = lru_cache(maxsize=8)(Codec)
+
 
 @dataclass(eq=False)
 class View:
@@ -42,7 +48,7 @@ class View:
     parent_proofs: set[tuple[Phase, bytes, Certificate]] = field(default_factory=set)
     """What the previous view has proved, which spares a second check of the parent's certificate."""
 
-    @property
+    @cached_property
     def height(self) -> int:
         """The height that is being decided."""
         return self.state.height + 1
@@ -53,12 +59,14 @@ class View:
 
     @cached_property
     def dialable(self) -> frozenset[PeerId]:
-        return frozenset(PeerId(peer) for peer, member in enumerate(self.state.members) if member.address)
+        return frozenset(
+            compress(cast(Iterable[PeerId], count()), map(attrgetter("address"), self.state.members))
+        )
 
     @cached_property
     def willing(self) -> frozenset[PeerId]:
         """Members that offer to own tiles. An offer earns an equal share, and owners that fail rest."""
-        return frozenset(filter(self.state.is_willing, map(PeerId, range(len(self.state.members)))))
+        return self.dialable | self.state.offering
 
     @property
     def owners_are_scarce(self) -> bool:
@@ -73,15 +81,21 @@ class View:
         def faults(peer: PeerId) -> tuple[bool, bool, int, bool]:
             return peer not in self.willing, peer in state.away, lapsed.get(peer, 0), peer in doubted
 
-        unfit: set[PeerId] = set()
+        unwilling = set(layout.seats) - self.willing
+        flawed, unfit = unwilling.union(state.away, lapsed, doubted), set[PeerId]()
         for first in range(layout.committees):
-            seated = layout.seats[first :: layout.committees]
-            voters = {peer: faults(peer) for peer in seated if peer not in state.banned}
-            fewest = min(voters.values(), default=None)
-            unfit.update(peer for peer, found in voters.items() if found != fewest)
-        # Members that cannot punch a link depend on the dialable, which leaves those less to spare.
-        burden = 1 + sum(peer not in self.willing for peer in layout.seats) / max(len(self.dialable), 1)
-        speeds = tuple(int(state.speeds.of(p) / (burden if p in self.dialable else 1)) for p in layout.seats)
+            voters = set(layout.seats[first :: layout.committees]) - state.banned
+            if voters <= flawed:
+                fewest = min(map(faults, voters), default=None)
+                unfit.update(peer for peer in voters if faults(peer) != fewest)
+            else:
+                unfit |= voters & flawed
+        speeds = tuple(map(state.speeds.of, layout.seats))
+        if unwilling:
+            # Members that cannot punch a link depend on the dialable, which leaves those less to spare.
+            dialable, burden = self.dialable, 1 + len(unwilling) / max(len(self.dialable), 1)
+            pairs = zip(layout.seats, speeds, strict=True)
+            speeds = tuple(int(speed / burden) if peer in dialable else speed for peer, speed in pairs)
         return grid_of(layout, frozenset(state.banned), frozenset(unfit), speeds)
 
     @property
@@ -120,7 +134,7 @@ class View:
 
     def codec(self, columns: int | None = None) -> Codec:
         rule = rule_named(self.run.rules.aggregation, self.run.rules.aggregation_digest)
-        return Codec(self.run.calibration.floats, columns or self.grid.columns, self.run.precision, rule)
+        return _codec_of(self.run.calibration.floats, columns or self.grid.columns, self.run.precision, rule)
 
     @cached_property
     def gauges(self) -> radius.Radii:
