@@ -1,11 +1,11 @@
 """How messages are cut into records and put together again. No I/O and no cryptography.
 
 A record is one byte of channel, three of plaintext length, and the ciphertext, whose associated data they
-are. Channels 0 to 2 carry the next piece of the large message that is open in that lane: first its header,
+are. Channels 0 to 2 carry the next piece of the large message that is open in that lane: any large header,
 then its blob. Channel 3 carries a batch of frames, each a kind, a lane and two big-endian 32-bit values:
 
     WHOLE   header size, blob size   a small message, whose bytes follow in the batch
-    OPEN    header size, blob size   a large one, whose bytes follow in pieces
+    OPEN    header size, blob size   a large one. Its header follows in the batch if that is small
     CANCEL                           discard the lane's open message
     ACCEPT  serial number            the listener keeps this link
     CLOSE   a `Farewell`
@@ -159,6 +159,9 @@ class Outbox:
                 else:
                     if message.unsent is None:
                         batch.append(_FRAME.pack(_OPEN, lane, len(header), message.blob_size))
+                        if len(header) <= _INLINE_BYTES:
+                            batch.append(header)
+                            room, header = room - len(header), b""
                         message.unsent = [memoryview(part) for part in (header, data) if part]
                     if batch:
                         records.append((BATCH, b"".join(batch)))
@@ -175,16 +178,23 @@ class Outbox:
 
 
 class _Incoming:
-    def __init__(self, header_size: int, blob_size: int) -> None:
+    def __init__(self, header: bytes | int, blob_size: int) -> None:
+        """`header` is only a size if its bytes have yet to come."""
         try:
-            self.header = uninitialised(header_size)
+            self.header = uninitialised(header) if isinstance(header, int) else header
             self.blob = None if blob_size == _NO_BLOB else uninitialised(blob_size)
         except MemoryError:
             raise Invalid("a message does not fit in memory") from None
-        self.unfilled = [part for part in (self.header, self.blob) if part]
-        self.size = sum(map(len, self.unfilled))
+        self.unfilled = [part for part in (self.header, self.blob) if part and isinstance(part, memoryview)]
+        self.size = len(self.header) + len(self.blob or b"")
         self.hasher = blake3()
         self.opened = time.monotonic()
+
+
+def _within(batch: bytes, end: int) -> int:
+    if end > len(batch):
+        raise Invalid("a message runs past its batch")
+    return end
 
 
 class Inbox:
@@ -218,14 +228,18 @@ class Inbox:
             offset += _FRAME.size
             if kind == _WHOLE:
                 middle = offset + header_size
-                end = offset + self._admit(lane, header_size, blob_size)
-                if end > len(batch):
-                    raise Invalid("a message runs past its batch")
+                end = _within(batch, offset + self._admit(lane, header_size, blob_size))
                 blob = None if blob_size == _NO_BLOB else Blob.of(batch[middle:end])
                 self._on_message(batch[offset:middle], blob)
                 offset = end
             elif kind == _OPEN and self._admit(lane, header_size, blob_size) > _INLINE_BYTES:
-                self.unfinished[lane] = _Incoming(header_size, blob_size)
+                header: bytes | int = header_size
+                if header_size <= _INLINE_BYTES:
+                    header, offset = (
+                        batch[offset : _within(batch, offset + header_size)],
+                        offset + header_size,
+                    )
+                self.unfinished[lane] = _Incoming(header, blob_size)
                 self._on_open()
             elif kind == _CANCEL and lane in self.unfinished:
                 del self.unfinished[lane]
@@ -261,7 +275,9 @@ class Inbox:
         if header_size > max_header or blob_size > max_blob:
             raise Invalid("a message is over the size limit")
         # Blobs travel in two lanes, so an honest sender never comes to this.
-        room = len(Lane) * max_header + 2 * max_blob
-        if self.unfinished and self.open_bytes + header_size + blob_size > room:
+        if (
+            self.unfinished
+            and self.open_bytes + header_size + blob_size > len(Lane) * max_header + 2 * max_blob
+        ):
             raise Invalid("the open messages together are over the size limit")
         return header_size + blob_size

@@ -33,7 +33,8 @@ from swarmgrad.node.net.turnstile import Turnstile
 
 FRAMES_PER_S = 5000
 FRAME_BURST_S = 1.0
-SCRATCH_BYTES = 128 * 1024
+SCRATCH_BYTES = 2 * MAX_PIECE_BYTES
+"""A record that one read brings whole is not copied."""
 
 _PIECE_COST = 0.25
 _READ_AHEAD_BYTES = 2048
