@@ -4,7 +4,7 @@ Its suspicions only shorten waits and steer choices, so a wrong one costs a litt
 """
 
 from collections.abc import Collection, Hashable
-from math import inf
+from math import inf, isfinite
 from typing import NamedTuple
 
 from swarmgrad.protocol.types.run import PeerId
@@ -68,7 +68,7 @@ class FailureDetector:
 
     def failures(self, peer: PeerId) -> int:
         """How often a peer has lately failed, in any duty."""
-        return sum(duty.telling for _, duty in self._failures.get(peer, ()))
+        return sum(duty.telling for _, duty in self._failures[peer]) if peer in self._failures else 0
 
     def count(self, duty: Duty, since: int) -> int:
         """At how many heights from this one on it has failed."""
@@ -79,12 +79,12 @@ class FailureDetector:
         samples = list(self._lateness.get(duty, {}).values())
         if samples[-2:] == [inf, inf]:
             return inf
-        came = sorted(seconds for seconds in samples if seconds < inf)
+        came = sorted(filter(isfinite, samples))
         return came[-2] if len(came) > 1 else None
 
     def worst(self, duty: Duty) -> float:
         """The latest that it has lately come."""
-        return max((seconds for seconds in self._lateness.get(duty, {}).values() if seconds < inf), default=0)
+        return max(filter(isfinite, self._lateness.get(duty, {}).values()), default=0)
 
     def forget(self, height: int) -> None:
         """Drop what is too old to count at this height."""

@@ -1,10 +1,10 @@
 """One thread for each queue of jobs, so that arithmetic and disk never hold up the network."""
 
 import asyncio
-import itertools
 import queue
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from typing import Any
 
@@ -13,6 +13,22 @@ from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.jobs import Job, Queue
 
 RETRY_SECONDS = 1.0
+
+
+class _Backlog:
+    """One thread's jobs, the deferrable ones last. A `PriorityQueue` would do its locking in Python."""
+
+    def __init__(self) -> None:
+        self._urgent, self._deferrable = deque[Perform](), deque[Perform]()
+        self._tokens = queue.SimpleQueue[None]()
+
+    def put(self, request: Perform) -> None:
+        (self._deferrable if request.job.deferrable else self._urgent).append(request)
+        self._tokens.put(None)
+
+    def take(self) -> Perform:
+        self._tokens.get()
+        return (self._urgent or self._deferrable).popleft()
 
 
 class Workers:
@@ -26,17 +42,16 @@ class Workers:
         """The callbacks run on the event loop. `disk_failed` gets None once no job waits for the disk."""
         self._loop = asyncio.get_running_loop()
         self._perform, self._done, self._disk_failed, self._crashed = perform, done, disk_failed, crashed
-        self._queues: dict[Queue, queue.PriorityQueue[tuple[bool, int, Perform]]] = {}
-        self._order = itertools.count()
+        self._queues: dict[Queue, _Backlog] = {}
         self._stopped = False
         self._stuck: set[Queue] = set()
 
     def submit(self, request: Perform) -> None:
         name = request.job.queue
         if name not in self._queues:
-            self._queues[name] = queue.PriorityQueue()
+            self._queues[name] = _Backlog()
             threading.Thread(target=self._work, args=(name,), name=name.name.lower(), daemon=True).start()
-        self._queues[name].put((request.job.deferrable, next(self._order), request))
+        self._queues[name].put(request)
 
     def stop(self) -> None:
         """Jobs under way are abandoned, which the store survives as it does a crash."""
@@ -44,7 +59,7 @@ class Workers:
 
     def _work(self, name: Queue) -> None:
         while not self._stopped:
-            self._attempt(self._queues[name].get()[2])
+            self._attempt(self._queues[name].take())
             if name in self._stuck:
                 self._stuck.remove(name)
                 if not self._stuck:

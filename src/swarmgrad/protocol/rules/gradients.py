@@ -2,8 +2,9 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
 from itertools import islice
+
+from msgspec import Struct
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
@@ -13,8 +14,7 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import DRAW_BYTES, Accusation, Checked, Input, read, read_as
 
 
-@dataclass(frozen=True)
-class GradientSpec:
+class GradientSpec(Struct, frozen=True, gc=False):
     """Everything that decides the bytes of one peer's inputs at one step, besides the number of columns."""
 
     peer: PeerId
