@@ -137,7 +137,7 @@ def apportion(tiles: int, speeds: Mapping[PeerId, int], most: int) -> Counter[Pe
 
 
 class _Seating:
-    """The part of a grid that lasts as long as its layout and bans. Grids share it, so nobody may change it."""
+    """The part of a grid that follows from its layout and bans. Grids share it, so it must not change."""
 
     def __init__(self, layout: Layout, banned: frozenset[PeerId]) -> None:
         columns, rows, count = layout.columns, layout.rows, layout.committees
