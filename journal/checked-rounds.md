@@ -143,5 +143,14 @@ Tests with rounds of a second had not shown that. With both mended, 600 schedule
 
 ## Tasks that are not exact
 
-Thirty steps multiply any difference between machines, and a tolerance wide enough for that would let a backdoor through. So these are confirmed by digest
-too, and count only among machines that round alike. A mismatch suspends its trainer for ever longer, and bans nobody.
+Thirty steps multiply any difference between machines, and a tolerance wide enough for that would let a backdoor through. So such a round has at most 8.
+
+| Option | Result |
+|---|---|
+| Confirm by digest too, and suspend a trainer whose checkers got other bytes | No wrong round counts. But seven honest peers on three kinds of kernels suspended each other from step 4 on, and a step took 1.7 to 2.7 s for 0.35 s. With more kinds no round can be confirmed |
+| Turn away machines whose self-test differs in any byte | Not built: a migrated run of unlike volunteers could never go on |
+| Refuse such runs | Not built: the first release documented them for any task |
+| **Sample them with the audits of single gradients**, as that release did | Chosen. A lie counts until it is caught, within the radius |
+
+Seven real peers on three kinds of kernels trained a ReLU transformer for 150 rounds of 8. A peer that flipped its signs was suspended at step 6 and banned at
+step 60, and no honest one was accused. GELU gave the same. The first attempt stalled too: a round that had begun ahead of its block looked unwanted, and was abandoned.

@@ -2,6 +2,7 @@
 
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 
 from swarmgrad.lab.attacks import colluders, parts_for
@@ -119,13 +120,19 @@ def test_checkers_cannot_choose_whose_rounds_count_and_cost_little_time(attack):
     assert all(work.share_of(peer) == 1 for work in swarm.works for peer in range(14))
 
 
-def test_where_machines_may_differ_a_wrong_round_benches_its_trainer_and_bans_nobody():
-    with patch.object(SyntheticTask, "bit_reproducible", False):
-        swarm = Swarm(8, "sign-flip")
-        swarm.reach(8)
-    state = swarm.checker.view.state
-    assert not swarm.run.calibration.exact and not state.banned and state.suspended("trainer") == {1}
-    assert not any(work.share_of(1) for work in swarm.works[1:])
+@pytest.mark.parametrize("attack", ["", "sign-flip"])
+def test_machines_that_round_differently_train_together_and_bench_only_a_liar(attack):
+    exact, chance = SyntheticTask.gradient, np.random.default_rng(0)
+
+    def rounded(task, *arguments):
+        return exact(task, *arguments) * (1 + 2e-7 * chance.standard_normal(64, np.float32))
+
+    with patch.multiple(SyntheticTask, bit_reproducible=False, gradient=rounded):
+        swarm = Swarm(8, attack)
+        assert swarm.reach(24) < 24 * 3
+    punished = {note.fields["peer"] for *_, note in swarm.notes if note.event in ("suspended", "banned")}
+    assert not swarm.run.calibration.exact and punished == swarm.hostile
+    assert all(any(work.share_of(peer) for work in swarm.works) for peer in {*range(8)} - swarm.hostile)
 
 
 @pytest.mark.parametrize(("slowness", "effort"), [(3, 4), (8, 1)])

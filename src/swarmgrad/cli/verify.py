@@ -26,7 +26,7 @@ def run(arguments: Namespace) -> None:
     say(
         f"Checked the certificates, audits and verdicts of {report.blocks} blocks, with {report.steps} steps."
     )
-    if home.run().task.has_rounds:
+    if home.run().checks_rounds:
         say("Checked that each round in those steps was confirmed by its checkers.")
     if old:
         say(f"Checked the certificates of {old.blocks} earlier blocks of format 3, with {old.steps} steps.")

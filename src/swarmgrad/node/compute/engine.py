@@ -172,7 +172,7 @@ class Engine:
         self, wanted: Callable[[], bool], spec: GradientSpec, work: Callable[[], R]
     ) -> R | jobs.Unfinished:
         """Do some work that computes a round, unless that is no longer wanted before one of its steps."""
-        if not self.run.task.has_rounds:
+        if not self.run.checks_rounds:
             return work()
         task, steps = self.task, count()
 

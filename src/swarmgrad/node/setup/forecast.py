@@ -95,7 +95,8 @@ class Forecast:
         """With rounds of this `length`. Others' rounds are recomputed during the exchange."""
         computing = length * (self.gradient_seconds or 0)
         exchange = self.sending_seconds(precision) + ROUND_TRIPS * ROUND_TRIP_SECONDS[self.network]
-        repeats = rounds_per_peer(self.peers, self.rules.trainers, steps) if length > 1 else 1
+        checked = length > 1 and self.task.arithmetic != "plain"
+        repeats = rounds_per_peer(self.peers, self.rules.trainers, steps) if checked else 1
         return max(computing + exchange, repeats * computing)
 
     def best_length(self, gradients: int) -> int:

@@ -68,7 +68,7 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     if accusation.charge is Charge.GRADIENT and confirmations.contradicts(
         state.rounds, *gradients.disputed(accusation)
     ):
-        return _refute(view, state, Case(signed, Charge.GRADIENT, False, accused, step, state.height))
+        return _refute(state, Case(signed, Charge.GRADIENT, False, accused, step, state.height))
     # A charge of poison acts before its trial, if it comes from a peer that has never lost a case.
     poison = accusation.gross and accusation.charge in (Charge.GRADIENT, Charge.TILE)
     credible = poison and term is None and not (view.lineup and view.lineup.is_certain)
@@ -89,21 +89,13 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     return [LedgerEvent("accused", target, _NAMES[accusation.charge], case)]
 
 
-def _refute(view: View, state: State, case: Case) -> list[LedgerEvent]:
-    """The statement contradicts a confirmed round, so its signer sits out. Only a jury is enough to ban it.
-
-    Where machines may round differently no jury could tell more, and it sits out for ever longer terms.
-    """
-    case, liar = replace(case, hearing=Finding.GUILTY, refuted=True), case.accused[0]
-    if view.run.calibration.exact:
-        others = (other for other in state.cases.values() if other.upheld)
-        require(all(other.matter != case.matter for other in others), "this peer sits out already")
-        state.cases[case.accusation.digest] = case
-        return [LedgerEvent("accused", liar, _NAMES[case.charge], case)]
-    term = state.suspensions.get("trainer", {}).get(liar)
-    require(term is None or term.until <= _dated(case), "this round has been punished")
-    state.suspend(liar, "trainer")
-    return [LedgerEvent("suspended", liar, "trainer: its checkers got other bytes", case)]
+def _refute(state: State, case: Case) -> list[LedgerEvent]:
+    """The statement contradicts a confirmed round, so its signer sits out. Only a jury can ban it."""
+    case = replace(case, hearing=Finding.GUILTY, refuted=True)
+    others = (other for other in state.cases.values() if other.upheld)
+    require(all(other.matter != case.matter for other in others), "this peer sits out already")
+    state.cases[case.accusation.digest] = case
+    return [LedgerEvent("accused", case.accused[0], _NAMES[case.charge], case)]
 
 
 def _dated(case: Case) -> int:

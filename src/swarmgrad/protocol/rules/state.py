@@ -14,7 +14,7 @@ from swarmgrad.protocol.types.blocks import Finding, Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT, Member, PeerId
 from swarmgrad.protocol.types.statements import Charge
 
-Role = Literal["contributor", "trainer", "owner", "accuser", "challenger"]
+Role = Literal["contributor", "owner", "accuser", "challenger"]
 FIRST_SUSPENSION_BLOCKS = 16
 
 

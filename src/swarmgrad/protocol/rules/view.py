@@ -179,7 +179,7 @@ class View:
             if case.benches
             and ((case.acted_on and self.trusting) or self.height <= case.opened + BRIEF_BENCH_BLOCKS)
         }
-        suspended = self.state.suspended("contributor") | self.state.suspended("trainer")
+        suspended = self.state.suspended("contributor")
         return frozenset(presumed | self._upheld(Charge.GRADIENT) | suspended | self.state.unfit)
 
     def _upheld(self, charge: Charge) -> set[PeerId]:
@@ -190,9 +190,9 @@ class View:
 
     @cached_property
     def lineup(self) -> Lineup | None:
-        """Who trains and who checks, in a run of rounds."""
+        """Who trains and who checks, in a run of checked rounds."""
         run, state = self.run, self.state
-        if not run.task.has_rounds:
+        if not run.checks_rounds:
             return None
         return Lineup(
             state.layout,

@@ -175,7 +175,7 @@ class Checker:
         """Accuse the checkers that have told me of other digests than the confirmed ones."""
         true = self._known[self._name(trainer)].digests
         for signed, digests in self._heard[trainer].values():
-            if digests != true and self._stage.view.run.calibration.exact:
+            if digests != true:
                 self.refutes(signed)
 
     def _follow(self, signed: Signed, news: Confirmations) -> None:

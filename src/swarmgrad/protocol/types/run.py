@@ -221,6 +221,11 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
     """How long the organizer expects a step to take, for volunteers to see."""
 
     @property
+    def checks_rounds(self) -> bool:
+        """Checkers confirm a round by its digests. An inexact one is audited like a single gradient."""
+        return self.task.has_rounds and self.calibration.exact
+
+    @property
     def start(self) -> int:
         """The number of steps that were taken before the ledger's first block."""
         return self.origin.step if self.origin else 0
