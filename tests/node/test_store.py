@@ -1,4 +1,5 @@
 import errno
+import fcntl
 import os
 import resource
 import shutil
@@ -349,3 +350,20 @@ def test_damage_anywhere_never_yields_wrong_bytes(original, data, pattern, cut):
             assert found is None or found.data == blob.data
         assert store.get("vote") == b"for the first block"
         assert store.records(1, 100) == RECORDS
+
+
+@pytest.mark.parametrize("size", [0, 4096 - 88, 2**20 - 8, 2**20 + 1, 3_000_001])
+@pytest.mark.parametrize("picky", [False, True])
+def test_a_pack_is_whole_whether_or_not_the_disk_takes_direct_writes(tmp_path, monkeypatch, size, picky):
+    write, blob = os.write, Blob.of(os.urandom(size))
+
+    def refuse_direct(descriptor, data):
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & getattr(os, "O_DIRECT", 0):
+            raise OSError(errno.EINVAL, "unaligned")
+        return write(descriptor, data[:100_000])
+
+    with closing(Store(tmp_path)) as store, monkeypatch.context() as patch:
+        patch.setattr(os, "write", refuse_direct if picky else write)
+        store.write_pack("step", 1, [blob])
+    with closing(Store(tmp_path)) as store:
+        assert store.read(blob.digest).data == blob.data

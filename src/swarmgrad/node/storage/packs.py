@@ -6,7 +6,7 @@ A pack carries its own index, so saving one needs no database commit. It gets it
 once it is complete, and that name holds its checksum, so writing it again replaces it.
 
 A few deleted packs are kept as spares for later ones to overwrite, which saves the kernel from
-freeing and allocating their pages and disk blocks at every step.
+freeing and allocating their disk blocks at every step.
 """
 
 import errno
@@ -23,7 +23,8 @@ from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
-from swarmgrad.node.storage.files import sync, sync_directory
+from swarmgrad.node.storage.files import sync_directory
+from swarmgrad.node.storage.uncached import UncachedWriter
 
 _MAGIC = b"SGPACK\x00\x01"
 _ENTRY = struct.Struct("<32sQ")
@@ -99,20 +100,20 @@ class Packs:
         unfinished = self._take_spare(kind) or self._unfinished_path()
         try:
             descriptor = os.open(unfinished, os.O_WRONLY | os.O_CREAT, 0o666)
-            with open(descriptor, "wb") as file:
+            try:
+                file = UncachedWriter(descriptor)
                 file.write(_MAGIC)
                 sizes: dict[bytes, int] = {}
                 for blob in blobs:
                     if blob.digest not in sizes:
-                        sizes[blob.digest] = file.write(blob.data)
+                        sizes[blob.digest] = blob.size
+                        file.write(blob.data)
                 index = b"".join(_ENTRY.pack(*entry) for entry in sizes.items())
                 checksum = derive("pack", kind.encode(), number, index)
                 file.write(index + _TRAILER.pack(len(sizes), checksum))
-                size = file.truncate()
-                sync(descriptor)
-                # A pack is seldom read, and the next one can then reuse these pages of the kernel's cache.
-                if hasattr(os, "posix_fadvise"):
-                    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                size = file.finish()
+            finally:
+                os.close(descriptor)
             path = self._directory / f"{kind}.{number}.{checksum[:12].hex()}{_FINISHED}"
             with self._naming:
                 os.replace(unfinished, path)
