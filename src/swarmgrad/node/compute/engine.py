@@ -17,6 +17,7 @@ from swarmgrad.node.compute.calculator import Calculator, NoGradient
 from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, History, commits
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.compute.versions import Version, Versions
+from swarmgrad.node.memory import joined
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Clipped
 from swarmgrad.numeric.model import Model
@@ -214,7 +215,7 @@ class Engine:
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
         view, carried = job.view, [] if job.carry is None else [job.carry]
-        bundle = Blob.of(b"".join([*(blob.data for blob in job.inputs), *carried]))
+        bundle = Blob.of(joined([*(blob.data for blob in job.inputs), *carried]))
         parts, _ = evidence.split(view.codec(), bundle.data, len(job.inputs))
         place = view.height, job.row, job.column
         clipped = evidence.clip(view.codec(), place, parts, view.reaches[job.column], job.carry)
@@ -229,7 +230,7 @@ class Engine:
 
     @perform.register
     def _join(self, job: jobs.Join) -> Blob:
-        return Blob.of(b"".join(blob.data for blob in job.parts))
+        return Blob.of(joined([blob.data for blob in job.parts]))
 
     @perform.register
     def _clip_slice(self, job: jobs.ClipSlice) -> jobs.Clipping:
