@@ -35,6 +35,15 @@ def test_a_lone_gradient_survives_a_whole_step(floats, columns):
     assert norm(result - gradient) < 0.03 * norm(gradient)
 
 
+def test_some_columns_are_packed_as_they_are_among_all():
+    codec, gradient = Codec(5000, 7, FINE), normal(5000)
+    inputs = codec.encode(gradient, b"")
+    assert codec.encode(gradient, b"", [6, 2]) == [inputs[6], inputs[2]]
+    for column in -1, 7, 2**70:
+        with pytest.raises(ValueError, match="no such column"):
+            codec.encode(gradient, b"", [column])
+
+
 def test_columns_share_out_every_coordinate_once():
     codec, vector = Codec(5000, 7, Precision(4, 4, 4)), np.arange(1, 5001, dtype=np.float32)
     taken = np.concatenate([codec.take(j, vector) for j in range(7)])

@@ -12,7 +12,9 @@ _Shape = tuple[int, int]
 def measure(shape: _Shape, bits: int, /) -> tuple[int, int, int]:
     """The floats in a block, the blocks in a slice and the bytes in a packed slice."""
 
-def encode(shape: _Shape, bits: int, vector: Floats, key: int, /) -> list[Buffer]: ...
+def encode(
+    shape: _Shape, bits: int, vector: Floats, key: int, columns: tuple[int, ...], /
+) -> list[Buffer]: ...
 def mix(
     shape: _Shape,
     column: int,

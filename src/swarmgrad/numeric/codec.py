@@ -86,9 +86,10 @@ class Codec:
         """The bytes in one packed slice, which are the same for every column."""
         return self._sizes[stage]
 
-    def encode(self, gradient: Floats, seed: bytes) -> list[Buffer]:
-        """One packed input for each column. Values that are not finite count as zero."""
-        return _kernels.encode(self.shape, self.bits["input"], _flat(gradient), _key("input", seed))
+    def encode(self, gradient: Floats, seed: bytes, columns: Sequence[int] | None = None) -> list[Buffer]:
+        """A packed input for each of `columns`, by default all. Values that are not finite count as 0."""
+        wanted = tuple(range(self.columns) if columns is None else columns)
+        return _kernels.encode(self.shape, self.bits["input"], _flat(gradient), _key("input", seed), wanted)
 
     def tile(
         self,
@@ -161,7 +162,7 @@ class Codec:
 
     def _headers_of(self, groups: Floats) -> NDArray[np.uint8]:
         return self._headers(
-            _kernels.encode((groups.size, 1), self.bits["input"], _flat(groups.ravel()), 0)[0]
+            _kernels.encode((groups.size, 1), self.bits["input"], _flat(groups.ravel()), 0, (0,))[0]
         )
 
     def decode(self, stage: Stage, column: int, packed: Buffer) -> Floats:
@@ -248,9 +249,8 @@ class Codec:
     def _finely_packed(self, column: int, values: Floats, seed: bytes) -> Buffer:
         vector = np.zeros((self._blocks, self.columns, self._width), np.float32)
         vector[:, column] = values.reshape(self._blocks, self._width)
-        return _kernels.encode(self.shape, FINEST_BITS, vector.ravel()[: self.floats], _key("rule", seed))[
-            column
-        ]
+        flat, key = vector.ravel()[: self.floats], _key("rule", seed)
+        return _kernels.encode(self.shape, FINEST_BITS, flat, key, (column,))[0]
 
 
 def _key(stage: str, seed: bytes) -> int:

@@ -4,13 +4,13 @@
 #include "mixing.h"
 #include "runs.h"
 
-static void encode(const Layout *layout, const float *vector, const Slice *columns) {
+static void encode(const Layout *layout, const float *vector, const Slice *slices, int64_t count) {
     float padded[BLOCK] ALIGNED;
     for (int64_t block = 0; block < layout->blocks; block++) {
-        for (int64_t column = 0; column < layout->columns; column++) {
-            int64_t start = run_start(layout, column, block);
+        for (int64_t i = 0; i < count; i++) {
+            int64_t start = run_start(layout, slices[i].column, block);
             if (start < layout->floats) fetch_ahead(vector + start, 2048, sizeof padded);
-            pack_block(layout, block_at(layout, vector, start, padded), columns[column], block);
+            pack_block(layout, block_at(layout, vector, start, padded), slices[i], block);
         }
     }
 }

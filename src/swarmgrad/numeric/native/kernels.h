@@ -159,7 +159,7 @@ typedef struct {
 /* A slice that a kernel writes must hold its key already. `false` means that memory ran out. */
 typedef struct {
     const char *name;
-    void (*encode)(const Layout *, const float *vector, const Slice *columns);
+    void (*encode)(const Layout *, const float *vector, const Slice *slices, int64_t count);
     bool (*mix)(const Layout *, const Mix *, double *products);
     void (*gaps)(const Layout *, const float *column, Slice input, float *found);
     void (*decode)(const Layout *, Slice, float *values);

@@ -32,19 +32,25 @@ static PyObject *measure(PyObject *self, PyObject *args) {
 static PyObject *encode(PyObject *self, PyObject *args) {
     Layout layout;
     int bits;
-    PyObject *owner;
+    PyObject *owner, *wanted;
     unsigned long long key;
-    if (!PyArg_ParseTuple(args, "O&O&OK", to_layout, &layout, to_bits, &bits, &owner, &key)) return NULL;
+    if (!PyArg_ParseTuple(args, "O&O&OKO!", to_layout, &layout, to_bits, &bits, &owner, &key, &PyTuple_Type,
+                          &wanted)) {
+        return NULL;
+    }
     Loan *loans = NULL;
     float *vector;
-    Slice *columns = scratch(&loans, layout.columns, sizeof(Slice));
-    bool ready = columns && borrow_floats(&loans, owner, layout.floats, 0, &vector);
-    PyObject *result = ready ? PyList_New(layout.columns) : NULL;
-    for (int64_t i = 0; result && i < layout.columns; i++) {
-        PyObject *packed = new_slice(&layout, i, bits, key, &columns[i]);
+    int64_t count = PyTuple_Size(wanted);
+    Slice *slices = scratch(&loans, count, sizeof(Slice));
+    bool ready = slices && borrow_floats(&loans, owner, layout.floats, 0, &vector);
+    PyObject *result = ready ? PyList_New(count) : NULL;
+    for (int64_t i = 0; result && i < count; i++) {
+        long long column = PyLong_AsLongLong(PyTuple_GetItem(wanted, i));
+        bool exists = (column >= 0 && column < layout.columns) || refuse("there is no such column");
+        PyObject *packed = exists ? new_slice(&layout, column, bits, key, &slices[i]) : NULL;
         if (!packed || PyList_SetItem(result, i, packed) < 0) Py_CLEAR(result);
     }
-    if (result) RUN(kernels->encode(&layout, vector, columns));
+    if (result) RUN(kernels->encode(&layout, vector, slices, count));
     give_back(loans);
     return result;
 }
