@@ -123,7 +123,7 @@ class Column:
     def _on_carry(self, blob: Blob) -> None:
         """I have the last slice's residue at once, unless I did not compute that slice."""
         stage = self._stage
-        stage.ctx.blobs.hold(blob, stage.height + 1)
+        stage.ctx.blobs.hold(blob, stage.height)
         if stage.ctx.options.archive:
             stage.ctx.forever.run(SaveBlobs("residue", stage.step, [blob]))
         self._compute()
@@ -364,7 +364,7 @@ class Column:
         def claim(clipping: Clipping) -> None:
             blob, outcome = clipping.blob, clipping.outcome
             if clipping.residue and outcome.residue:
-                ctx.blobs.hold(Blob(outcome.residue, clipping.residue), stage.height + 1)
+                ctx.blobs.hold(Blob(outcome.residue, clipping.residue), stage.height)
             residues = b"".join((tile.outcome.residue or b"")[:FINGERPRINT_BYTES] for tile in tiles)
             bare = bitmap.pack(tile.row for tile in tiles if not tile.carry)
             rows = bitmap.pack(tile.row for tile in tiles)

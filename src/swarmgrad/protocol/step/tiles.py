@@ -28,11 +28,9 @@ SMALL_TILE_BYTES = 16 << 10
 
 
 def keep_residue(stage: Stage, outcome: Outcome, residue: Buffer | None) -> None:
-    """For the next tile. The ledger will know it by its fingerprint alone."""
+    """For the next tile. It stays for as long as the ledger names it, which is by its fingerprint alone."""
     if residue and outcome.residue:
-        stage.ctx.blobs.hold(
-            Blob(outcome.residue[:FINGERPRINT_BYTES], residue), stage.height + CHALLENGE_BLOCKS
-        )
+        stage.ctx.blobs.hold(Blob(outcome.residue[:FINGERPRINT_BYTES], residue), stage.height)
 
 
 class TileOwner:
@@ -70,7 +68,6 @@ class TileOwner:
         self._following = self._more_attesters() if slow_links and not self._barred else []
         """The attesters that get each part of the bundle as I do."""
         if self._carry:
-            ctx.blobs.hold(self._carry, stage.height + CHALLENGE_BLOCKS)
             if not stage.view.lineup:  # There the same members attest at each step, and keep the residue.
                 self._pass_on(self._carry)
         elif self._barred:
