@@ -14,14 +14,14 @@ from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import UserError
 from swarmgrad.node.storage.files import disk_errors, write_whole
 from swarmgrad.protocol import jobs
-from swarmgrad.protocol.types.run import TaskSpec
+from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.files_watch import Stamp, stamp
 from swarmgrad.tasks.registry import load_task
 
 BLOCK_BYTES = 4096
 """A file takes whole blocks of the disk."""
-RECENT_BATCHES = 16
+RECENT_BATCHES, RECENT_BYTES = 16, 4 * MAX_BATCH_BYTES
 DRAFT = ".partial"
 """One name for all writes, so that crashes leave no litter."""
 
@@ -201,7 +201,7 @@ class Shelf:
         part = merkle.part_named(name)
         if part and part.level == 0 and not (needed or name in self._own or name in self._spares):
             self._recent[name] = data
-            if len(self._recent) > RECENT_BATCHES:
+            if len(self._recent) > min(RECENT_BATCHES, RECENT_BYTES // len(data) + 1):
                 self._recent.popitem(last=False)
             return [name]
         return self._write(name, data)
