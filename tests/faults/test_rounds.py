@@ -9,11 +9,14 @@ from swarmgrad.lab.attacks import colluders, parts_for
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.schedules import RoundsSchedule
 from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.rounds import Standard
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import Inspect, Part
 from swarmgrad.tasks.synthetic import SyntheticTask
 
@@ -39,6 +42,16 @@ class Swarm(Simulation):
     @property
     def works(self):
         return [block.work for block in self.checker.blocks if block.work]
+
+    def leaves_out(self):
+        """The trainers of any step whose whole round did not count in it."""
+        view, left_out = ledger.genesis(self.run, self.run_id, FakeVerifier()), set()
+        for block in self.checker.blocks:
+            trainers = view.lineup.trainers
+            assert len(trainers) == view.lineup.size
+            left_out |= {peer for peer in trainers if block.work and block.work.share_of(peer) != 1}
+            view = ledger.extend(view, encode(block), vouched=True)
+        return left_out
 
     @property
     def liars(self):
@@ -110,14 +123,14 @@ def test_checkers_who_frame_honest_trainers_are_banned_and_keep_none_out():
     swarm = Swarm(14, "Frame")
     swarm.reach(6)
     assert swarm.checker.view.state.banned == swarm.hostile
-    assert all(work.share_of(peer) == 1 for work in swarm.works for peer in {*range(14)} - swarm.hostile)
+    assert swarm.leaves_out() <= swarm.hostile
 
 
 @pytest.mark.parametrize("attack", ["Favour", "Shirk"])
 def test_checkers_cannot_choose_whose_rounds_count_and_cost_little_time(attack):
     swarm = Swarm(14, attack)
     assert swarm.reach(6) < 6 * 5.5
-    assert all(work.share_of(peer) == 1 for work in swarm.works for peer in range(14))
+    assert not swarm.leaves_out()
 
 
 @pytest.mark.parametrize("attack", ["", "sign-flip"])

@@ -13,7 +13,7 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import confirmations, gradients, ledger
 from swarmgrad.protocol.rules.grid import draw_layout, most_hostile
-from swarmgrad.protocol.rules.rounds import RUN_ODDS, Lineup, Standard, rounds_per_peer
+from swarmgrad.protocol.rules.rounds import RUN_ODDS, Lineup, Standard, rounds_per_peer, trainer_count
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Confirmed, encode
 
@@ -23,7 +23,7 @@ def lineup(peers, draw=b"", *, unable=(), benched=(), probationers=()):
     return Lineup(layout, draw, limit=32, steps=100, unable=unable, benched=benched)
 
 
-@pytest.mark.parametrize(("peers", "trainers"), [(1, 1), (8, 8), (16, 16), (20, 16), (48, 24), (1800, 32)])
+@pytest.mark.parametrize(("peers", "trainers"), [(1, 1), (8, 8), (16, 10), (20, 10), (48, 12), (1800, 32)])
 def test_the_checks_that_a_calm_step_needs_are_spread_evenly(peers, trainers):
     drawn = lineup(peers)
     work = Counter(drawn.trainers)
@@ -37,6 +37,12 @@ def test_the_checks_that_a_calm_step_needs_are_spread_evenly(peers, trainers):
     assert len(drawn.trainers) == trainers and max(work.values()) == rounds_per_peer(peers, 32, 100)
 
 
+def test_a_step_takes_two_rounds_and_a_larger_swarm_never_has_fewer_trainers():
+    sizes = range(2, 300)
+    assert [peers for peers in sizes if rounds_per_peer(peers, 32, 100) > 2] == [14]
+    assert all(trainer_count(peers, 32) <= trainer_count(peers + 1, 32) for peers in sizes)
+
+
 def test_each_member_trains_about_equally_often_and_a_newcomer_at_once():
     turns = Counter(peer for step in range(400) for peer in lineup(128, b"%d" % step).trainers)
     assert len(turns) == 128 and min(turns.values()) > 65 and max(turns.values()) < 135
@@ -45,7 +51,7 @@ def test_each_member_trains_about_equally_often_and_a_newcomer_at_once():
 
 def test_nobody_can_move_a_line_by_dropping_out():
     whole, thinned = lineup(100), lineup(100, unable={3, 4, 5}, benched={6})
-    assert len(thinned.trainers) == 32 and thinned.trainers.isdisjoint({3, 4, 5, 6})
+    assert len(thinned.trainers) == 25 and thinned.trainers.isdisjoint({3, 4, 5, 6})
     for trainer in whole.trainers & thinned.trainers:
         assert list(thinned.line(trainer)) == [p for p in whole.line(trainer) if p not in (3, 4, 5)]
 

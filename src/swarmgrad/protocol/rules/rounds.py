@@ -20,8 +20,11 @@ from swarmgrad.protocol.types.run import PeerId
 
 RUN_ODDS = Fraction(1, 100)
 """The chance that a line is ever captured in a whole run, if every hostile trainer waits for that."""
-SMALL_SWARM = 16
-"""Up to this size everybody trains. Beyond it, the checks of another round cost more than it adds."""
+SMALL_SWARM, TRAINING_ONE_IN = 10, 4
+"""Everybody trains up to this size, and a share of a large swarm. Each member then computes two rounds.
+
+The exchange hides behind the second. A third would take half as long again, for about 1% of the loss.
+"""
 ROW_SHARE = 0.75
 """At least so many of the rows get a trainer, since a slice needs tiles from about half of them."""
 NEWCOMER_SHARE = 4
@@ -29,7 +32,7 @@ NEWCOMER_SHARE = 4
 
 
 def trainer_count(seats: int, limit: int) -> int:
-    return min(limit, max(seats // 2, min(seats, SMALL_SWARM)))
+    return min(limit, seats, max(seats // TRAINING_ONE_IN, SMALL_SWARM))
 
 
 @dataclass(frozen=True)
