@@ -7,7 +7,9 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.specs import Precision, TensorSpec
-from swarmgrad.protocol.types.run import Rules, TaskSpec
+from swarmgrad.protocol.types.run import FULL_EFFORT, Rules, TaskSpec
+from swarmgrad.tasks import Machine
+from swarmgrad.tasks.registry import load_task
 
 TEXT = '[task]\nname = "text"\nwidth = 32\nlayers = 1\ncontext = 16\nbatch = 64\n'
 SLOW = "[expect]\nupload_mbit = 0.05\npeers = 16\n"
@@ -34,7 +36,7 @@ def test_rounds_are_for_large_models_on_slow_links():
 def test_a_round_is_no_longer_than_pays_and_a_run_has_twenty():
     hidden_by_checks = forecast(100_000_000, peers=16, gradient_seconds=1)
     length = hidden_by_checks.best_length(7000)
-    assert 10 < length < 30 and hidden_by_checks.step_seconds(length, 300, Precision(2, 2, 2)) < 3.3 * length
+    assert 20 < length < 45 and hidden_by_checks.step_seconds(length, 300, Precision(2, 2, 2)) < 2.2 * length
     assert forecast(100_000_000, gradient_seconds=0.01).best_length(500) == 25
 
 
@@ -61,8 +63,22 @@ def test_the_file_can_insist_on_single_steps(tmp_path, line):
     assert (chosen.task.local_steps, chosen.steps, chosen.optimizer.name) == (1, 400, "adamw")
 
 
-def test_small_batches_keep_single_steps(tmp_path):
-    assert charter(tmp_path, f"steps = 400\n{SLOW}{TEXT.replace('64', '32')}").task.local_steps == 1
+@pytest.mark.parametrize(("batch", "limit", "said"), [(32, 32, "10 will train"), (16, 6, "6 will train")])
+def test_small_batches_are_joined_and_the_other_members_check(tmp_path, batch, limit, said):
+    lines, text = [], f"steps = 400\n{SLOW}{TEXT.replace('64', str(batch))}"
+    chosen = charter(tmp_path, text, report=lines.append)
+    spec = chosen.task
+    assert (spec.local_steps, spec.options["batch"], chosen.rules.trainers) == (20, 64, limit)
+    assert spec.dataset.batch_bytes == 20 * 64 * 17 and any(said in line for line in lines)
+    task = load_task(spec, Machine(lambda name: tmp_path / "shards" / name.hex()))
+    task.set_arithmetic(exact=True)
+    start = task.initial()
+    assert task.loss(start - task.contribution(start, bytes(32), FULL_EFFORT, 5)) < task.loss(start) - 1
+
+
+def test_batches_that_are_too_small_for_three_trainers_keep_single_steps(tmp_path):
+    chosen = charter(tmp_path, f"steps = 400\n{SLOW}{TEXT.replace('64', '4')}")
+    assert (chosen.task.local_steps, chosen.task.options["batch"], chosen.rules.trainers) == (1, 4, 32)
 
 
 def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):

@@ -2,17 +2,18 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from math import ceil
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from swarmgrad.node.settings import Network
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import FITTED_BITS, Precision, TensorSpec
-from swarmgrad.protocol.rules.rounds import rounds_per_peer
+from swarmgrad.protocol.rules.rounds import rounds_per_peer, trainer_count
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, MAX_LOCAL_STEPS, Rules, TaskSpec
 from swarmgrad.tasks.arithmetic import may_be_exact
 from swarmgrad.tasks.base import Machine
@@ -31,7 +32,9 @@ LONGEST_CHOSEN_ROUND = 64
 FEWEST_ROUNDS = 20
 """These stay near what has been measured (journal/local-steps.md)."""
 FEWEST_TOKENS = 1024
-"""In a batch. With half as many, rounds fell far behind single steps."""
+"""In a trainer's batch. With half as many on more trainers, rounds fell far behind single steps."""
+MOST_TOKENS_GAIN, FEWEST_TRAINERS = 1.5, 3
+"""Trainers who take on the others' batches read at most so many times the tokens of all the members."""
 LEAST_GAIN = 3.0
 """Rounds need up to 1.5 times the gradients, so they are chosen only if each takes this much less time."""
 
@@ -77,6 +80,28 @@ class Forecast:
         return options["batch"] * options["context"] if self.task.name in ("text", "hf") else None
 
     @property
+    def trainers(self) -> int:
+        return trainer_count(self.peers, self.rules.trainers)
+
+    @property
+    def joined(self) -> int:
+        """How many of the task's batches make one that is large enough for a local step."""
+        return ceil(FEWEST_TOKENS / (self.tokens or FEWEST_TOKENS))
+
+    def with_joined_batches(self) -> "Forecast":
+        """Fewer members train on larger batches, and the rest check. The dataset is yet to be regrouped."""
+        if (joined := self.joined) == 1:
+            return self
+        most, seconds = int(MOST_TOKENS_GAIN * self.peers / joined), self.expected.gradient_seconds
+        options = self.task.options | {"batch": self.task.options["batch"] * joined}
+        return replace(
+            self,
+            expected=structs.replace(self.expected, gradient_seconds=seconds and seconds * joined),
+            rules=structs.replace(self.rules, trainers=most) if most < self.trainers else self.rules,
+            task=structs.replace(self.task, options=options),
+        )
+
+    @property
     def gradient_seconds(self) -> float | None:
         if self.expected.gradient_seconds or not self.tokens:
             return self.expected.gradient_seconds
@@ -104,31 +129,29 @@ class Forecast:
 
         Longer rounds learn less from each gradient, so this is the shortest that hides the exchange.
         """
-        longest = min(LONGEST_CHOSEN_ROUND, gradients // FEWEST_ROUNDS)
+        longest, rounds = min(LONGEST_CHOSEN_ROUND, gradients // FEWEST_ROUNDS), self.with_joined_batches()
         if self.task.dataset:
-            longest = min(longest, MAX_BATCH_BYTES // self.task.dataset.batch_bytes)
+            longest = min(longest, MAX_BATCH_BYTES // (self.joined * self.task.dataset.batch_bytes))
         if (
             longest < 2
             or not self.gradient_seconds
+            or (self.joined > 1 and rounds.trainers < FEWEST_TRAINERS)
             or self.sending_seconds(Precision()) < LEAST_SENDING_SECONDS
         ):
             return 1
         fitted = Precision(FITTED_BITS, FITTED_BITS, FITTED_BITS)
 
         def pace(length: int) -> float:
-            return self.step_seconds(length, gradients // length or 1, fitted) / length
+            return rounds.step_seconds(length, gradients // length or 1, fitted) / length
 
         length = next((n for n in range(2, longest) if pace(n) <= 1.1 * pace(MAX_LOCAL_STEPS)), longest)
         return length if LEAST_GAIN * pace(length) <= self.step_seconds(1, gradients, Precision()) else 1
 
 
-def choose_length(
-    expected: Expectation, network: Network, rules: Rules, spec: TaskSpec, shards: Path, gradients: int
-) -> int:
+def choose_length(forecast: Forecast, shards: Path, gradients: int) -> int:
     """The length of a round for a task that has none yet. This builds the model, unless links are fast."""
-    forecast = Forecast(expected, network, rules, spec, ())
-    fast = network != "internet" and not expected.upload_mbit
-    if fast or not forecast.gradient_seconds or (forecast.tokens or FEWEST_TOKENS) < FEWEST_TOKENS:
+    spec, fast = forecast.task, forecast.network != "internet" and not forecast.expected.upload_mbit
+    if fast or not forecast.gradient_seconds:
         return 1
     capacity.check_founders_memory(least_floats(spec))
     task = load_task(spec, Machine(Shelf(shards).path))

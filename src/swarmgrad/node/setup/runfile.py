@@ -14,10 +14,11 @@ from msgspec import Meta, Struct, structs
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.settings import Network
-from swarmgrad.node.setup.forecast import Expectation, choose_length
+from swarmgrad.node.setup.forecast import Expectation, Forecast, choose_length
 from swarmgrad.node.setup.founding import Charter, check_choices
 from swarmgrad.numeric.rates import in_rounds
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.rules.rounds import trainer_count
 from swarmgrad.protocol.types.run import Rules, TaskSpec
 from swarmgrad.tasks.hf import PLACES, HfOptions
 from swarmgrad.tasks.registry import ARITHMETIC, LOCAL_STEPS, default_optimizer, prepare_task
@@ -125,18 +126,16 @@ class RunFile:
             if kept and kept.has_rounds:
                 options.setdefault(LOCAL_STEPS, kept.local_steps)
             spec = prepare_task(name, options, data, shards, document.seed, report, validation)
-        length = 1
+        length, forecast = 1, Forecast(expected, network, rules, spec, ())
         if not (kept or spec.script_optimizer or document.settles_rounds):
             gradients = document.steps or self._steps(document.epochs, spec, rules, lambda _: None)
-            length = choose_length(expected, network, rules, spec, shards, gradients)
+            length = choose_length(forecast, shards, gradients)
         if length > 1:
-            dataset = spec.dataset and regrouped(spec.dataset, shards, length)
-            spec = structs.replace(spec, local_steps=length, dataset=dataset)
-            report(
-                f"Sending a gradient would take far longer than computing it, so peers will take {length} of "
-                f"this file's steps for each exchange. To overrule that, set {LOCAL_STEPS} under [task]."
-            )
-            report("Rounds learn less from each gradient. For the same loss, allow up to half as many more.")
+            chosen = forecast.with_joined_batches()
+            dataset = spec.dataset and regrouped(spec.dataset, shards, length * forecast.joined)
+            spec = structs.replace(chosen.task, local_steps=length, dataset=dataset)
+            rules, expected = chosen.rules, chosen.expected
+            _explain_rounds(length, chosen.trainers, forecast, report)
         if document.validation_steps is not None:
             spec = structs.replace(spec, validation_steps=ceil(document.validation_steps / length))
         steps = -(-(document.steps or 0) // length) or self._steps(document.epochs, spec, rules, report)
@@ -159,7 +158,7 @@ class RunFile:
                 f"{self.path}: this task does not say how long an epoch is: give `steps` at the top"
             )
         peers = max(rules.min_peers, rules.planned_peers)
-        peers = min(peers, rules.trainers) if spec.has_rounds else peers
+        peers = trainer_count(peers, rules.trainers) if spec.has_rounds else peers
         steps = ceil(epochs * spec.dataset.batches / peers)
         report(
             f"With {count(peers, 'peer')}, as [rules] plans, {epochs:g} epochs take {count(steps, 'step')}."
@@ -221,6 +220,20 @@ class RunFile:
         for key in table:
             if key not in known:
                 raise UserError(f"{self.path}: there is no key {key!r} {place}: {_advice(key, known)}")
+
+
+def _explain_rounds(length: int, trainers: int, given: Forecast, report: Callable[[str], None]) -> None:
+    report(
+        f"Sending a gradient would take far longer than computing it, so peers will take {length} of "
+        f"this file's steps for each exchange. To overrule that, set {LOCAL_STEPS} under [task]."
+    )
+    if trainers < given.peers or given.joined > 1:
+        larger = f", each on {given.joined} of this file's batches at a time," * (given.joined > 1)
+        report(
+            f"Of {given.peers:,} peers, {trainers} will train in a round{larger} and the rest will check. "
+            f"They will read {trainers * given.joined / given.peers:.0%} of the data that single steps would."
+        )
+    report("Rounds learn less from the same data. For the same loss, allow up to half as much more.")
 
 
 def _advice(key: str, known: list[str]) -> str:
