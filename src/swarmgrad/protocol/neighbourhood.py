@@ -10,6 +10,7 @@ from swarmgrad.protocol.net.loader import Loader
 from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routes import routes_of
+from swarmgrad.protocol.net.routing import stand_ins
 from swarmgrad.protocol.rules.fitness import cause_of_halt
 from swarmgrad.protocol.rules.grid import Grid, Layout, quorum
 from swarmgrad.protocol.types.run import PeerId, name_peers
@@ -70,6 +71,8 @@ class Neighbourhood:
         wanted |= partners
         if view.awaits_seat(ctx.me):
             wanted |= routes_of(view).links(ctx.me)
+        former = view.state.away - view.state.away_since.keys()
+        wanted |= stand_ins(ctx, routes_of(view)) - former
         if not self._in_place():
             # My ledger may be old, so its neighbours may be gone. A few random members make up for that.
             self._hosts -= ctx.down
@@ -129,5 +132,5 @@ class Neighbourhood:
         if paused != self._paused:
             self._paused, changed = paused, True
             ctx.note("paused" if paused else "unpaused", reason=paused)
-        if changed or not self._in_place():
+        if changed or self.stalled or not self._in_place():
             self.update()

@@ -17,6 +17,18 @@ def relay_cost(signed: Signed) -> int:
     return 1 + len(signed.body) // QUOTA_BYTES
 
 
+def stand_ins(ctx: Context, routes: Routes) -> frozenset[PeerId]:
+    """The dialable members without a vote, for as long as all the relays that I reach may be hostile.
+
+    An honest one among them needs blocks to get its seat, and only it may be able to carry their votes.
+    """
+    view, voters = ctx.view, ctx.view.grid.voters
+    if not routes.star or ctx.me in view.dialable or ctx.me not in voters:
+        return frozenset()
+    exposed = len(view.dialable & ctx.links & voters) <= view.hostile
+    return view.dialable - voters - view.state.banned if exposed else frozenset()
+
+
 class Router:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
@@ -31,11 +43,15 @@ class Router:
 
     def relays(self, peer: PeerId) -> list[PeerId]:
         """The neighbours through which I first try to reach a peer."""
-        return self.routes.relays(self._ctx.me, peer, self._ctx.links.__contains__)
+        return self.routes.relays(self._ctx.me, peer, self._ctx.links.__contains__) + self._stand_ins()
 
     def all_relays(self, peer: PeerId) -> list[PeerId]:
         """All my neighbours that should have a link to a peer."""
-        return [relay for relay in self.routes.between(self._ctx.me, peer) if relay in self._ctx.links]
+        usual = [relay for relay in self.routes.between(self._ctx.me, peer) if relay in self._ctx.links]
+        return usual + self._stand_ins()
+
+    def _stand_ins(self) -> list[PeerId]:
+        return sorted(stand_ins(self._ctx, self.routes) & self._ctx.links)
 
     def punched_relays(self, peer: PeerId) -> list[PeerId]:
         """My neighbours behind NAT that are likely to have punched a link to a peer as well."""
@@ -104,4 +120,6 @@ class Router:
         ctx, grid = self._ctx, self._ctx.view.grid
         if ctx.seated and origin in grid.place:
             peers = self.routes.audience(ctx.me, origin, ctx.links.__contains__)
-            ctx.send(sorted(peers - {ctx.me, origin}), message)
+            # A stand-in takes no part in the height, so it can pass on only what is addressed.
+            in_letters = origin == ctx.me and bool(self._stand_ins())
+            ctx.send(sorted(peers - {ctx.me, origin}), message, relay=in_letters)
