@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import cases
 from swarmgrad.tasks.synthetic import SyntheticTask
@@ -120,3 +122,24 @@ def test_more_convictions_than_can_be_hostile_halt_the_swarm_until_most_members_
     swarm.restart(members[8:9])
     swarm.advance(5, members)
     assert swarm.checker.view.state.banned == state.banned
+
+
+def test_liars_that_come_one_after_another_do_not_add_up_to_a_halt():
+    """Each is the only hostile member of eight."""
+    swarm = started(7)
+    for number in range(7, 10):
+        swarm.checker.hostile |= {number}
+        liar = swarm.join(Profile(parts=parts_for("sign-flip", first_step=1, settings={}, allies=())))
+        assert swarm.run_until(lambda: liar.number in swarm.checker.view.state.banned, 120)  # noqa: B023
+        swarm.advance(3, swarm.hosts[:7])
+
+
+def test_admissions_between_convictions_do_not_put_off_a_halt():
+    swarm = started(8)
+    swarm.checker.hostile = frozenset({0, 1})
+    for host in swarm.hosts[:2]:
+        newcomer = swarm.join(Profile())
+        assert swarm.run_until(lambda: swarm.contributed(newcomer), 60)  # noqa: B023
+        alter(host, lambda gradient, _: 2 * gradient)
+        assert swarm.run_until(lambda: host.number in swarm.checker.view.state.banned, 120)  # noqa: B023
+    assert halted(swarm)

@@ -45,7 +45,7 @@ def _restarted(state: State) -> set[PeerId]:
 
 def note_conviction(rules: Rules, state: State, peer: PeerId) -> None:
     if peer not in state.probation:
-        state.convicted[peer] = state.step
+        state.convicted[peer] = state.step, len(state.members)
         review(rules, state)
 
 
@@ -55,12 +55,22 @@ def _unfit(state: State) -> set[PeerId]:
 
 
 def _convicted(state: State) -> set[PeerId]:
-    return {peer for peer, step in state.convicted.items() if state.step < step + CONVICTION_STEPS}
+    return {peer for peer, (step, _) in state.convicted.items() if state.step < step + CONVICTION_STEPS}
+
+
+def _most_at_once(state: State, faulty: set[PeerId]) -> set[PeerId]:
+    """The most that were members together. Whoever came after an attacker's ban may be its replacement."""
+    everybody = len(state.members)
+    gone_at = {peer: state.convicted[peer][1] if peer in state.banned else everybody for peer in faulty}
+    groups = (
+        {peer for peer in faulty if peer < size <= gone_at[peer]} for size in sorted({*gone_at.values()})
+    )
+    return max(groups, key=len, default=set())
 
 
 def review(rules: Rules, state: State) -> None:
     """Call on each report and conviction, and on each block of a halt. Leaving alone never starts one."""
-    faulty = _unfit(state) | _convicted(state)
+    faulty = _most_at_once(state, _unfit(state) | _convicted(state))
     before_bans = roll.size(state) + len(faulty & state.banned)
     # One bad machine says nothing of the task, however small the swarm is.
     if len(faulty) <= max(1, state.layout.hostile, most_hostile(before_bans, rules.hostile_percent)):

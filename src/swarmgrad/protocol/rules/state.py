@@ -205,8 +205,8 @@ class State(Struct, kw_only=True):
     cases: dict[bytes, Case] = {}
     judged: dict[PeerId, int] = {}
     """For each peer, the height up to which offences short of a ban can cost it nothing more."""
-    convicted: dict[PeerId, int] = {}
-    """The step of each member's last conviction by a jury."""
+    convicted: dict[PeerId, tuple[int, int]] = {}
+    """The step of each member's last conviction by a jury, and how many had been admitted by then."""
     unfit: set[PeerId] = set()
     """Members that have reported that their machines cannot be trusted with gradients."""
     reported: dict[PeerId, int] = {}
