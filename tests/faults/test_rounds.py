@@ -44,14 +44,16 @@ class Swarm(Simulation):
         return [block.work for block in self.checker.blocks if block.work]
 
     def leaves_out(self):
-        """The trainers of any step whose whole round did not count in it."""
+        """The trainers of any step whose whole round did not count in it, and those who never trained."""
         view, left_out = ledger.genesis(self.run, self.run_id, FakeVerifier()), set()
         for block in self.checker.blocks:
             trainers = view.lineup.trainers
             assert len(trainers) == view.lineup.size
             left_out |= {peer for peer in trainers if block.work and block.work.share_of(peer) != 1}
             view = ledger.extend(view, encode(block), vouched=True)
-        return left_out
+        return left_out | {
+            peer for peer in range(len(self.hosts)) if not any(w.share_of(peer) for w in self.works)
+        }
 
     @property
     def liars(self):
