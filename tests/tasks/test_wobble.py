@@ -37,10 +37,10 @@ def test_machines_that_round_to_different_sides_of_kinks_accuse_nobody(monkeypat
     exact = Engine.gradient
 
     def rounded_otherwise(engine, parameters, *batch):
-        """Each machine errs by several last bits of every parameter, which is more than real ones do."""
+        """Each machine errs by dozens of last bits, which is far more than real ones do."""
         number = [host.engine for host in skirmish.simulation.hosts].index(engine)
         signs = np.concatenate([signs for _, signs in signed_chunks(f"machine {number}", len(parameters))])
-        return exact(engine, parameters * (1 + np.float32(5e-7) * signs), *batch)
+        return exact(engine, parameters * (1 + np.float32(3e-6) * signs), *batch)
 
     monkeypatch.setattr(Engine, "gradient", rounded_otherwise)
     asked, options = [], RELU | {"width": 32, "batch": 16}

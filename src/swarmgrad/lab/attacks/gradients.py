@@ -18,7 +18,7 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.draws import draw_integers
-from swarmgrad.tasks.wobble import nudged
+from swarmgrad.tasks.wobble import allowances
 
 Size = Annotated[float, Meta(gt=0, le=1e12)]
 STRENGTHS = np.geomspace(0.1, 30, 8)
@@ -153,7 +153,7 @@ class Imprecise(Attack):
     share: Size = 0.95
     """Of that tolerance. Over 1, it is caught."""
     wobble: bool = False
-    """Also use what auditors allow for the gradient's wobble, which costs it twelve more gradients."""
+    """Also use what auditors allow for the gradient's wobble, which costs it 36 more gradients."""
 
     def aim(self, scene: Scene) -> Vector:
         return drift_direction(scene.view.run)
@@ -163,8 +163,10 @@ class Imprecise(Attack):
         if calibration.exact:
             return honest
         wobble = np.zeros_like(honest)
-        for point in nudged(scene.parameters, calibration.trainable) if self.wobble else ():
-            np.maximum(wobble, np.abs(scene.gradient_of(scene.me, point) - honest), out=wobble)
+        if self.wobble:
+            *_, (wobble, _) = allowances(
+                scene.parameters, calibration.trainable, lambda at: scene.gradient_of(scene.me, at) - honest
+            )
         room, places = np.zeros(len(honest) + 1, np.float32), np.arange(1, len(honest) + 1, dtype=np.int32)
         for column in range(codec.columns):
             values, moved, where = (codec.take(column, v) for v in (honest, wobble, places.view(np.float32)))

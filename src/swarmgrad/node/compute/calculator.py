@@ -24,7 +24,7 @@ from swarmgrad.protocol.types.statements import Input, read_as
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.calibrate import proven_batches
 from swarmgrad.tasks.sketch import length, relative_distance
-from swarmgrad.tasks.wobble import nudged
+from swarmgrad.tasks.wobble import allowances
 
 MEMORY_WAITS = (0.0, 0.5, 2.0)
 """Seconds before each further attempt at a gradient for which there was no memory."""
@@ -120,14 +120,21 @@ class Calculator:
     def _allow_for_wobble(
         self, parameters: Vector, claim: Claim, spec: GradientSpec, values: Vector
     ) -> Finding | None:
-        given, wobble = read_as(claim.accusation.statement, Input), np.zeros_like(values)
+        given = read_as(claim.accusation.statement, Input)
         codec = claim.view.codec(given.columns)
-        for point in nudged(parameters, self._run.calibration.trainable):
+
+        def move(point: Vector) -> Vector:
             if isinstance(gradient := _attempt(partial(self._compute, point, spec)), Failure):
-                return None
-            np.maximum(wobble, np.abs(codec.take(given.column, gradient) - values), out=wobble)
-            if claims.check(replace(claim, wobble=wobble)) is Finding.INNOCENT:
-                return Finding.INNOCENT
+                raise NoGradient(gradient)
+            return codec.take(given.column, gradient) - values
+
+        try:
+            for wobble, jump in allowances(parameters, self._run.calibration.trainable, move):
+                expected = values if jump is None else values + jump
+                if claims.check(replace(claim, expected=expected, wobble=wobble)) is Finding.INNOCENT:
+                    return Finding.INNOCENT
+        except NoGradient:
+            return None
         return Finding.GUILTY
 
 
