@@ -42,3 +42,14 @@ def test_a_gradient_is_deferred_only_by_its_member_and_before_its_batch_is_due_a
         with pytest.raises(Invalid):
             ledger.check_entry(view, deferral(*wrong))
     assert len(ledger.select_entries(view, [deferral(last), deferral(last)])[0]) == 1
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_owners_whose_uplinks_are_always_full_answer_their_challenges(seed):
+    machines = [
+        Profile(delay_seconds=0.07, upload_bytes_per_second=mbit * 1e6 / 8) for mbit in range(4, 60, 4)
+    ]
+    options = {"task_options": {"floats": 40_000}, "scale": 250}
+    skirmish = Skirmish(None, len(machines), 40, seed, machines=machines, **options).run()
+    assert skirmish.checker.view.state.suspensions.get("challenger")
+    assert not (skirmish.banned or skirmish.suspended)

@@ -442,6 +442,7 @@ class Peer:
         if ended:
             self._announce(ended.stage.leader)
         ctx.effects.append(fx.Expire(fx.expiry(view.height, planned=False)))
+        self._court.exhibits.keep()
         ctx.sweep()
         self.fetcher.sweep()
         self._router.refill()

@@ -102,7 +102,7 @@ class Court:
     def review(self) -> None:
         """Call after each commit, before its step is applied."""
         self._pending = [signed for signed in self._pending if self._is_live(signed)]
-        self.exhibits.keep()
+        self.exhibits.review()
         self.juror.review()
 
     def _is_live(self, signed: Signed) -> bool:

@@ -10,6 +10,7 @@ from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.routes import MIN_RELAYS, routes_of
 from swarmgrad.protocol.rules import cases, evidence, juries
 from swarmgrad.protocol.rules.state import Case, LedgerEvent
+from swarmgrad.protocol.types.messages import Give
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Charge
 
@@ -17,6 +18,8 @@ SMALL_EVIDENCE_BYTES = 1 << 20
 """Every peer keeps a ban's exhibits up to this size. Larger ones stay with jurors and archives."""
 SHARING_JURORS = 6
 """How many of a case's jurors I dial for its exhibits."""
+ANSWER_BLOCKS = 2
+"""How often an owner sends its inputs to another examiner of an overdue challenge."""
 
 
 def _parties(case: Case) -> list[PeerId]:
@@ -68,14 +71,37 @@ class Exhibits:
                     self.collect(case, self._carried[key], lambda _: None)
 
     def keep(self) -> None:
-        """An accused owner has its inputs only in memory, and the case may wait in line."""
+        """An accused owner has its inputs only in memory, and the case may wait in line.
+
+        Call before the blobs are swept, since a peer that was cut off learns of the case many blocks late.
+        """
         ctx = self._ctx
-        self._carry()
         for case in ctx.view.state.cases.values():
-            if ctx.me in (case.accuser, *case.accused):
-                for digest, _ in evidence.exhibits(ctx.view, cases.accusation_of(case)):
-                    if blob := ctx.blobs.held(digest):
-                        ctx.blobs.hold(blob, ctx.view.height + cases.CHALLENGE_BLOCKS)
+            if ctx.me in (case.accuser, *case.accused) or case.charge is Charge.WITHHOLDING:
+                for blob in self._held(case):
+                    ctx.blobs.hold(blob, ctx.view.height + cases.CHALLENGE_BLOCKS)
+
+    def _held(self, case: Case) -> list[Blob]:
+        wanted = evidence.exhibits(self._ctx.view, cases.accusation_of(case))
+        return [blob for digest, _ in wanted if (blob := self._ctx.blobs.held(digest))]
+
+    def review(self) -> None:
+        """Call after each commit."""
+        self._carry()
+        for case in self._ctx.view.state.cases.values():
+            if case.charge is Charge.WITHHOLDING and case.accused[0] == self._ctx.me:
+                self._answer(case)
+
+    def _answer(self, case: Case) -> None:
+        """On a full uplink a bundle never leaves. Once a panel has waited in vain, it goes before my step.
+
+        One examiner at a time is enough, since the others get it from that one.
+        """
+        if len(case.panels) > 1 and case.age % ANSWER_BLOCKS == 0:
+            examiners = juries.called(case)
+            for blob in self._held(case):
+                examiner = examiners[case.age // ANSWER_BLOCKS % len(examiners)]
+                self._ctx.send([examiner], Give(), blob, relay=True)
 
     def record(self, news: Iterable[LedgerEvent], ended: Callable[[Case, bool], None]) -> None:
         """Collect the exhibits behind the last block's bans, for `swarmgrad verify`."""
@@ -135,6 +161,9 @@ class Exhibits:
 
         def fetched(blobs: list[Blob]) -> None:
             if case.charge is Charge.WITHHOLDING:
+                for blob in blobs:
+                    self._ctx.blobs.hold(blob, self._ctx.view.height)
+                    self._ctx.blobs.unhurried.add(blob.digest)
                 then(blobs)
             else:
                 scope.run(SaveBlobs("evidence", case.opened, blobs), lambda _: then(blobs))
@@ -149,6 +178,7 @@ class Exhibits:
                 parties = _parties(case)
                 hidden = self._ctx.view.dialable.isdisjoint([self._ctx.me, parties[0]])
                 likely = parties + self._sharers(case) if hidden else parties
+                likely += (case.accuser, *juries.called(case)) if case.charge is Charge.WITHHOLDING else ()
                 self._fetcher.get_all(wanted, scope, fetched, sources or likely)
 
         if wanted:

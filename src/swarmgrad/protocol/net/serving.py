@@ -29,6 +29,8 @@ class Server:
         self._ctx = ctx
         self._served = Quota(REPEATS)
         self._reading: Counter[PeerId] = Counter()
+        self._given: dict[tuple[PeerId, bytes], int] = {}
+        """The unhurried blobs that I have sent, each with the height at which its link came up."""
         self._shards = frozenset(ctx.view.run.task.shards)
         self._since = 0.0
         self._spent: Counter[PeerId] = Counter()
@@ -84,7 +86,10 @@ class Server:
         awaited = repeatable and part is not None and part.level == 0
 
         def answer(blob: Blob | None, *, fresh: bool) -> None:
-            if blob and self._has_ration(sender) and (repeatable or self.allow(sender, digest)):
+            due = blob and self._has_ration(sender) and not self._is_under_way(sender, digest)
+            if blob and due and (repeatable or self.allow(sender, digest)):
+                if digest in ctx.blobs.unhurried and sender in ctx.links:
+                    self._given[sender, digest] = ctx.linked[sender]
                 self._spent[sender] += blob.size
                 lane: Urgency = self.lane(sender) if fresh else "background"
                 ctx.send([sender], Give(), blob, "step" if awaited else lane, relay=True)
@@ -104,6 +109,12 @@ class Server:
         else:
             self._reading[sender] += 1
             ctx.forever.run(ReadBlobs([digest]), read)
+
+    def _is_under_way(self, peer: PeerId, digest: bytes) -> bool:
+        """A link loses nothing. Copies of a bundle that waits behind my steps would hold up the others."""
+        ctx = self._ctx
+        self._given = {key: link for key, link in self._given.items() if key[1] in ctx.blobs.unhurried}
+        return self._given.get((peer, digest), -1) == ctx.linked.get(peer)
 
     def _is_neighbour(self, peer: PeerId) -> bool:
         """Any member may dial me, but no step waits for what I send to the others."""

@@ -11,6 +11,8 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.jobs import Recompute
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import evidence, gradients
+from swarmgrad.protocol.rules.attesters import Attesters
+from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS
 from swarmgrad.protocol.rules.claims import Expected
 from swarmgrad.protocol.step.column import HeldTile
 from swarmgrad.protocol.types.blocks import Signed
@@ -48,7 +50,7 @@ class Audit:
         """By column."""
         self._awaited: list[int] = []
         """The columns whose inputs I have asked for and not yet received."""
-        self._ended = False
+        self._ended = self._challenged = False
         self._inputs: list[tuple[int, Signed, list[Blob]]] = []
         """Not yet compared, each with its column and its exhibits."""
         self._withheld: dict[bytes, Accusation] = {}
@@ -81,11 +83,15 @@ class Audit:
         index = [given.signer for given in tile.inputs].index(self.target)
         self.inspected.add(tile.column)
 
-        holders = [signed.signer for signed in (held.signed, attestation) if signed]
+        attesters = [attestation.signer] if attestation else Attesters(stage.view, tile.row, tile.column).line
+        holders = [held.signed.signer, *attesters[:2]]
 
         def demand(name: bytes, size: int, then: Callable[[Blob], None], patience: float = 0) -> None:
             def obtained(blob: Blob) -> None:
                 self._withheld.pop(name, None)
+                if self._challenged:
+                    # It was only late, and its owner may not live to show it to the examiners.
+                    stage.ctx.blobs.hold(blob, stage.height + CHALLENGE_BLOCKS)
                 then(blob)
 
             self._withheld[name] = Accusation(stage.height, Charge.WITHHOLDING, held.signed, suspect=index)
@@ -146,4 +152,5 @@ class Audit:
         open_ones = (case for case in ctx.view.state.cases.values() if case.charge is Charge.WITHHOLDING)
         faced = any(challenge.statement.signer in case.accused for case in open_ones)
         if not faced or ctx.random.random() < SECONDING_CHANCE:
+            self._challenged = True
             self._court.file(challenge)
