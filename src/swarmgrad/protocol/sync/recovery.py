@@ -20,6 +20,8 @@ PATIENCE_SECONDS = 2.0
 """How long I hold out for a quorum of witnesses, before I settle for the fewest that are safe."""
 FIRST_POLL_SECONDS, LAST_POLL_SECONDS = 0.05, 1.0
 LARGE_SAMPLE = 24
+RECKONINGS = 32
+"""A count goes through all voters, so between polls I wait for one in so many of the missing answers."""
 
 
 def fewest_witnesses(voters: int, faulty: int) -> int:
@@ -58,6 +60,8 @@ class Recovery:
         self._missing: set[PeerId] = set()
         self._asking_since: float | None = None
         self._polling = False
+        self._unweighed = 0
+        """Answers since I last counted them."""
         self.done = False
         self.muted_through = -1
 
@@ -90,6 +94,7 @@ class Recovery:
         """
         self._status_poll.hear(peer, status)
         if not self.done and peer >= 0:
+            self._unweighed += 1
             known = self._first.setdefault(peer, status)
             retracted = known.height > max(status.height, self._ctx.view.height)
             if retracted or (known.blank and not status.blank):
@@ -98,6 +103,9 @@ class Recovery:
     def try_finish(self, neighbours: set[PeerId], own: Status) -> bool:
         """Finish once enough voters are known not to have been ahead of where I am now."""
         view = self._ctx.view
+        if self._unweighed < len(self._missing) // RECKONINGS:
+            return False
+        self._unweighed = 0
         level = {peer: said for peer, said in self._first.items() if said.height <= view.height}
         voters = view.grid.voters
         if (
@@ -176,12 +184,14 @@ class Recovery:
         ctx, again = self._ctx, delay > FIRST_POLL_SECONDS
         self._polling = bool(self._missing)
         if self._polling:
-            # In a mesh, a link is usually about to come up and make the poll needless.
+            # A link is usually about to come up and make the poll needless.
+            patient = not self.done and ctx.now < (self._asking_since or 0) + PATIENCE_SECONDS
             if again or not ctx.view.meshed:
-                self._status_poll.poll(self._missing, detour=again)
+                self._status_poll.poll(self._missing, detour=again, dialled_too=not patient)
             if again or self.done:
                 self._greet(sorted(self._missing & ctx.links))
             ctx.forever.after(delay, lambda: self._poll(min(2 * delay, LAST_POLL_SECONDS)))
+            self._unweighed = len(self._missing)
             self._on_change()
 
     def proofs(self) -> list[Certified]:

@@ -39,8 +39,10 @@ class StatusPoll:
             if status.muted_through >= 0:
                 self._muted[peer] = status
 
-    def poll(self, peers: Iterable[PeerId], *, detour: bool) -> None:
+    def poll(self, peers: Iterable[PeerId], *, detour: bool, dialled_too: bool = True) -> None:
         ctx, distant = self._ctx, sorted(set(peers) - self._ctx.links)
+        if not dialled_too:
+            distant = [peer for peer in distant if not self._router.is_dialled(peer)]
         signed = ctx.sign(Poll(ctx.view.height))
         for peer in ctx.random.sample(distant, min(len(distant), POLLS_PER_LINK * len(ctx.links))):
             if self._router.routes.star:
