@@ -105,8 +105,8 @@ class Speeds(Struct, frozen=True):
             _add(sums, result, due.difference(excused))
         came, missed, lags, *_, absences = sums.T
         absences[:] = np.where(came > before[:, 0], 0, absences + (missed > before[:, 1]))
-        # One step's inputs may be missed, as for an audit.
-        lags = lags + MISSING_LAG * np.maximum(missed - len(timed), 0)
+        # Secret auditors give up their inputs, and may be drawn twice in a period.
+        lags = lags + MISSING_LAG * np.maximum(missed - (TELLING_ABSENCES - 1) * len(timed), 0)
         mean = lags / np.maximum(came + missed, TELLING_STEPS * len(timed))
         mean[absences >= TELLING_ABSENCES] = MISSING_LAG
         late = sorted(map(PeerId, np.flatnonzero(mean > LAGGING).tolist()), key=lambda peer: -mean[peer])
