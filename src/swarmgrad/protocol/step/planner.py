@@ -23,6 +23,10 @@ class Planner:
         """By member and column."""
         self._holders: list[Counter[tuple[int, bytes]]] = [Counter() for _ in columns]
         self._reports = [0 for _ in columns]
+        self._alike: list[Counter[TileList]] = [Counter() for _ in columns]
+        """How many members have reported each list of most of the tiles, and have the residue."""
+        self._reporters: set[tuple[PeerId, int]] = set()
+        """Also those whose reports I have not checked."""
         self._lacking: defaultdict[int, set[PeerId]] = defaultdict(set)
         """By column, the members that have reported that they lack its residue."""
         self._reported_at: dict[int, float] = {}
@@ -39,14 +43,23 @@ class Planner:
     def on_holdings(self, signed: Signed, holdings: Holdings) -> bool:
         """Whether the leader should look again. It gets each report of the swarm, most of them twice."""
         stage, peer, column = self._stage, signed.signer, holdings.column
-        tiles = frozenset(holdings.tiles)
         known = self._holdings.get((peer, column))
-        if column not in stage.grid.columns_of(peer) or len(tiles) > stage.grid.rows:
+        if column not in stage.grid.columns_of(peer) or len(holdings.tiles) > stage.grid.rows:
             return False
-        if known is not None and len(tiles) <= len(known):
+        if known is not None and len(holdings.tiles) <= len(known):
+            return False
+        if known is None and self._alike[column][holdings.tiles] >= self._needed(column):
+            # It repeats a majority, so to forge it could only hasten the plan of that majority.
+            fresh = (peer, column) not in self._reporters
+            self._reporters.add((peer, column))
+            return fresh and self._has_quorum
+        if len(tiles := frozenset(holdings.tiles)) < len(holdings.tiles):
             return False
         stage.signatures.verify(signed, holdings)
         self._holdings[peer, column] = tiles
+        self._reporters.add((peer, column))
+        if len(tiles) >= MOST * stage.grid.rows and not holdings.lacks_residue:
+            self._alike[column][holdings.tiles] += 1
         self._reports[column] += known is None
         if holdings.lacks_residue:
             self._lacking[column].add(peer)
@@ -58,7 +71,7 @@ class Planner:
 
     @property
     def _has_quorum(self) -> bool:
-        return len(self._holdings) >= self._stage.view.quorum * len(self._stage.columns)
+        return len(self._reporters) >= self._stage.view.quorum * len(self._stage.columns)
 
     @property
     def has_heard_each_column(self) -> bool:
