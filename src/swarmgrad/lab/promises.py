@@ -127,7 +127,7 @@ class Checker:
         alone = len(self.view.grid.voters - self.view.state.unfit) == 1
         for column, result in enumerate(block.work.slices if block.work and not alone else ()):
             for peer in bitmap.unpack(result.contributors):
-                debt = self.view.dues.debts(peer).get(column)
+                debt = self.view.dues.debt(peer, column)
                 honest = numbers[members[peer].key] not in self.hostile and bool(self.hostile)
                 checked = (debt.step if debt else block.step, peer) in self._checked
                 _expect(checked or honest, f"step {block.step} holds an unchecked round of peer {peer}")

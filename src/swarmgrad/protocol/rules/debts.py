@@ -39,8 +39,10 @@ def onward(computed: int, due: int) -> int:
     return max((due - computed) // LANES - 1, 0)
 
 
-def _bits(mask: int) -> list[PeerId]:
-    return bitmap.unpack(mask.to_bytes((mask.bit_length() + 7) // 8, "little"))
+def _bits(mask: int) -> Iterator[PeerId]:
+    while mask:
+        yield PeerId(top := mask.bit_length() - 1)
+        mask ^= 1 << top
 
 
 class Source(Struct, frozen=True, array_like=True):
@@ -138,23 +140,21 @@ class Dues:
             for _, peer, debt in waiting[: len(self.members) // REPEATING_SHARE]
         }
 
-    def debts(self, peer: PeerId) -> dict[int, Source]:
-        """By column, those that this step accepts."""
-        debts = self._lane.debts.get(peer, {}).items()
-        return {column: source for column, source in debts if self._step - source.step <= RESEND_STEPS}
+    def debt(self, peer: PeerId, column: int) -> Source | None:
+        """The member's debt to a column, if this step accepts it."""
+        source = self._lane.debts[peer].get(column) if peer in self._lane.debts else None
+        return source if source and self._step - source.step <= RESEND_STEPS else None
 
-    def _moves(self) -> Iterator[tuple[int, PeerId, int, int]]:
+    def _moves(self) -> list[tuple[int, PeerId, int, int]]:
         """The step, member, column and new row of each debt that its own row's owner has missed twice."""
         grid, oldest, newest = self._grid, self._step - RESEND_STEPS, self._step - 2 * LANES
-        for peer, debts in self._lane.debts.items():
-            for column, source in debts.items():
-                if oldest <= source.step <= newest and peer in grid.place:
-                    yield (
-                        source.step,
-                        peer,
-                        column,
-                        (grid.place[peer][0] + onward(source.step, self._step)) % grid.rows,
-                    )
+        return [
+            (source.step, peer, column, (grid.place[peer][0] + onward(source.step, self._step)) % grid.rows)
+            for peer, debts in self._lane.debts.items()
+            if peer in grid.place
+            for column, source in debts.items()
+            if oldest <= source.step <= newest
+        ]
 
     @cached_property
     def guests(self) -> dict[tuple[PeerId, int], int]:
@@ -172,18 +172,22 @@ class Dues:
         """The row whose owner takes this member's input."""
         return self.guests.get((peer, column), self._grid.place[peer][0])
 
-    def senders(self, tile: int, column: int) -> set[PeerId]:
+    def senders(self, tile: int, column: int) -> frozenset[PeerId]:
         """The members whose inputs a tile may hold."""
-        senders = set(self._grid.row_members[tile])
-        for peer, row in self._guests_by_column.get(column, ()):
-            senders.add(peer) if row == tile else senders.discard(peer)
-        return senders - {peer for peer in senders & self.idle if column not in self.debts(peer)}
+        senders = self._grid.row_sets[tile]
+        if moved := self._moved.get((tile, column)):
+            senders ^= moved
+        if idle := senders & self.idle:
+            senders -= {peer for peer in idle if not self.debt(peer, column)}
+        return senders
 
     @cached_property
-    def _guests_by_column(self) -> dict[int, list[tuple[PeerId, int]]]:
-        found: dict[int, list[tuple[PeerId, int]]] = {}
+    def _moved(self) -> dict[tuple[int, int], set[PeerId]]:
+        """For a row and a column, the guests that it takes in and those of its own that go elsewhere."""
+        found: defaultdict[tuple[int, int], set[PeerId]] = defaultdict(set)
         for (peer, column), tile in self.guests.items():
-            found.setdefault(column, []).append((peer, tile))
+            found[tile, column].add(peer)
+            found[self._grid.place[peer][0], column].add(peer)
         return found
 
     def partners(self, peer: PeerId) -> set[PeerId]:
@@ -192,19 +196,15 @@ class Dues:
         hosts = {
             grid.owner(guests[peer, c], c) for c in self._lane.debts.get(peer, ()) if (peer, c) in guests
         }
-        mine = (
-            guest
-            for row, c in grid.tiles_owned(peer)
-            for guest, to in self._guests_by_column.get(c, ())
-            if to == row
-        )
-        return hosts.union(mine) - {peer}
+        mine = (self.senders(row, c) - grid.row_sets[row] for row, c in grid.tiles_owned(peer))
+        return hosts.union(*mine) - {peer}
 
     def _missed(self, work: Work) -> dict[PeerId, set[int]]:
         """The columns that used nothing of each member, if there are any."""
         used = [int.from_bytes(result.contributors, "little") for result in work.slices]
         anywhere = reduce(or_, used)
-        absent, everywhere = self.members - set(_bits(anywhere)), set(range(len(used)))
+        present = bitmap.unpack(anywhere.to_bytes((anywhere.bit_length() + 7) // 8, "little"))
+        absent, everywhere = self.members - present, set(range(len(used)))
         missed: defaultdict[PeerId, set[int]] = defaultdict(set)
         for column, contributors in enumerate(used):
             for peer in _bits(anywhere ^ contributors):

@@ -50,9 +50,11 @@ def due(view: View, peer: PeerId, state_hash: bytes, effort: int | None = None) 
 
 def owed(view: View, peer: PeerId, column: int, state_hash: bytes) -> GradientSpec | None:
     """The gradient of which this step accepts a peer's slice in a column: an older one, the new, or none."""
-    if debt := view.dues.debts(peer).get(column):
+    if debt := view.dues.debt(peer, column):
         return GradientSpec(peer, debt.step, debt.state_hash, debt.effort, debt.draw)
-    return None if column in view.dues.batch(peer).displaced else due(view, peer, state_hash)
+    if column in (batch := view.dues.batch(peer)).displaced:
+        return None
+    return GradientSpec(peer, view.state.step + 1, state_hash, view.effort(peer), batch.draw)
 
 
 def signed(view: View, statement: Signed) -> GradientSpec:

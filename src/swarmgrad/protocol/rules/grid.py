@@ -153,6 +153,7 @@ class _Seating:
                 self.place[peer] = row, seat % columns
                 self.row_members[row].append(peer)
                 self.members[seat % count].append(peer)
+        self.row_sets = list(map(frozenset, self.row_members))
         self.committees = [list(filter(self.voters.__contains__, members)) for members in self.members]
 
 
@@ -193,7 +194,7 @@ class Grid:
         self._layout, self._unfit, self._speeds, seating = layout, unfit, speeds, _seating_of(layout, banned)
         self.columns, self.rows = layout.columns, layout.rows
         self.voters, self.place, self.row_members = seating.voters, seating.place, seating.row_members
-        self.committees = seating.committees
+        self.row_sets, self.committees = seating.row_sets, seating.committees
         """The voters of each. Column c is served by committee c mod their number."""
         self.column_voters = self.committees * (self.columns // layout.committees)
         self.column_members = seating.members * (self.columns // layout.committees)
