@@ -30,7 +30,7 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed
 from swarmgrad.protocol.types.messages import Apply, CallBack, Lack, Message, Refusal, Status, Want
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
-from swarmgrad.protocol.types.statements import Statement
+from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, Statement
 
 R = TypeVar("R")
 _FOR_ANYBODY = Status | Want | Lack | Apply | Refusal | CallBack
@@ -206,7 +206,9 @@ class Context:
     def _is_residue(self, name: bytes) -> bool:
         """Whether the ledger says that the next slice or tile must add this back."""
         carries = self.view.state.carries
-        return name in carries.slices or any(name in column.fingerprints for column in carries.tiles)
+        if len(name) > FINGERPRINT_BYTES:
+            return name in carries.slices
+        return any(name in column.fingerprints for column in carries.tiles)
 
     def schedule(self, delay: float, scope: "Scope", action: Callable[[], None]) -> None:
         heapq.heappush(self.timers, (self.now + delay, next(self._order), scope, action))
