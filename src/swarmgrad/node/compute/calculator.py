@@ -83,8 +83,7 @@ class Calculator:
         codec = Codec(len(gradient), columns, self._run.precision)
         if not self._run.calibration.exact:
             return {index: codec.take(index, gradient) for index in wanted}
-        inputs = codec.encode(gradient, spec.rounding_key)
-        return {index: digest(inputs[index]) for index in wanted}
+        return dict(zip(wanted, map(digest, codec.encode(gradient, spec.rounding_key, wanted)), strict=True))
 
     def digests(self, parameters: Vector, spec: GradientSpec, columns: int) -> bytes | None:
         """Of all inputs, in order. Empty if the batch has none, and None if memory ran out."""
