@@ -1,6 +1,7 @@
 """When to remind a leader, and when to vote for the next. Timing decides only speed, never safety."""
 
 from collections.abc import Callable
+from math import inf
 
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.consensus.stage import Stage
@@ -91,7 +92,9 @@ class Pacemaker:
         """Ample for a word with the leader, however long the step's work takes."""
         ctx = self._stage.ctx
         jitter = min(ctx.step_seconds / 8, MAX_JITTER_SECONDS)
-        return max(MIN_PATIENCE_SECONDS, 2 * (ctx.round_trip_seconds or MAX_JITTER_SECONDS), jitter)
+        # The wait for a prevote's certificate holds a round trip, and is timed before the first commit is.
+        guess = min(ctx.pace.typical(PREPARE, inf), MAX_JITTER_SECONDS)
+        return max(MIN_PATIENCE_SECONDS, 2 * (ctx.round_trip_seconds or guess), jitter)
 
     def _patience_for(self, what: str, worked: float) -> float:
         ctx = self._stage.ctx

@@ -188,6 +188,7 @@ class Fetcher:
                 choices = [peer for peer in choices if self._is_responsive(peer)]
         if picky:
             choices = [peer for peer in choices if ctx.has_spoken(peer)] or choices
+        choices = [peer for peer in choices if not self._has_failed(peer)] or choices
         busy = Counter(other.source for pulls in self._pulls.values() for other in pulls if other.scope.open)
         return min(ctx.random.sample(choices, min(3, len(choices))), key=busy.__getitem__, default=None)
 
@@ -202,6 +203,9 @@ class Fetcher:
         if not pull.exclusive:
             distant = [peer for peer in distant if ctx.view.dialable.isdisjoint((ctx.me, peer))]
         return ctx.random.choice(distant) if distant else None
+
+    def _has_failed(self, peer: PeerId) -> bool:
+        return self._ctx.suspects(peer) or self._ctx.detector.silence(peer, "fetch") > 0
 
     def _is_responsive(self, peer: PeerId) -> bool:
         return self._ctx.is_lively(peer) and not self._ctx.detector.silence(peer, "fetch")

@@ -51,11 +51,11 @@ class Gather:
     ) -> None:
         """A part is worth waiting for if it is usually late by at most `limit` steps.
 
-        `doubtful` parts may fail through no fault of their peers. The middle is no sooner than `earliest`
-        seconds into the height.
+        `doubtful` parts may fail through no fault of their peers, and do not go on their records. The middle
+        is no sooner than `earliest` seconds into the height.
         """
         self._stage, self._ctx, self._then = stage, (ctx := stage.ctx), then
-        self.closed = False
+        self.closed, self._doubtful = False, doubtful
         # A peer that was slow to apply the last block finds half of the others here at once.
         self._start = max(ctx.height_began, ctx.now - ctx.step_seconds / 2)
         self._earliest = stage.started + earliest
@@ -114,7 +114,7 @@ class Gather:
 
         A part with a `head_start` says nothing of how long the others need, nor of its peer.
         """
-        if part in self.outstanding and not head_start:
+        if part in self.outstanding and not (head_start or part in self._doubtful):
             lateness = (
                 0 if self._middle is None else max(0, self._ctx.now - self._middle - self._detour([part]))
             )
@@ -202,6 +202,6 @@ class Gather:
             self._cap = 0
             return
         self.closed = True
-        for part in self.outstanding:
+        for part in self.outstanding.difference(self._doubtful):
             self._ctx.detector.record(part, self._stage.height, inf, failed=True)
         self._then()
