@@ -1,7 +1,7 @@
 """What I have sent during one height, kept so that a new link or a new leader gets it too."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context
@@ -39,10 +39,13 @@ class Outbox:
     def stop_uploading_tiles(self) -> None:
         self._ctx.effects.append(Expire(expiry(self._view.height, planned=True)))
 
-    def tell_leader(self, statement: Statement, column: int = 0) -> Signed:
-        """The latest statement of each type and column is repeated to a leader that is slow or new."""
+    def tell_leader(self, statement: Statement, column: int = 0, *, through: Sequence[PeerId] = ()) -> Signed:
+        """The latest statement of each type and column is repeated to a leader that is slow or new.
+
+        Only its first copy goes `through` the given collectors.
+        """
         signed = self._for_leader[type(statement), column] = self._ctx.sign(statement)
-        self._report(signed, detour=False)
+        self._ctx.send(through, signed) if through else self._report(signed, detour=False)
         return signed
 
     def retell_leader(self, *, detour: bool) -> None:

@@ -1,6 +1,7 @@
 """Turning BLS votes on one message into a certificate."""
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.types import bitmap
@@ -8,47 +9,81 @@ from swarmgrad.protocol.types.blocks import Certificate
 from swarmgrad.protocol.types.run import PeerId
 
 
+class _Part(NamedTuple):
+    """One vote or a sum of several. Its author answers for it."""
+
+    author: PeerId
+    voters: frozenset[PeerId]
+    signature: bytes
+
+
 class Tally:
-    """Checks the sum of the votes, and looks at single ones only when that fails."""
+    """Checks the sum of all the parts, and looks at single ones only when that fails."""
 
     def __init__(
         self, ctx: Context, message: bytes, round: int, enough: Callable[[set[PeerId]], bool]
     ) -> None:
         self._ctx, self._message, self._round, self._enough = ctx, message, round, enough
-        self._signatures: dict[PeerId, bytes] = {}
+        self._parts: dict[tuple[PeerId, bool], _Part] = {}
+        """Each author's own vote, and its largest sum."""
         self.voters: set[PeerId] = set()
+        """Those whom any part names."""
         self.certificate: Certificate | None = None
 
-    def add(self, voter: PeerId, signature: bytes) -> Certificate | None:
-        """The certificate, if this vote completes it. The caller has authenticated the voter."""
-        if self.certificate or voter in self.voters or voter in self._ctx.forgers:
+    def wants(self, author: PeerId, summed: frozenset[PeerId] = frozenset()) -> bool:
+        """Whether the author's vote, or else its sum of these voters' votes, would be news."""
+        known = self._parts.get((author, bool(summed)))
+        news = known is None or len(summed) > len(known.voters)
+        return news and not self.certificate and author not in self._ctx.forgers
+
+    def add(
+        self, author: PeerId, signature: bytes, summed: frozenset[PeerId] = frozenset()
+    ) -> Certificate | None:
+        """The certificate, if this part completes it. The caller has authenticated the author."""
+        if not self.wants(author, summed):
             return None
         # Parsing each signature as it comes keeps that work off the critical path of the last one.
         if self._ctx.view.verifier.bls_combine([signature]) is None:
-            self._ctx.forgers.add(voter)
+            self._ctx.forgers.add(author)
             return None
-        self._signatures[voter] = signature
-        self.voters.add(voter)
-        while self._enough(self.voters):
-            if combined := self._combine(sorted(self.voters)):
-                self.certificate = Certificate(self._round, bitmap.pack(self.voters), combined)
-                return self.certificate
-            self._weed(sorted(self.voters))
+        part = self._parts[author, bool(summed)] = _Part(author, summed or frozenset([author]), signature)
+        self.voters |= part.voters
+        self.certificate = self._certify(self._enough)
+        return self.certificate
+
+    def total(self) -> Certificate | None:
+        """The sum of the valid votes so far, however few."""
+        return self._certify(bool)
+
+    def _certify(self, enough: Callable[[set[PeerId]], bool]) -> Certificate | None:
+        while enough(self.voters):
+            parts, covered = list[_Part](), set[PeerId]()
+            # A vote may count only once, so parts that overlap a larger one are left out.
+            for part in sorted(self._parts.values(), key=lambda part: (-len(part.voters), part.author)):
+                if covered.isdisjoint(part.voters):
+                    parts.append(part)
+                    covered |= part.voters
+            if not enough(covered):
+                break
+            if combined := self._combine(parts):
+                return Certificate(self._round, bitmap.pack(covered), combined)
+            self._weed(parts)
+            self.voters = set[PeerId]().union(*(part.voters for part in self._parts.values()))
         return None
 
-    def _combine(self, voters: list[PeerId]) -> bytes | None:
-        view = self._ctx.view
-        combined = view.verifier.bls_combine([self._signatures[voter] for voter in voters])
+    def _combine(self, parts: list[_Part]) -> bytes | None:
+        view, voters = self._ctx.view, [voter for part in parts for voter in part.voters]
+        combined = view.verifier.bls_combine([part.signature for part in parts])
         return (
             combined if combined and view.certificates.verify_bls(voters, self._message, combined) else None
         )
 
-    def _weed(self, voters: list[PeerId]) -> None:
-        """Drop at least one bad signature from a group whose sum is bad."""
-        if len(voters) == 1:
-            self.voters.remove(voters[0])
-            self._ctx.forgers.add(voters[0])
+    def _weed(self, parts: list[_Part]) -> None:
+        """Drop at least one bad part from a group whose sum is bad."""
+        if len(parts) == 1:
+            self._ctx.forgers.add(forger := parts[0].author)
+            self._parts = {key: part for key, part in self._parts.items() if part.author != forger}
             return
-        halves = voters[: len(voters) // 2], voters[len(voters) // 2 :]
+        halves = parts[: len(parts) // 2], parts[len(parts) // 2 :]
         for half in [half for half in halves if not self._combine(half)] or halves:
             self._weed(half)

@@ -6,10 +6,12 @@ from functools import partial
 from msgspec.structs import replace
 
 from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
+from swarmgrad.protocol.consensus.collector import Collector
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.jobs import SaveRecord, WalRecord
 from swarmgrad.protocol.types.blocks import Phase, Signed
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.statements import Certified, Vote
 
@@ -31,19 +33,25 @@ class Voter:
         self.agreement = Agreement(stage.view, stage.ctx.options.identity, self, record, doubt)
         stage.round = stage.setbacks = self.agreement.round
         self._tallies: dict[tuple[int, Phase], Tally] = {}
+        self._collector = Collector(stage, self._leaders)
         self.withdrawn_round = -1
         """The last round in which I have led and will certify nothing but its end."""
 
     def save(self, record: WalRecord, then: Callable[[], None]) -> None:
         self._stage.scope.run(SaveRecord(record), lambda _: then())
 
+    def _leaders(self, phase: Phase) -> list[PeerId]:
+        """The next height's leader waits for nothing but the precommits, so it certifies those too."""
+        leader, ahead = self._stage.leader, self._stage.ctx.ahead
+        follows = phase is Phase.PRECOMMIT and ahead and ahead.leader(0) != leader
+        return [leader, ahead.leader(0)] if ahead and follows else [leader]
+
     def send_vote(self, vote: Vote) -> None:
-        stage, ahead = self._stage, self._stage.ctx.ahead
+        stage, collectors = self._stage, self._collector.collectors(vote)
         stage.mark("precommit" if vote.phase is Phase.PRECOMMIT else "prevote")
-        signed = stage.outbox.tell_leader(vote)
-        if vote.phase is Phase.PRECOMMIT and ahead and ahead.leader(0) != stage.leader:
-            # The next leader's proposal waits for nothing else, so it certifies these votes too.
-            stage.router.to(ahead.leader(0), signed)
+        signed = stage.outbox.tell_leader(vote, through=collectors)
+        for leader in () if collectors else self._leaders(vote.phase)[1:]:
+            stage.router.to(leader, signed)
 
     def on_proposal(self, signed: Signed, rival: Signed | None) -> None:
         stage = self._stage
@@ -67,6 +75,7 @@ class Voter:
     def on_vote(self, signed: Signed, vote: Vote) -> None:
         """Votes speak for themselves, so I count them whether or not I lead."""
         stage, agreement = self._stage, self.agreement
+        self._collector.on_vote(signed, vote)
         known = agreement.lock.round if agreement.lock else -1
         if vote.lock and vote.lock.phase < Phase.PRECOMMIT and vote.lock.round > known:
             stage.view.check_signed(signed)
@@ -86,11 +95,11 @@ class Voter:
                 return
         else:
             return
-        tally = self._tally(vote.phase, subject)
-        if tally.certificate or (vote.subject == subject and signed.signer in tally.voters):
+        tally, summed = self._tally(vote.phase, subject), self._collector.voters_in(signed, vote)
+        if tally.certificate or (vote.subject == subject and not tally.wants(signed.signer, summed)):
             return
         stage.signatures.verify(signed, vote)
-        if vote.subject == subject and (certificate := tally.add(signed.signer, vote.signature)):
+        if vote.subject == subject and (certificate := tally.add(signed.signer, vote.signature, summed)):
             # The next height's leader is only ahead of this one, whose broadcast it must not cross.
             origin = stage.leader if vote.phase is Phase.PRECOMMIT else stage.ctx.me
             agreement.on_certified(Certified(stage.height, vote.phase, subject, certificate, audit, origin))

@@ -66,13 +66,17 @@ class Routes:
         starts = (seats.get((row, column), row) for row in range(grid.rows))
         return [{ring[(start + turn) % len(ring)] for turn in range(1 + spares)} for start in starts]
 
-    def _place(self, peer: PeerId) -> tuple[int, int]:
+    def place(self, peer: PeerId) -> tuple[int, int]:
         """A member without a seat is reached as if it sat at a place that follows from its number."""
         grid = self._grid
         return grid.place.get(peer) or divmod(peer % (grid.rows * grid.columns), grid.columns)
 
+    def gateways(self, row: int, column: int) -> list[PeerId]:
+        """Those of a cell. A star has none."""
+        return sorted(self._gateways[column][row])
+
     def _hubs(self, peer: PeerId) -> set[PeerId]:
-        (row, column), count = self._place(peer), len(self._grid.committees)
+        (row, column), count = self.place(peer), len(self._grid.committees)
         own = range(column % count, self._grid.columns, count)
         return set().union(
             *(cell for c in own for cell in self._gateways[c]), *(cells[row] for cells in self._gateways)
@@ -87,7 +91,7 @@ class Routes:
             else:
                 peers = self._hubs(peer)
                 for row in self._rows_served.get(peer, ()):
-                    peers.update(grid.row_members[row], grid.column_members[self._place(peer)[1]])
+                    peers.update(grid.row_members[row], grid.column_members[self.place(peer)[1]])
             open_door = peer in self._dialable and peer in grid.place
             self._links[peer] = frozenset(peers if open_door else peers & self._dialable) - {peer}
         return self._links[peer]
@@ -119,7 +123,7 @@ class Routes:
         """All the voters that are linked to both."""
         if self.star:
             return self._relays
-        (row, column), (far_row, far_column) = self._place(sender), self._place(receiver)
+        (row, column), (far_row, far_column) = self.place(sender), self.place(receiver)
         return sorted(self._gateways[far_column][row] | self._gateways[column][far_row])
 
     def audience(self, relay: PeerId, origin: PeerId, is_up: Callable[[PeerId], bool]) -> set[PeerId]:

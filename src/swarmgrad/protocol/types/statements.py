@@ -248,10 +248,13 @@ class Vote(Statement, frozen=True):
     signature: BlsSignature
     lock: Certified | None = None
     """Sent with a timeout vote, so that the next leader learns of it."""
+    summed: Bitmap = b""
+    """If it names any voters, this is a collector's sum of their votes, and not the signer's own."""
 
     @property
     def slot(self) -> tuple[int, ...] | None:
-        return None if self.phase is Phase.TIMEOUT else (self.round, self.phase is Phase.PRECOMMIT)
+        repeatable = self.summed or self.phase is Phase.TIMEOUT
+        return None if repeatable else (self.round, self.phase is Phase.PRECOMMIT)
 
 
 class Charge(IntEnum):
