@@ -61,6 +61,21 @@ def test_a_model_is_pretrained_from_a_table_and_loads_in_transformers(founder, b
         np.testing.assert_array_equal(model.state_dict()[name], array)
 
 
+def test_weights_that_fit_sixteen_bits_are_stored_so_and_come_back_whole(founder, base, story):
+    def stored_and_loaded():
+        spec = founder.prepare("hf", story, model=base, context=16)
+        task = founder.load(spec)
+        return sum(founder.fetch(name).stat().st_size for name in spec.shards), task.tensors(task.initial())
+
+    whole, _ = stored_and_loaded()
+    model = transformers.AutoModelForCausalLM.from_pretrained(base).bfloat16()
+    model.save_pretrained(base)
+    halved, tensors = stored_and_loaded()
+    assert whole - halved > 1.9 * model.num_parameters()
+    for name, tensor in model.state_dict().items():
+        np.testing.assert_array_equal(tensors[name], tensor.float())
+
+
 def test_a_configuration_can_come_from_a_folder_without_its_weights(founder, base, story):
     pretrained = founder.task("hf", story, model=base, context=16).initial()
     Path(base, "model.safetensors").unlink()

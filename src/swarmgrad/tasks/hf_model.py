@@ -3,7 +3,7 @@
 import json
 import tempfile
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from fnmatch import fnmatchcase
 from itertools import accumulate
 from pathlib import Path
@@ -39,6 +39,11 @@ class Manifest(Struct, frozen=True):
     format: Literal[2]
     file_bytes: dict[str, int]
     tensor_bytes: dict[str, int]
+    halved: tuple[str, ...] = ()
+    """The tensors whose values all fit bfloat16, and are stored so."""
+
+    def stored_bytes(self, name: str) -> int:
+        return self.tensor_bytes[name] // (2 if name in self.halved else 1)
 
 
 def distinct_tensors(model: nn.Module) -> dict[str, Tensor]:
@@ -157,7 +162,8 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         stream = b"".join(map(setup.shard, range(1, self._first_tensor_shard)))
         ends = zip(sizes, accumulate(sizes.values()), strict=True)
         self._files = {name: stream[end - sizes[name] : end] for name, end in ends}
-        first_data_shard = self._first_tensor_shard + _shard_count(sum(self._manifest.tensor_bytes.values()))
+        stored = sum(map(self._manifest.stored_bytes, self._manifest.tensor_bytes))
+        first_data_shard = self._first_tensor_shard + _shard_count(stored)
         corpus = Corpus(setup, options.context + 1, first_data_shard)
         super().__init__(setup, self._pretrained, corpus, options)
         self.portable_initial = not options.lora
@@ -229,26 +235,27 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
                 f"transformers {transformers.__version__} builds another model than the founder's: "
                 f"install the founder's version, {founders}"
             ) from error
-        tensors = distinct_tensors(model)
-        targets = (tensors[name].view(-1).view(torch.uint8) for name in self._manifest.tensor_bytes)
-        self._fill(targets)
+        self._fill(distinct_tensors(model))
         freeze(model, self._options.freeze)
         if self._options.lora:
             adapt(model, self._options.lora, self._options.model)
         return model
 
-    def _fill(self, targets: Iterator[Tensor]) -> None:
-        """Pour the tensors' shards into `targets`, one shard in memory at a time."""
+    def _fill(self, tensors: dict[str, Tensor]) -> None:
+        """Pour the tensors' shards into `tensors`, one shard in memory at a time."""
         shards = map(self._setup.shard, range(self._first_tensor_shard, len(self._setup.shards)))
         source = np.empty(0, np.uint8)
-        for target in targets:
-            unfilled = target.numpy()
+        for name in self._manifest.tensor_bytes:
+            target = tensors[name].view(-1)
+            stored = target.bfloat16() if name in self._manifest.halved else target
+            unfilled = stored.view(torch.uint8).numpy()
             while len(unfilled):
                 if not len(source):
                     source = np.frombuffer(next(shards), np.uint8)
                 count = min(len(source), len(unfilled))
                 unfilled[:count] = source[:count]
                 unfilled, source = unfilled[count:], source[count:]
+            target.copy_(stored)
 
 
 def _shard_count(size: int) -> int:

@@ -93,11 +93,13 @@ class Pretrained:
     def shards(self) -> Iterator[bytes]:
         """The manifest, then the files as one stream, and the tensors as another."""
         file_bytes = {name: len(content) for name, content in self._files.items()}
-        yield msgspec.msgpack.encode(Manifest(2, file_bytes, self._tensor_bytes))
+        halved = tuple(name for name, tensor in self._tensors.items() if _fits_half(tensor))
+        yield msgspec.msgpack.encode(Manifest(2, file_bytes, self._tensor_bytes, halved))
         yield from even_pieces(self._files.values(), MAX_SHARD_BYTES)
-        yield from even_pieces(
-            (tensor.numpy().tobytes() for tensor in self._tensors.values()), MAX_SHARD_BYTES
+        stored = (
+            x.bfloat16().view(torch.int16) if name in halved else x for name, x in self._tensors.items()
         )
+        yield from even_pieces((tensor.numpy().tobytes() for tensor in stored), MAX_SHARD_BYTES)
 
     def tokenize(self, passages: Iterable[Passage]) -> Iterator[bytes]:
         def encode(texts: list[str]) -> list[list[int]]:
@@ -181,7 +183,14 @@ def _with_random_weights(given: dict[str, Any] | str, tokenizer: Any, context: i
         model = AutoModelForCausalLM.from_config(  # type: ignore[no-untyped-call]
             config, dtype=torch.float32, attn_implementation="eager", trust_remote_code=False
         )
+    for weight in model.parameters():
+        if weight.ndim > 1:  # They are as random as before, and half the download.
+            weight.data.copy_(weight.data.bfloat16())
     return model.eval()
+
+
+def _fits_half(tensor: Tensor) -> bool:
+    return tensor.dtype == torch.float32 and torch.equal(tensor.bfloat16().float(), tensor)
 
 
 def _config_from_table(table: dict[str, Any], tokenizer: Any, context: int) -> Any:
