@@ -25,7 +25,7 @@ import transformers
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.node.memory import keep_freed_memory
-from swarmgrad.node.storage.mapped import mapped_zeros
+from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks import Machine, Setup, device_memory
 from swarmgrad.tasks.hf import HfOptions
@@ -167,7 +167,7 @@ def rounds(args: argparse.Namespace) -> None:
         imitate_device(watch, limit)
     task, on_host = Llama(args), count_host_arrays()
     task.test_device()
-    parameters = mapped_zeros(Path(tempfile.gettempdir()), task._floats, np.float32)
+    parameters = Mapper(Path(tempfile.gettempdir()), 4 * task._floats).zeros(task._floats, np.float32)
     parameters[:] = task.initial()
     print(f"{len(parameters):,} parameters, {args.batch} x {args.context} tokens in a step", flush=True)
     swarms = Rounds(task, args.steps, OptimizerSpec("muon", 3e-4, weight_decay=0.1, clip_norm=1.0))

@@ -154,14 +154,15 @@ def test_a_damaged_invitation_is_refused(cli, home):
 
 def test_a_machine_without_room_is_told_what_it_lacks(home, monkeypatch):
     run = home.run()
-    capacity.check_memory(run)
-    capacity.check_disk(run, home.path)
+    settings = capacity.fit_memory(run, home.settings())
+    assert not settings.mapped
+    capacity.check_disk(run, settings, home.path)
     vast = replace(run, calibration=replace(run.calibration, floats=1 << 44, trainable=1 << 44))
     with pytest.raises(UserError, match="of memory"):
-        capacity.check_memory(vast)
+        capacity.fit_memory(vast, settings)
     monkeypatch.setattr(capacity.shutil, "disk_usage", lambda _: SimpleNamespace(free=10))
     with pytest.raises(UserError, match="of disk"):
-        capacity.check_disk(run, home.path / "not" / "yet")
+        capacity.check_disk(run, settings, home.path / "not" / "yet")
 
 
 def test_a_contact_of_another_version_is_named_at_once(monkeypatch):

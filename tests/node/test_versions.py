@@ -5,6 +5,7 @@ import pytest
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.node.compute.versions import Versions
+from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
@@ -23,7 +24,7 @@ class Past:
     """A history in which step k applied `aggregate(k)`."""
 
     def __init__(self, spec):
-        self.spec, self.replays = spec, 0
+        self.spec, self.replays, self.mapper = spec, 0, Mapper(None, 0)
 
     def advance(self, model, work, slices):
         return model.apply(CODEC, [blob.data for blob in slices], work.radii)
@@ -44,8 +45,10 @@ def past(request):
     return Past(OptimizerSpec(request.param))
 
 
+@pytest.mark.parametrize("mapped_bytes", [0, 4 * FLOATS])
 @pytest.mark.parametrize("seed", range(20))
-def test_no_order_of_jobs_gives_a_wrong_version(past, seed):
+def test_no_order_of_jobs_gives_a_wrong_version(past, seed, mapped_bytes, tmp_path):
+    past.mapper = Mapper(tmp_path, mapped_bytes)
     versions, chance = Versions(past.at(0), past, Precision(4, 4, 4)), np.random.default_rng(seed)
     for job in chance.choice(["preview", "stray preview", "apply", "pin", "recall"], 80):
         step = versions.model.step

@@ -65,14 +65,14 @@ def _prepare(home: Home, arguments: Namespace) -> None:
     _check_address(settings, run, typed=bool(arguments.address or arguments.listen))
     if not arguments.temporary and addresses.run_network(settings, run) != "machine":
         capacity.check_lasting(home.path)
-    capacity.check_memory(run)
+    was_mapped, settings = settings.mapped, capacity.fit_memory(run, settings)
     if new:
         # A member that resumes on a full disk waits for room instead.
-        capacity.check_disk(run, home.path)
-    if new or following or arguments.disk_gb is not None:
+        capacity.check_disk(run, settings, home.path)
+    if new or following or arguments.disk_gb is not None or settings.mapped != was_mapped:
         limit = settings.disk_bytes + settings.data_bytes if settings.data_bytes and not new else None
         limit = limit if arguments.disk_gb is None else int(arguments.disk_gb * 1e9)
-        settings = capacity.with_disk_limit(settings, run, limit)
+        settings = capacity.with_disk_limit(settings, run, limit, capacity.disk_room(home.path))
     if new or following:
         _ask_consent(run, settings, always=new)
     _check_installation(run, settings.device)

@@ -124,10 +124,9 @@ def _describe(founded: Run, home: Home, settings: Settings, expected: Expectatio
         say(f"Its gradients are not exact, so audits allow each block to be {measured.suspend_gap:.1%} off.")
         if founded.task.obstacle:
             say(f"They cannot be, because {founded.task.obstacle}.")
-    memory, disk = capacity.memory_needed(founded), capacity.history_needed(founded)
-    disk += capacity.data_needed(founded)
-    say(f"A peer needs {capacity.amount(memory)} of memory beside libraries, frozen weights and activations.")
-    say(f"It needs {capacity.amount(disk)} of disk. Yours keeps all the data besides.")
+    memory, disk = capacity.needs(founded)
+    say(memory)
+    say(f"{disk} Yours keeps all the data besides.")
     if network != "internet":
         where = "on this machine" if network == "machine" else "in your network"
         say(f"At {address}, only peers {where} can join.")

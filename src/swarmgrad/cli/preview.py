@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from swarmgrad.node.breaks import hours_per_day
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.setup.capacity import amount, history_needed, memory_needed
+from swarmgrad.node.setup.capacity import amount, data_needed, history_needed, memory_needed
 from swarmgrad.node.setup.forecast import step_upload_bytes
 from swarmgrad.numeric.aggregation import CENTERED_CLIPPING
 from swarmgrad.protocol.types.run import Run
@@ -23,12 +23,21 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
     if task.shard_names:
         kept = "all" if settings.archive else f"up to {amount(settings.data_bytes or 0)}"
         yield "Data", f"{amount(task.disk_bytes)}, of which this peer keeps {kept}"
-    least, most = history_needed(run), settings.disk_bytes + (settings.data_bytes or 0)
+    least = history_needed(run, settings) + data_needed(run)
+    most = settings.disk_bytes + (settings.data_bytes or 0)
     yield (
         "Disk",
         f"at least {amount(least)}, and " + ("no limit" if settings.archive else f"up to {amount(most)}"),
     )
-    yield "Memory", f"{amount(memory_needed(run))}, beside libraries, frozen weights and activations"
+    if not settings.archive and settings.disk_bytes < history_needed(run, settings, whole=True):
+        yield "Trials", "with this disk it can judge only the latest steps' work"
+    yield (
+        "Memory",
+        f"{amount(memory_needed(run, settings))}, beside libraries, frozen weights and activations",
+    )
+    if settings.device != "cpu":
+        held = (4 if task.has_rounds else 8) * run.calibration.floats
+        yield "GPU", f"at least {amount(held)}, beside frozen weights and activations"
     if run.step_seconds:
         seconds = min(3600 * hours_per_day(settings), steps * run.step_seconds)
         rate = step_upload_bytes(run.calibration.floats, run.precision) / run.step_seconds

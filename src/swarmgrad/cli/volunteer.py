@@ -52,7 +52,7 @@ def take_part(arguments: Namespace) -> NoReturn:
 
     breaks = None
     if not arguments.for_good:
-        kept = history_needed(home.run())
+        kept = history_needed(home.run(), home.settings())
         breaks = Breaks(home, home.settings(), pruned_bytes=kept, returning=arguments.returning)
         _sit_out(home, breaks)
 

@@ -46,6 +46,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     upload_mbit: Annotated[float, Meta(gt=0)] | None = None
     disk_bytes: Annotated[int, Meta(ge=0)] = 4 << 30
     """History beyond what the protocol needs is kept until the store is this large."""
+    mapped: bool = False
+    """The model lives in files, within `disk_bytes`. `join` sets it at each start, by the free memory."""
     data_bytes: Annotated[int, Meta(ge=0)] | None = None
     """The most that training data may take, by default as much again. A source or an archive keeps it all."""
     hours: tuple[tuple[Minute, Minute], ...] = ()

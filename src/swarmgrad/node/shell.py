@@ -28,7 +28,7 @@ from swarmgrad.node.memory import peak_resident_bytes
 from swarmgrad.node.net.addresses import split_address
 from swarmgrad.node.net.failures import LinkError
 from swarmgrad.node.net.transport import Lane, Shaper, Transport
-from swarmgrad.node.setup.capacity import data_limit
+from swarmgrad.node.setup.capacity import data_limit, mapped_bytes
 from swarmgrad.node.storage.files import disk_errors
 from swarmgrad.node.storage.scrubbing import Scrubber
 from swarmgrad.node.storage.shelf import Shelf
@@ -74,7 +74,7 @@ class Shell:
         check_arithmetic()
         with ExitStack() as opened, disk_errors():
             # A start that fails lets go of the folder, so that it can be tried again.
-            store = opened.enter_context(closing(Store(home.path)))
+            store = opened.enter_context(closing(Store(home.path, mapped_bytes=mapped_bytes(run, settings))))
             home.mark_running()
             self._log = opened.enter_context(closing(EventLog(home.events_file)))
             self._scrubber = Scrubber(store)

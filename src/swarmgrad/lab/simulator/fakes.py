@@ -5,10 +5,12 @@ import random
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from hashlib import blake2b
+from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
+from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.node.storage.store import Store
 
 _MODULUS = (1 << 127) - 1
@@ -70,6 +72,7 @@ class MemoryStore(Store):
 
     def __init__(self, *, created: bool = False) -> None:
         self.created = created
+        self.mapper = self.bundles = Mapper(Path(), 0)
         self.full = False
         """Every write fails."""
         self._rows: list[bytes] = []

@@ -83,9 +83,9 @@ class Checkpoint:
 
     def assemble(self, advance: Callable[[Model], bool]) -> tuple[Model, set[int]]:
         """A model, and the stripes in which it is right. `advance` applies its next step, if it can."""
-        run, right = self._run, set[int]()
-        first, parameters = stripes.first_step(run, self.step), np.zeros(run.calibration.floats, np.float32)
-        model = Model(run.optimizer, run.calibration.trainable, parameters, first)
+        run, right, zeros = self._run, set[int](), self._store.mapper.zeros
+        first, parameters = stripes.first_step(run, self.step), zeros(run.calibration.floats, np.float32)
+        model = Model(run.optimizer, run.calibration.trainable, parameters, first, zeros)
         for step in range(first, self.step + 1):
             if step > first and not (right and advance(model)):
                 model.step, right = step, set()

@@ -17,7 +17,6 @@ from swarmgrad.node.compute.calculator import Calculator, NoGradient
 from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, History, commits
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.compute.versions import Version, Versions
-from swarmgrad.node.memory import joined
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Clipped
 from swarmgrad.numeric.model import Model
@@ -215,7 +214,7 @@ class Engine:
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
         view, carried = job.view, [] if job.carry is None else [job.carry]
-        bundle = Blob.of(joined([*(blob.data for blob in job.inputs), *carried]))
+        bundle = Blob.of(self.store.bundles.joined([*(blob.data for blob in job.inputs), *carried]))
         parts, _ = evidence.split(view.codec(), bundle.data, len(job.inputs))
         place = view.height, job.row, job.column
         clipped = evidence.clip(view.codec(), place, parts, view.reaches[job.column], job.carry)
@@ -230,7 +229,7 @@ class Engine:
 
     @perform.register
     def _join(self, job: jobs.Join) -> Blob:
-        return Blob.of(joined([blob.data for blob in job.parts]))
+        return Blob.of(self.store.bundles.joined([blob.data for blob in job.parts]))
 
     @perform.register
     def _clip_slice(self, job: jobs.ClipSlice) -> jobs.Clipping:
@@ -357,7 +356,7 @@ def _spec_of(job: jobs.Contribute, version: Version) -> GradientSpec:
 
 def regenerate(task: Task, run: Run) -> Vector | None:
     """The run's initial parameters, if the task gives exactly them on this machine."""
-    parameters = np.array(task.initial(), np.float32)  # A copy, as the model trains in it.
+    parameters = np.ascontiguousarray(task.initial(), np.float32)
     if len(parameters) != run.calibration.floats:
         raise UserError("the task has another size here than in the run: install the founder's versions")
     return parameters if _hash_of(parameters) == run.calibration.initial_digest else None

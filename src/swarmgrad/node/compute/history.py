@@ -6,6 +6,7 @@ from contextlib import suppress
 from itertools import takewhile, zip_longest
 
 import msgspec
+import numpy as np
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Verifier
@@ -38,6 +39,7 @@ class History:
     def __init__(self, store: Store, run: Run, regenerate: Callable[[], Vector | None]) -> None:
         """`regenerate` gives the initial parameters, if this machine can compute them."""
         self._store, self._run, self._regenerate = store, run, regenerate
+        self.mapper = store.mapper
 
     def block(self, height: int) -> Block:
         return decode_block(next(commits(self._store, height, 1)).block)
@@ -56,8 +58,13 @@ class History:
 
     def initial(self) -> Model | list[bytes]:
         unstored = not self._run.start and not self._store.has(self._run.checkpoint)
-        if unstored and (parameters := self._regenerate()) is not None:
-            return Model(self._run.optimizer, self._run.calibration.trainable, parameters)
+        if unstored and (given := self._regenerate()) is not None:
+            parameters = self.mapper.zeros(len(given), np.float32)
+            parameters[:] = given
+            del given
+            return Model(
+                self._run.optimizer, self._run.calibration.trainable, parameters, 0, self.mapper.zeros
+            )
         stored = Checkpoint(self._store, self._run, self._run.start, self._run.checkpoint)
         return stored.load(self.replay) or stored.missing()
 

@@ -16,6 +16,8 @@ class Keeper:
         self._store, self._run, self._history, self._disk_bytes = store, run, history, disk_bytes
         self._cutter = Cutter(run)
         self._unsaved: tuple[int, list[Blob]] | None = None
+        self._latest = run.start
+        """The checkpoint that I am writing or fetching."""
 
     def take(self, model: Model) -> bytes | None:
         """Call after each step. Returns the manifest's digest if this one completes a checkpoint."""
@@ -23,7 +25,8 @@ class Keeper:
         if complete := ledger.checkpoint_is_due(self._run, model.step):
             blobs.append(self._cutter.manifest(model.step))
         if blobs:
-            self._unsaved = stripes.next_checkpoint(self._run, model.step), blobs
+            self._latest = stripes.next_checkpoint(self._run, model.step)
+            self._unsaved = self._latest, blobs
         return blobs[-1].digest if complete else None
 
     def tidy(self, keep_from: int) -> None:
@@ -34,13 +37,22 @@ class Keeper:
             self._unsaved = None
 
     def _prune(self, keep_from: int) -> None:
-        """Drop the oldest history first, a checkpoint's worth at a time, until the next writes fit too."""
+        """Drop the oldest history first, a checkpoint's worth at a time, until the next writes fit too.
+
+        No wrong round counts, whether or not it is tried. So in a run of rounds the volunteer's limit comes
+        before `keep_from`, and only the last two checkpoints are sure to stay.
+        """
         if self._disk_bytes is None:
             return
         store, unsaved = self._store, self._unsaved[1] if self._unsaved else ()
-        coming = sum(len(blob.data) for blob in unsaved) + sum(
-            size for _, size in store.packs("aggregate")[-1:]
-        )
+        run, steps = self._run, 1
+        if run.task.has_rounds:
+            keep_from = max(
+                [keep_from, *(step for step, _ in store.packs("checkpoint") if step < self._latest)]
+            )
+            steps += stripes.first_step(run, self._latest + run.rules.checkpoint_steps) - self._latest
+        coming = sum(len(blob.data) for blob in unsaved)
+        coming += steps * sum(size for _, size in store.packs("aggregate")[-1:])
         for step, _ in store.packs("checkpoint"):
             if step > keep_from or store.size() + coming <= self._disk_bytes:
                 return
@@ -49,7 +61,7 @@ class Keeper:
 
     def restore(self, step: int, manifest: bytes) -> Model | list[bytes]:
         """The model, or the pieces that the store lacks for it: none, if it lacks only aggregates."""
-        self._unsaved = None
+        self._unsaved, self._latest = None, step
         target = Checkpoint(self._store, self._run, step, manifest)
         if target.missing() and (source := self._best_source(target)):
             self._carry(source, target)

@@ -24,17 +24,22 @@ class Version(NamedTuple):
 class Versions:
     """One spare buffer holds the next step's parameters once they are previewed, and until then the last's.
 
-    A trial may pin one more. Anything older is replayed from the disk.
+    A trial may pin one more. Anything older is replayed from the disk. A peer that is so short of memory
+    that it maps its model from files has no spare, and previews nothing.
     """
 
     def __init__(self, model: Model, history: History, precision: Precision) -> None:
         self.model, self._history, self._precision = model, history, precision
         self.current = Version(model.step, model.state_hash(), model.parameters)
-        # Writing both buffers now spares the first two steps their page faults, while others wait.
-        self._spare: Version | None = self.current._replace(parameters=model.parameters.copy())
-        np.copyto(model.parameters, self._spare.parameters)
+        self._mapper = history.mapper
+        self._spare: Version | None = None if self._mapper.limit else self._copy_of(self.current)
         self._pinned: Version | None = None
         self._preview: tuple[tuple[bytes, ...], tuple[float, ...], Preview] | None = None
+
+    def _copy_of(self, version: Version) -> Version:
+        parameters = self._mapper.zeros(len(version.parameters), np.float32)
+        parameters[:] = version.parameters
+        return version._replace(parameters=parameters)
 
     def held(self, step: int) -> Version | None:
         versions = self.current, self._spare, self._pinned
@@ -54,7 +59,9 @@ class Versions:
                 self._pinned = Version(step, past.state_hash(), past.parameters)
         return self.held(step)
 
-    def preview(self, work: Work, slices: Sequence[Blob]) -> bytes:
+    def preview(self, work: Work, slices: Sequence[Blob]) -> bytes | None:
+        if self._mapper.limit:
+            return None
         if known := self._previewed(work):
             return known.state_hash
         model, spare = self.model, self._spare
@@ -74,7 +81,7 @@ class Versions:
             state_hash, self._spare = preview.state_hash, last
         else:
             if self._pinned is last:
-                self._pinned = last._replace(parameters=last.parameters.copy())
+                self._pinned = self._copy_of(last)
             if (applied := self._history.advance(model, work, slices)) is None:
                 return False
             state_hash = applied

@@ -81,7 +81,8 @@ def pruned_through(home: Home, run: Run) -> int:
     """The first step of the oldest checkpoint, if pruning explains what is missing before it. Otherwise 0."""
     with closing(Store(home.path, readonly=True)) as store:
         checkpoints, aggregates, size = store.packs("checkpoint"), store.packs("aggregate"), store.size()
-    if not checkpoints or not aggregates or checkpoints[0][0] > aggregates[-1][0] - LIMITATION_BLOCKS:
+    kept = 1 if run.task.has_rounds else LIMITATION_BLOCKS
+    if not checkpoints or not aggregates or checkpoints[0][0] > aggregates[-1][0] - kept:
         return 0
     oldest, oldest_bytes = stripes.first_step(run, checkpoints[0][0]), checkpoints[0][1]
     if aggregates[0][0] > oldest:
@@ -89,7 +90,7 @@ def pruned_through(home: Home, run: Run) -> int:
     # Older aggregates are left only if pruning was interrupted, and it starts only on a full store.
     settings = home.settings()
     before = size + 3 * oldest_bytes + (run.rules.checkpoint_steps + 2) * aggregates[-1][1]
-    return oldest if not settings.archive and before > settings.disk_bytes else 0
+    return oldest if not settings.archive and (settings.mapped or before > settings.disk_bytes) else 0
 
 
 def _held_shards(home: Home, run: Run) -> dict[Path, bool]:

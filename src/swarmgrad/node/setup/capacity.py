@@ -1,8 +1,9 @@
 """Whether a machine has room for a run. These are lower bounds: a task's activations come on top."""
 
+import resource
 import shutil
 from contextlib import suppress
-from math import ceil
+from math import ceil, inf
 from pathlib import Path
 
 import psutil
@@ -10,15 +11,29 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.settings import Settings
-from swarmgrad.numeric.model import state_arrays
+from swarmgrad.node.storage.store import file_bytes
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.model import moment_bytes
 from swarmgrad.protocol.rules.batches import hand_bytes
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.types.run import Run
 
-WORKING_BYTES_PER_FLOAT = 16
-"""Beside the state: the next parameters, a gradient, an audit's, and the quantized slices in flight."""
-ROUND_BYTES_PER_FLOAT = 8
-"""A round's own point and momentum."""
+FOUNDING_BYTES = 20
+"""For each float, as are the next five. journal/memory.md has the measurements."""
+VERSIONS_BYTES = 8
+"""The next parameters, and a trial's."""
+GRADIENT_BYTES = 4.3
+"""A gradient or a round's distance, and its packed form. A small GPU leaves less than that on the host."""
+ROUND_BYTES = 12
+"""A round's own point, gradient and moments."""
+BUNDLE_BYTES = 3
+"""The inputs of tiles, which wait some steps for a challenge."""
+EXCHANGE_BYTES = 6
+"""The other inputs, and tiles, slices and residues."""
+ROOMY = 1.25
+"""A peer maps its model from files unless it has this many times the memory to do without."""
+FREE_DISK_SHARE = 0.5
+"""The most that a peer takes unasked."""
 IN_MEMORY = ("tmpfs", "ramfs", "devtmpfs")
 SYSTEMD = Path("/run/systemd/system")
 """It exists where systemd runs, which cleans /tmp."""
@@ -29,20 +44,48 @@ def amount(size: float) -> str:
 
 
 def _state_bytes(run: Run) -> int:
-    return 4 * (run.calibration.floats + (state_arrays(run.optimizer) - 1) * run.calibration.trainable)
+    return 4 * run.calibration.floats + moment_bytes(run.optimizer) * run.calibration.trainable
 
 
-def memory_needed(run: Run) -> int:
-    working = WORKING_BYTES_PER_FLOAT + ROUND_BYTES_PER_FLOAT * run.task.has_rounds
-    return _state_bytes(run) + working * run.calibration.floats
+def mapped_bytes(run: Run, settings: Settings) -> tuple[int, int]:
+    """The files of a peer that is short of memory: for the state with a trial's version, and for bundles."""
+    floats = run.calibration.floats
+    return (_state_bytes(run) + 4 * floats, BUNDLE_BYTES * floats) if settings.mapped else (0, 0)
 
 
-def history_needed(run: Run) -> int:
-    """The initial parameters, and the checkpoints and aggregates that pruning must spare."""
-    floats, interval = run.calibration.floats, run.rules.checkpoint_steps
-    steps = min(run.steps, LIMITATION_BLOCKS + 2 * interval)
-    checkpoints = min(run.steps // interval, steps // interval + 1)
-    return 4 * floats + checkpoints * _state_bytes(run) + steps * floats * run.precision.slice_bits // 8
+def memory_needed(run: Run, settings: Settings) -> int:
+    floats = run.calibration.floats
+    computing = ROUND_BYTES if run.task.has_rounds and settings.device == "cpu" else GRADIENT_BYTES
+    unmapped = 0 if settings.mapped else _state_bytes(run) + (VERSIONS_BYTES + BUNDLE_BYTES) * floats
+    return unmapped + ceil((computing + EXCHANGE_BYTES) * floats)
+
+
+def history_needed(run: Run, settings: Settings, *, whole: bool = False) -> int:
+    """The initial state, any mapped files, and the checkpoints and aggregates that pruning must spare.
+
+    In a run of rounds a peer may keep less than the `whole` of the time for which work can be accused.
+    """
+    floats, interval, length = run.calibration.floats, run.rules.checkpoint_steps, run.steps - run.start
+    reach = 0 if run.task.has_rounds and not whole else LIMITATION_BLOCKS
+    checkpoints = min(length // interval, ceil(reach / interval) + 2)
+    aggregates = min(length, reach + 2 * interval + 1) * Codec(floats, 1, run.precision).size("slice")
+    initial = _state_bytes(run) if run.start else 4 * floats * (not run.task.portable_initial)
+    return initial + sum(mapped_bytes(run, settings)) + checkpoints * _state_bytes(run) + aggregates
+
+
+def needs(run: Run) -> list[str]:
+    """In sentences, for an organizer."""
+    least, cpu = Settings(mapped=True, device="cuda"), Settings(mapped=True)
+    disk, roomy = (history_needed(run, each) + data_needed(run) for each in (least, Settings()))
+    memory, more = (
+        amount(memory_needed(run, least)),
+        ROOMY * memory_needed(run, replace(least, mapped=False)) - memory_needed(run, least),
+    )
+    without = f" with a GPU and {amount(memory_needed(run, cpu))} without," if run.task.has_rounds else ""
+    return [
+        f"A peer needs {memory} of memory{without} beside libraries, frozen weights and activations.",
+        f"It needs {amount(disk)} of disk, or {amount(roomy)} if it has {amount(more)} more memory.",
+    ]
 
 
 def data_needed(run: Run) -> int:
@@ -61,18 +104,20 @@ def data_wanted(run: Run) -> int:
     return data_needed(run) + (hand_bytes(run, run.task.dataset) if run.task.dataset else 0)
 
 
-def with_disk_limit(settings: Settings, run: Run, limit: int | None = None) -> Settings:
-    """Share a volunteer's disk between history and data. The default limit grows to what the run needs."""
-    history, data = history_needed(run), data_needed(run)
+def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room: float = inf) -> Settings:
+    """Share a volunteer's disk between history and data. The default limit grows if there is `room`."""
+    history, data = history_needed(run, settings), data_needed(run)
+    whole = history_needed(run, settings, whole=True)
     if limit is None:
-        limit = max(Settings().disk_bytes, 2 * history, 2 * data_wanted(run))
+        usual, wanted = Settings().disk_bytes, data_wanted(run)
+        limit = max(usual, min(2 * max(whole, wanted), whole + wanted + usual))
+        limit = max(history + data, int(min(limit, FREE_DISK_SHARE * room)))
     if limit < history + data:
         raise UserError(
             f"this run must keep {amount(history)} of history and {amount(data)} of data: raise --disk-gb"
         )
-    data = min(
-        run.task.disk_bytes + run.task.folder_bytes, limit - history, max(data_wanted(run), limit // 2)
-    )
+    share = max(data_wanted(run), min(limit // 2, limit - whole))
+    data = min(run.task.disk_bytes + run.task.folder_bytes, limit - history, share)
     return replace(settings, disk_bytes=limit - data, data_bytes=data)
 
 
@@ -84,8 +129,10 @@ def data_limit(run: Run, key: bytes, settings: Settings) -> int | None:
 
 
 def free_memory() -> int:
-    """A container or a systemd unit may allow less than the machine has."""
+    """A container, a systemd unit or `ulimit` may allow less than the machine has."""
     limits = [psutil.virtual_memory().available]
+    if (own := resource.getrlimit(resource.RLIMIT_DATA)[0]) != resource.RLIM_INFINITY:
+        limits.append(own)
     with suppress(OSError):
         group = Path(Path("/proc/self/cgroup").read_text().rpartition(":")[2].strip().lstrip("/"))
         for folder in (group, *group.parents):
@@ -96,7 +143,7 @@ def free_memory() -> int:
 
 def check_founders_memory(floats: int) -> None:
     """Linux would grant the memory, and kill this process or another once it is used."""
-    needed, free = floats * (4 + WORKING_BYTES_PER_FLOAT), free_memory()
+    needed, free = floats * FOUNDING_BYTES, free_memory()
     if needed > free:
         raise UserError(
             f"this model needs at least {amount(needed)} of memory and {amount(free)} is "
@@ -104,18 +151,25 @@ def check_founders_memory(floats: int) -> None:
         )
 
 
-def check_memory(run: Run) -> None:
-    if (free := free_memory()) < (needed := memory_needed(run)):
+def fit_memory(run: Run, settings: Settings) -> Settings:
+    free = free_memory()
+    settings = replace(settings, mapped=free < ROOMY * memory_needed(run, replace(settings, mapped=False)))
+    if free < (needed := memory_needed(run, settings)):
         raise UserError(
             f"this run needs at least {amount(needed)} of memory and {amount(free)} is free: "
             "close other programs, or use a larger machine"
         )
+    return settings
 
 
-def check_disk(run: Run, home: Path) -> None:
+def disk_room(home: Path) -> int:
+    """What is free, and what the peer's history and data take already."""
     existing = next(folder for folder in (home.resolve(), *home.resolve().parents) if folder.exists())
-    held = sum(path.stat().st_size for path in home.glob("packs/*.pack"))
-    if (free := shutil.disk_usage(existing).free + held) < (needed := history_needed(run)):
+    return shutil.disk_usage(existing).free + file_bytes(home, "packs/*.pack") + file_bytes(home, "shards/*")
+
+
+def check_disk(run: Run, settings: Settings, home: Path) -> None:
+    if (free := disk_room(home)) < (needed := history_needed(run, settings) + data_needed(run)):
         raise UserError(
             f"this run needs at least {amount(needed)} of disk and {home} has room for {amount(free)}: "
             "free some space, or choose another --home"

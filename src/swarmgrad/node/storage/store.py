@@ -7,6 +7,7 @@ from pathlib import Path
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.storage.files import disk_errors, lock_directory, sync_directory
+from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.node.storage.packs import Packs
 from swarmgrad.node.storage.records import Records, move_aside
 
@@ -24,8 +25,12 @@ class Store:
     """Every record is worth checking: the ledger is short, or has shown damage."""
 
     @disk_errors()
-    def __init__(self, directory: Path, readonly: bool = False) -> None:
+    def __init__(
+        self, directory: Path, readonly: bool = False, mapped_bytes: tuple[int, int] = (0, 0)
+    ) -> None:
+        """`mapped_bytes` of the disk are set aside for the model's arrays, and for the bundles of tiles."""
         self._directory = directory
+        self.mapper, self.bundles = (Mapper(directory, limit) for limit in mapped_bytes)
         self._readonly = readonly
         database, packs = directory / DATABASE, directory / "packs"
         with ExitStack() as opened:
@@ -113,8 +118,8 @@ class Store:
         return [(size, disk_errors()(mend)) for size, mend in self._packs.menders()]
 
     def size(self) -> int:
-        """Bytes on disk, with the log beside the store."""
-        return self._packs.size() + file_bytes(self._directory, "*")
+        """Bytes on disk, with the log beside the store and the room for mapped arrays."""
+        return self._packs.size() + self.mapper.limit + self.bundles.limit + file_bytes(self._directory, "*")
 
     def close(self) -> None:
         self._opened.close()

@@ -1,0 +1,81 @@
+"""A peer that is short of memory keeps its model in files, and one short of disk keeps less history."""
+
+import gc
+import sys
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.node.home import Home
+from swarmgrad.node.settings import Settings
+from swarmgrad.node.setup import capacity
+from swarmgrad.node.storage.mapped import Mapper
+from swarmgrad.node.storage.store import file_bytes
+from swarmgrad.numeric.specs import Precision
+
+SHORT = """
+from swarmgrad.node.setup import capacity
+capacity.free_memory = lambda: 25 * 500_000
+"""
+
+
+def is_mapped(array):
+    return not array.flags.owndata
+
+
+def test_files_are_mapped_up_to_their_limit_and_go_with_their_arrays(tmp_path):
+    mapper = Mapper(tmp_path, 1000)
+    first, second = mapper.zeros(200, np.float32), mapper.zeros(200, np.uint16)
+    assert is_mapped(first) and not is_mapped(second) and not first.any() and not list(tmp_path.iterdir())
+    assert bytes(mapper.joined([b"ab", b"c"])) == b"abc" and bytes(mapper.joined([bytes(300)])) == bytes(300)
+    gc.disable()
+    try:
+        cycle = [first]
+        cycle.append(cycle)
+        del first, cycle
+        assert is_mapped(mapper.zeros(250, np.float32))
+    finally:
+        gc.enable()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
+def test_a_small_machine_gets_the_same_model_within_its_disk_and_restarts(collective):
+    task = {"name": "synthetic", "floats": 500_000, "local_steps": 2}
+    collective.found(task=task, min_peers=2, checkpoint_steps=4)
+    (short := collective.folder / "short").mkdir()
+    (short / "sitecustomize.py").write_text(SHORT)
+    organizer = collective.join("organizer")
+    organizer.until(lambda: organizer.events("started"))
+    limit = capacity.history_needed(Home(organizer.home).run(), Settings(mapped=True)) + 3_000_000
+    words = collective.invite()[0], "--disk-gb", limit / 1e9
+    small = collective.join("small", *words, PYTHONPATH=str(short))
+    small.until(lambda: small.step >= 24)
+    assert "only the latest steps' work" in small.output
+    assert f"{small.home}/#" in Path(f"/proc/{small.process.pid}/maps").read_text()
+    small.process.kill()
+    small.wait()
+    mapped = sum(capacity.mapped_bytes(Home(small.home).run(), Home(small.home).settings()))
+    assert mapped and mapped + file_bytes(small.home, "packs/*.pack") <= limit
+    assert "No fault found" in collective.succeed("verify", small.home)
+    small = collective.join("small", PYTHONPATH=str(short)).takes_part()
+    small.advances(8)
+    organizer.until(lambda: organizer.step >= small.step - 1)
+    ours, theirs = ({e["step"]: e["state_hash"] for e in p.events("applied")} for p in (small, organizer))
+    shared = ours.keys() & theirs.keys()
+    assert shared and all(ours[step] == theirs[step] for step in shared)
+
+
+def test_the_pretraining_example_fits_a_gaming_pc(collective, monkeypatch):
+    example = tomllib.loads((Path(__file__).parents[2] / "examples/pretrain-1.3b.toml").read_text())
+    task = {"name": "synthetic", "floats": 500, "local_steps": 2}
+    collective.found(task=task, checkpoint_steps=example["rules"]["checkpoint_steps"])
+    run, floats = Home(collective.folder / "organizer").run(), 1_317_277_696
+    calibration = replace(run.calibration, floats=floats, trainable=floats)
+    run = replace(run, calibration=calibration, precision=Precision(2, 2, 2))
+    libraries, first_weights = 1_500_000_000, 2 * floats
+    monkeypatch.setattr(capacity, "free_memory", lambda: 16 * 10**9 - libraries)
+    settings = capacity.fit_memory(run, Settings(device="cuda"))
+    assert settings.mapped and capacity.history_needed(run, settings) + first_weights < 39.5e9
