@@ -31,7 +31,8 @@ paused or left with only its key, or half of them left at once. After every thre
 | 7 | `text`, rounds of 8 | `lurk` | likewise | 105 steps |
 | 9 | `text` | `mixed` | 69 MB of data, and disks of 12 MB | 961 steps, and only the attacker was banned |
 | 4 | `synthetic` | | | 4,684 steps. One empty disk took 215 s to catch up |
-@ROWS@
+| 4 | `text` | | disks of 12 MB, which also fill up | 991 steps, and every folder verifies |
+| 8 | `text` | `unpunishable` | the first row again, after the fix below | 448 steps, and every folder verifies. An honest owner was suspended twice for an unanswered challenge, and one peer left on a signal of unknown origin |
 
 No two honest peers logged different hashes for a step, and none was banned.
 
@@ -46,7 +47,8 @@ takes a block. The same happens with no attacker if the one other dialable voter
 | While all the relays that a voter reaches may be hostile, it also dials and uses dialable members without a seat | 12 of 21 recovered |
 | Also, a peer that wants a seat goes by the heights of voters that called it, once most of those must be honest | 21 of 21 |
 
-In the other nine the swarm trained again, but the founder never asked for its seat. It waited for a status from a peer that it had dialled, and those were all silent.
+On five real peers without an attacker, the swarm stood still for the minute that it was watched. With both changes it trained again 4 s after the founder's return.
+In the other nine simulated cases the swarm trained again, but the founder never asked for its seat. It waited for a status from a peer that it had dialled, and those were all silent.
 
 ### Liars who come one after another
 
@@ -54,9 +56,15 @@ Two drills in a row halted a run of seven, although it never had more than one l
 runs of rounds. The halt now counts only faulty members who were on the roll together. Forgetting one conviction at each admission needs no new state,
 but a trickle of newcomers would then put off a halt that is due.
 
+### A slow disk and the ledger
+
+The slow catch-up above twice got no block for 40 to 60 s. A peer discards blocks while 256 are unsaved, but it went on asking, and a page is served to it only three times
+a minute. It now waits for its disk before it asks. In the simulator, with a second for each write, 600 blocks take 6.3 s and took 121 s. The real stall did not come back in
+a second try with the old code, so that it had this cause is an inference.
+
 ## Still open
 
-- The slow catch-up above twice got no block for 40 to 60 s. The cause is probably the limit of three requests a minute for one page of the ledger, which also counts those
-  that go unanswered. A second try did not stall. Such a peer also begins a checkpoint's download at nearly every page.
+- A peer far behind begins a checkpoint's download at nearly every page of the ledger.
+- For 1,024 steps after a full 15% have been banned, one honest machine that reports itself unfit would halt the run. This was read from the rule, and not run.
 - `init` plans for GPUs, and `join` uses the CPU. For Pythia-14M it chose rounds of 64 and foretold 7.6 s, and they took 83 to 144 s on one busy core. The founder took the first
   three of 32 alone, while two newcomers waited for seats.

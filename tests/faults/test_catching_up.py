@@ -148,3 +148,11 @@ def test_recovery_outlives_its_sources(power):
     swarm.restart([victim], wipe=True)
     swarm.advance(12, [victim])
     assert len(doomed) == 2 and swarm.contributed(victim)
+
+
+def test_a_newcomer_with_a_slow_disk_does_not_use_up_its_requests_for_a_page_of_the_ledger():
+    """It can take no more blocks while many are unsaved, and a page is served only thrice in a minute."""
+    swarm = WatchedSwarm(1)
+    swarm.advance(600)
+    newcomer = swarm.join(Profile(disk_seconds=1))
+    assert swarm.run_until(lambda: newcomer.peer.ctx.view.height > 600, 25)

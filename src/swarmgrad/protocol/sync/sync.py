@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.jobs import ReadCommits
+from swarmgrad.protocol.sync.chain import MAX_UNSAVED_BLOCKS
 from swarmgrad.protocol.types.blocks import Commit
 from swarmgrad.protocol.types.messages import Commits, Status
 from swarmgrad.protocol.types.run import PeerId
@@ -37,16 +38,26 @@ class Sync:
         self._served: dict[PeerId, int] = {}
         """The height up to which I have sent each member blocks."""
 
+    @property
+    def _backlogged(self) -> bool:
+        """I would have to discard any blocks, and a peer sends the same ones only so often."""
+        return self._ctx.view.state.height >= self._saved_height + MAX_UNSAVED_BLOCKS
+
     def say(
         self,
         mode: Literal["hello", "tell", "ask", "follow"],
         peers: list[PeerId],
         urgency: Urgency = "control",
     ) -> None:
+        if self._backlogged and mode in ("ask", "follow"):
+            mode = "hello"
         self._ctx.send(peers, replace(self._status(), mode=mode), urgency=urgency)
 
     def saved(self, height: int, commit: Commit) -> None:
+        held_back = self._backlogged
         self._saved_height, self._last_saved = height, commit
+        if held_back:
+            self._pursue()
         followers, self._followers = self._followers, {}
         for peer, start in sorted(followers.items()):
             self.send_commits(peer, start)
@@ -93,7 +104,7 @@ class Sync:
         self._waiting, sources = None, sorted(self._ahead)
         if any(map(self._is_promising, sources)):
             sources = [peer for peer in sources if peer not in self._callers]
-        if sources:
+        if sources and not self._backlogged:
             peer = min(ctx.random.sample(sources, min(3, len(sources))), key=self._silence)
             self._waiting = peer
             self.say("ask", [peer])
