@@ -64,12 +64,12 @@ def skip(owner: object, name: str, result: object = None) -> Switch:
 
 
 def edit(function: Callable[..., object], old: str, new: str) -> Switch:
-    """For a mechanism that is one expression within a function."""
-    source, scope = textwrap.dedent(inspect.getsource(function)), dict(function.__globals__)
-    if source.count(old) != 1:
-        raise LookupError(f"{function.__qualname__} no longer has {old!r}")
+    """For a mechanism that is one expression within a function. Two edits of one function do not add up."""
 
     def switch() -> ExitStack:
+        source, scope = textwrap.dedent(inspect.getsource(function)), dict(function.__globals__)
+        if source.count(old) != 1:
+            raise LookupError(f"{function.__qualname__} no longer has {old!r}")
         exec(source.replace(old, new), scope)
         undo = ExitStack()
         undo.callback(setattr, function, "__code__", function.__code__)
@@ -90,11 +90,13 @@ MECHANISMS: dict[str, tuple[list[str], list[Switch]]] = {
     "suspect-attesters": (WAITS, [put(tiles, "SUSPECT_PATIENCE", tiles.ATTESTER_PATIENCE)]),
     "kept-plans": ([*WAITS, "stall"], [skip(height.Height, "_flowing_plan")]),
     "running-ahead": (AHEAD, [skip(speculation.Speculation, "consider")]),
-    "next-leader": (AHEAD, [edit(voter.Voter.send_vote, "stage.router.to(ahead.leader(0), signed)", "pass")]),
+    "next-leader": (AHEAD, [edit(voter.Voter.send_vote, "stage.router.to(leader, signed)", "pass")]),
     "relay-allowance": (["nat"], [skip(gather.Gather, "_detour", 0)]),
     "early-detours": (["nat"], [edit(outbox.Outbox._report, "detour or not any", "detour or False and any")]),
-    "relay-failures": (["nat"], [edit(courier.Courier._choose, "self._failures[relay]", "0")]),
-    "usual-relays": (["nat"], [edit(courier.Courier._choose, "self._usual.get(peer)", "None")]),
+    "relay-failures": (
+        ["nat"],
+        [edit(courier.Courier._choose, 'self._ctx.detector.silence(relay, "relay")', "0")],
+    ),
     "source-records": (LINKS, [skip(sources.Sources, "record")]),
     "unoffered-slices": (LINKS, [skip(slices.Slices, "_give_up_on")]),
     "picky-sweeps": (LINKS, [put(fetch, "PICKY_SWEEPS", 1)]),

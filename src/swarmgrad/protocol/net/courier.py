@@ -14,7 +14,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Send, expiry
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routing import Router, relay_cost
-from swarmgrad.protocol.net.sources import LOYALTY, Sources
+from swarmgrad.protocol.net.sources import Sources
 from swarmgrad.protocol.types.blocks import encode, require
 from swarmgrad.protocol.types.messages import (
     Letter,
@@ -68,12 +68,9 @@ class Courier:
         self._ctx, self._router = ctx, router
         self._serials = count()
         self._open: dict[bytes, _Delivery] = {}
-        self._usual: dict[PeerId, PeerId] = {}
-        """For each receiver, the relay that last delivered in good time."""
         self._speeds = Sources(ctx)
         self._proven: set[PeerId] = set()
-        self._failures: Counter[PeerId] = Counter()
-        """How often each relay has failed with a letter that another then delivered, less its successes."""
+        """The relays that have delivered, and have not since been passed over for one that did."""
         self._opened: dict[bytes, None] = {}
         """The letters that I have received, oldest first."""
         self._quota = Quota(PARCEL_QUOTA)
@@ -95,14 +92,12 @@ class Courier:
     def _choose(self, delivery: _Delivery) -> PeerId | None:
         """Small letters cost little to lose, so they try out the relays that blobs will take."""
         peer, tried, bulky = delivery.parcel.to, delivery.sent_at, delivery.send.blob is not None
-        if (usual := self._usual.get(peer)) in self._ctx.links and not tried:
-            return usual
         # The dialable are few, and must serve all who cannot punch. They have every link, though.
         punched = self._router.punched_relays(peer) if bulky and len(tried) < MAX_COPIES // 2 else []
 
         def doubts(relay: PeerId) -> tuple[int, bool, bool]:
             return (
-                self._failures[relay],
+                self._ctx.detector.silence(relay, "relay"),
                 relay not in punched,
                 (bulky or bool(tried)) and relay not in self._proven,
             )
@@ -125,8 +120,6 @@ class Courier:
 
     def _give_up_on(self, relay: PeerId, name: bytes) -> None:
         if (delivery := self._open.get(name)) and relay == next(reversed(delivery.sent_at), None):
-            if self._usual.get(delivery.parcel.to) == relay:
-                del self._usual[delivery.parcel.to]
             self._try(delivery)
 
     def on_returned(self, relay: PeerId, returned: Returned) -> None:
@@ -171,17 +164,15 @@ class Courier:
         seconds = ctx.now - delivery.sent_at[relay]
         # Only now do I know that the receiver was not to blame.
         earlier = [other for other, at in delivery.sent_at.items() if at < delivery.sent_at[relay]]
-        self._failures.update(other for other in earlier if other not in delivery.returned)
-        self._failures -= Counter([relay])
+        for other in set(earlier) - delivery.returned:
+            ctx.detector.timed_out(other, "relay")
+        ctx.detector.answered(relay, "relay", late=False)
         self._proven = self._proven.difference(earlier) | {relay}
         if delivery.parcel.urgent:
             ctx.pace.record(delivery.kind, seconds)
         if delivery.parcel.urgent and delivery.send.blob:
             slowness = (JITTER_SECONDS + seconds) / (JITTER_SECONDS + ctx.pace.typical(delivery.kind, 0))
             self._speeds.record(relay, slowness)
-            self._usual[peer] = relay
-            if slowness > LOYALTY:
-                del self._usual[peer]
         if delivery.then:
             delivery.then(seconds)
 
