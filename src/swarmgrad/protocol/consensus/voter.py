@@ -16,7 +16,7 @@ from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.statements import Certified, Vote
 
 WITNESSES = 3
-"""Two proposals split the votes. Whoever sees both shows them to so many others, so that all give up."""
+"""How many peers I show a leader's two proposals to, so that all give up its round."""
 
 
 class Voter:

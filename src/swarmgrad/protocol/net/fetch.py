@@ -16,12 +16,15 @@ from swarmgrad.protocol.types.run import PeerId
 PICKY_SWEEPS = 4
 """Silent peers are asked in only one of so many sweeps."""
 DIRECT_SWEEPS = 2
+"""The sweeps over my links before I also ask through a relay."""
 ROUND_TRIP_BYTES = 1 << 18
 """Added to each size, so that one estimate of seconds for a byte fits small blobs as well as large ones."""
 SLOW_SECONDS_PER_BYTE = 1e-6
+"""My guess until I have timed a blob."""
 TELLING_BLOBS = 3
-"""Fewer say little of my link: one may be a tiny manifest, or come as fast or as slowly as a liar likes."""
+"""The blobs that it takes to know my link. One may be tiny, or come as slowly as a liar likes."""
 HEDGES, HEDGE_SECONDS = 2, 1.0
+"""Until then, a lone download turns to another source so many times, after at most so long."""
 
 
 @dataclass(eq=False)

@@ -1,6 +1,6 @@
 """An attester's duty: recompute another member's tile from its inputs, and sign if it is right."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from functools import partial
 
 from swarmgrad.crypto.hashing import Blob
@@ -9,6 +9,7 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.jobs import Join, RemakeTile
 from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.rules.attesters import Attesters
 from swarmgrad.protocol.rules.evidence import bundle_size, split
 from swarmgrad.protocol.step.column import VERSIONS, well_formed
@@ -32,7 +33,7 @@ class Attester:
 
     def __init__(self, stage: Stage, court: Court, fetcher: Fetcher) -> None:
         self._stage, self._court, self._fetcher = stage, court, fetcher
-        self._requests: Counter[tuple[int, int]] = Counter()
+        self._requests = Quota(VERSIONS)
         self._parts: defaultdict[tuple[int, int], dict[bytes, Blob]] = defaultdict(dict)
         """For each row and column, by fingerprint."""
         self._waiting: dict[tuple[int, int], tuple[Signed, Tile, list[bytes]]] = {}
@@ -59,8 +60,7 @@ class Attester:
         if not (well_formed(stage, signed, tile) and self._is_mine(signed.signer, *place)):
             return
         stage.signatures.verify(signed, tile)
-        self._requests[place] += 1
-        if self._requests[place] > VERSIONS:
+        if not self._requests.spend(place):
             return
         kept = stage.ctx.blobs.held(tile.carry) if tile.carry and stage.view.lineup else None
         if bundle:

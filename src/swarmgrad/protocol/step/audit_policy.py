@@ -14,10 +14,10 @@ BUSY_SHARE = 0.6
 LARGE_VOTERS, LARGE_SWARM_SHARE = 100, 0.13
 """In a calm swarm of this size, audits stay under an eighth of all the gradients computed."""
 SMALL_VOTERS = 32
-"""A smaller swarm draws a large share, so it gives up gradients only where they are nearly all of a step."""
+"""The size below which peers give up gradients only where those are nearly all of a step."""
 MAX_ALL_COLUMNS_SHARE = 0.125
 SMALL_MODEL_FLOATS = 2_000_000
-"""Holding a second gradient of this size costs nothing that matters."""
+"""The size up to which any auditor has memory for a second gradient."""
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,6 @@
 """A committee member's duty in one column: audit a tile if drawn, hold the tiles, and recompute the slice."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cache
@@ -12,6 +12,7 @@ from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.jobs import Clipping, ClipSlice, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.rules import carries, confirmations, radius, speeds
 from swarmgrad.protocol.rules.attesters import Attesters
@@ -101,7 +102,7 @@ class Column:
         self.results: dict[bytes, tuple[Recipe, SliceResult] | None] = {}
         """By plan digest. None while the slice is being computed."""
         self._attested: dict[bytes, HeldTile] = {}
-        self._versions: Counter[tuple[str, int]] = Counter()
+        self._versions = Quota(VERSIONS)
         self._plan: TileList | None = None
         self._order: Plan | None = None
         """The whole plan, of which the above is my column's part."""
@@ -129,8 +130,7 @@ class Column:
         self._compute()
 
     def _has_room(self, kind: str, row: int, fingerprint: bytes) -> bool:
-        self._versions[kind, row] += 1
-        return self._versions[kind, row] <= VERSIONS or (row, fingerprint) in (self._plan or ())
+        return self._versions.spend((kind, row)) or (row, fingerprint) in (self._plan or ())
 
     def _auditors(self, row: int) -> list[PeerId]:
         return self._attesters(row).line

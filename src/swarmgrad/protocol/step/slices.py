@@ -5,7 +5,6 @@ triple its time. A request is therefore made as the height begins, and waits at 
 first attempt: whatever is late is fetched from any holder, like every other missing blob.
 """
 
-from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
 from statistics import median
@@ -14,6 +13,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.effects import expiry
 from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
 from swarmgrad.protocol.types.messages import Ask, Offer, Push
 from swarmgrad.protocol.types.run import PeerId
@@ -50,7 +50,7 @@ class Slices:
         }
         self.offers: dict[int, bytes] = {}
         """For each column, the digest of the slice that its source has sent or is sending."""
-        self._pushes: Counter[int] = Counter()
+        self._pushes = Quota(VERSIONS)
         self._began: float | None = None
         """When I first learnt of a finished slice."""
         self._seconds: dict[bytes, float] = {}
@@ -112,14 +112,13 @@ class Slices:
 
     def on_push(self, sender: PeerId, push: Push, blob: Blob) -> None:
         stage, column = self._stage, push.column
-        if self._sources.get(column) == sender and blob.size == stage.codec.size("slice"):
-            self._pushes[column] += 1
-            if self._pushes[column] <= VERSIONS:
-                stage.ctx.blobs.hold(blob, stage.height)
-                # It may have come before its height, when nothing waited for it.
-                self._fetcher.arrived(sender, blob)
-                self._seconds[blob.digest] = stage.ctx.now - self._begin()
-                self.offers[column] = blob.digest
+        expected = self._sources.get(column) == sender and blob.size == stage.codec.size("slice")
+        if expected and self._pushes.spend(column):
+            stage.ctx.blobs.hold(blob, stage.height)
+            # It may have come before its height, when nothing waited for it.
+            self._fetcher.arrived(sender, blob)
+            self._seconds[blob.digest] = stage.ctx.now - self._begin()
+            self.offers[column] = blob.digest
 
     def hint(self, column: int, digest: bytes) -> tuple[list[PeerId], float]:
         """Who else may have a slice that a proposal names, and how long its source deserves."""
