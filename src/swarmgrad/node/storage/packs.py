@@ -23,7 +23,7 @@ from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
-from swarmgrad.node.storage.files import sync_directory
+from swarmgrad.node.storage.files import sync, sync_directory
 from swarmgrad.node.storage.uncached import UncachedWriter
 
 _MAGIC = b"SGPACK\x00\x01"
@@ -112,6 +112,10 @@ class Packs:
                 checksum = derive("pack", kind.encode(), number, index)
                 file.write(index + _TRAILER.pack(len(sizes), checksum))
                 size = file.finish()
+                sync(descriptor)
+                # If the kernel's cache was used after all, the next pack can then reuse those pages.
+                if hasattr(os, "posix_fadvise"):
+                    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
             finally:
                 os.close(descriptor)
             path = self._directory / f"{kind}.{number}.{checksum[:12].hex()}{_FINISHED}"

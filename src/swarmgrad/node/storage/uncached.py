@@ -8,14 +8,13 @@ from contextlib import suppress
 import numpy as np
 
 from swarmgrad.crypto.hashing import Buffer
-from swarmgrad.node.storage.files import sync
 
 _PAGE_BYTES, _BUFFER_BYTES = 4096, 1 << 20
 _DIRECT = getattr(os, "O_DIRECT", 0)
 
 
 class UncachedWriter:
-    """Overwrites an open file from its start. Where the system cannot skip its cache, it is emptied after."""
+    """Overwrites an open file from its start. Where the system cannot skip its cache, it is used."""
 
     def __init__(self, descriptor: int) -> None:
         self._descriptor, self._size, self._filled = descriptor, 0, 0
@@ -37,13 +36,10 @@ class UncachedWriter:
                 self._flush()
 
     def finish(self) -> int:
-        """Make the file durable, and return its size."""
+        """Write what is left, and return the file's size. The file has yet to be synced."""
         self.write(padding := bytes(-self._size % _PAGE_BYTES))
         self._flush()
         os.ftruncate(self._descriptor, size := self._size - len(padding))
-        sync(self._descriptor)
-        if not self._direct and hasattr(os, "posix_fadvise"):
-            os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
         return size
 
     def _flush(self) -> None:
