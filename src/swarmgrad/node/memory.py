@@ -4,22 +4,14 @@ import ctypes
 import platform
 import resource
 import sys
-from collections.abc import Sequence
 
 import numpy as np
-
-from swarmgrad.crypto.hashing import Buffer
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
 def uninitialised(size: int) -> memoryview:
     return np.empty(size, np.uint8).data
-
-
-def joined(parts: Sequence[Buffer]) -> memoryview:
-    """Unlike `bytes.join`, NumPy asks for huge pages, and lets other threads run meanwhile."""
-    return np.concatenate([np.frombuffer(part, np.uint8) for part in parts]).data.toreadonly()
 
 
 def keep_freed_memory(spare_bytes: int = 64 * 2**20) -> None:

@@ -13,7 +13,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Buffer
-from swarmgrad.node.memory import joined
 from swarmgrad.node.storage.files import disk_errors
 from swarmgrad.numeric.model import resident_zeros
 
@@ -45,7 +44,7 @@ class Mapper:
 
     def joined(self, parts: Sequence[Buffer]) -> memoryview:
         if (size := sum(map(len, parts))) > self._room:
-            return joined(parts)
+            return memoryview(b"".join(parts))
         whole = self.zeros(size, np.uint8)
         np.concatenate([np.frombuffer(part, np.uint8) for part in parts], out=whole)
         return whole.data.toreadonly()
