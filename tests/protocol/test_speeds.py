@@ -32,6 +32,13 @@ def test_times_that_only_scatter_move_no_tile(monkeypatch):
     assert sum(len(grid.tiles_owned(peer)) > 1 for peer in grid.voters) <= 1
 
 
+def test_uneven_uplinks_are_told_apart_although_times_scatter(monkeypatch):
+    chance, timing = random.Random(0), speeds.timing
+    monkeypatch.setattr(speeds, "timing", lambda came, up: timing(came, up * chance.lognormvariate(0, 0.5)))
+    known = on_home_links([4 + peer for peer in range(20)], steps=9).run().checker.view.state.speeds.known
+    assert sum(known[peer] for peer in range(15, 20)) > 1.25 * sum(known[peer] for peer in range(5, 10))
+
+
 def test_a_bundle_goes_in_parts_only_where_links_are_slow():
     for mbit, streamed in (20, True), (10_000, False):
         skirmish, blobs = on_home_links([mbit] * 9, steps=5), []

@@ -25,12 +25,15 @@ MISSING_LAG, LAGGING = 3 * TICKS // 4, TICKS // 5
 """The lag of an input that never came, which is also the most, and the mean lag of a laggard."""
 QUICK_UPLOAD = TICKS // 32
 """No upload counts as shorter, so that uplinks far quicker than a step needs count as alike."""
-MIDDLE_UPLOAD = 64
-"""Uploads are summed in this unit of their column's middle one, since a tick changes with the step's time."""
+OCTAVE = 32
+LOGARITHM = np.array([(number**OCTAVE).bit_length() for number in range(256)], np.int32)
+"""Uploads are summed as logarithms, less their column's middle one, since their errors are factors."""
 TIMED_INPUTS = 2048
 """A larger swarm's columns take turns to report, which keeps blocks small."""
-MOST_RATIO = 4
-"""An upload counts as within this factor of the middle one, whatever its owner says."""
+MOST_OCTAVES = 2
+"""An upload counts as within so many doublings of the middle one, whatever its owner says."""
+QUARTILES_APART = 1.35
+"""In standard deviations."""
 TELLING_STEPS, TELLING_ABSENCES = 4, 3
 """Fewer steps, or fewer missed in a row, may be chance or audits."""
 SUMS = 6
@@ -81,7 +84,7 @@ class Speeds(Struct, frozen=True):
     sums: bytes = b""
     """`SUMS` numbers for each member, over this period.
 
-    They are its inputs that came and that did not, their lags, their uploads' times and the squares of those,
+    They are its inputs that came and that did not, their lags, their uploads and the squares of those,
     and the steps that it has missed in a row. A *lag* is the time after the column's middle input.
     """
 
@@ -120,16 +123,25 @@ class Speeds(Struct, frozen=True):
 
 
 def _speeds(sums: NDArray[np.int32]) -> dict[PeerId, int]:
-    """Only a difference beyond two standard errors counts. Busy hosts and far ones make times scatter."""
+    """Busy hosts and far ones make times scatter, so only a part of each difference from the usual counts.
+
+    That is the share of the members' differences that scatter does not explain, or else whatever exceeds
+    two standard errors.
+    """
     measured = np.flatnonzero(sums[:, 0])
     came, _, _, uploads, squares, _ = sums[measured].astype(np.int64).T
     if not (repeats := int(came.sum()) - len(came)):
         return {}
     # Sums of whole numbers, and single operations on floats, give the same bits on every machine.
     variance = int((squares - uploads * uploads // came).sum()) / repeats
-    usual = median_low((means := uploads / came).tolist())
-    margin = 2 * np.sqrt(variance / came)
-    speeds = np.rint(USUAL_SPEED * usual / np.clip(usual, means - margin, means + margin)).astype(np.int64)
+    means, noise = uploads / came, variance / came
+    low, usual, high = np.sort(means)[np.arange(1, 4) * len(means) // 4]
+    spread = (high - low) / QUARTILES_APART
+    real = max(spread * spread - 2 * median_low(noise.tolist()), 0)
+    gaps = np.abs(means - usual)
+    gaps = np.maximum(gaps - 2 * np.sqrt(noise), gaps * real / np.maximum(real + noise, 1))
+    logarithms = LOGARITHM[USUAL_SPEED] + np.sign(usual - means) * gaps
+    speeds = np.abs(LOGARITHM - logarithms[:, None]).argmin(axis=1)
     return dict(zip(map(PeerId, measured.tolist()), speeds.tolist(), strict=True))
 
 
@@ -139,9 +151,9 @@ def _add(sums: NDArray[np.int32], result: SliceResult, due: set[PeerId]) -> None
         return  # Only a captured committee signs that.
     arrivals, uploads = np.frombuffer(result.timings, np.uint8).reshape(-1, 2).astype(np.int32).T
     lags = np.clip(arrivals - np.sort(arrivals)[len(senders) // 2], 0, MISSING_LAG)
-    uploads = np.maximum(uploads, QUICK_UPLOAD)
-    uploads = MIDDLE_UPLOAD * uploads // np.sort(uploads)[len(senders) // 2]
-    uploads = np.clip(uploads, MIDDLE_UPLOAD // MOST_RATIO, MIDDLE_UPLOAD * MOST_RATIO)
+    uploads = LOGARITHM[np.maximum(uploads, QUICK_UPLOAD)]
+    most = MOST_OCTAVES * OCTAVE
+    uploads = np.clip(uploads - np.sort(uploads)[len(senders) // 2], -most, most)
     sums[senders, :-1] += np.stack(
         [np.ones_like(lags), np.zeros_like(lags), lags, uploads, uploads**2], axis=1
     )
