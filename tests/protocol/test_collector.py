@@ -62,6 +62,16 @@ def test_steps_go_on_without_any_collector(monkeypatch):
     assert not swarm.noted("round")
 
 
+def test_a_dead_leaders_successor_gets_sums_too():
+    swarm = on_a_grid()
+    swarm.advance(3)
+    votes, height = swarm.sent(Vote), swarm.checker.view.height + 1
+    swarm.run_until(lambda: swarm.checker.view.height == height, 60)
+    swarm.crash(swarm.hosts[swarm.checker.view.leader(0)])
+    swarm.advance(2)
+    assert any(vote.summed and vote.round == 1 for _, _, vote in votes)
+
+
 def test_a_false_sum_does_not_displace_a_smaller_true_one_and_no_vote_counts_twice():
     swarm = on_a_grid()
     ctx, message = swarm.hosts[0].peer.ctx, b"message"

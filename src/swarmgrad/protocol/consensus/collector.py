@@ -11,6 +11,7 @@ from itertools import islice
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.rules.grid import majority, quorum
+from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Phase, Signed, require
 from swarmgrad.protocol.types.run import PeerId
@@ -18,7 +19,8 @@ from swarmgrad.protocol.types.statements import Vote
 
 FEWEST_VOTERS = 300
 """In a smaller swarm the leader reads all the votes in less time than a collector would hold them."""
-COLLECTORS = 3
+COLLECTORS = 4
+"""A step needs a sum from every committee, so each must very seldom lose all of its collectors."""
 PAUSE_STEPS = 1 / 64
 """How long a collector waits for more votes before it sends what it has. This doubles each time."""
 
@@ -37,14 +39,14 @@ class Collector:
         """`leaders` are those who certify the votes of a phase."""
         self._stage, self._leaders = stage, leaders
         self._committee = stage.grid.column_voters[stage.column]
-        self._sums: dict[tuple[Phase, bytes], _Sum] = {}
-        self._heard: set[tuple[PeerId, bool]] = set()
+        self._sums: dict[tuple[int, Phase, bytes], _Sum] = {}
+        self._heard: set[tuple[PeerId, tuple[int, ...] | None]] = set()
 
     def _is_collected(self, vote: Vote) -> bool:
-        """A later round may be due to the collectors. In a star, a committee's members may lack links."""
+        """A redraw needs the votes of committees without a majority. In a star, members may lack links."""
         stage = self._stage
         large = len(stage.grid.voters) >= FEWEST_VOTERS and not stage.router.routes.star
-        return large and stage.training and vote.round == 0 and vote.phase is not Phase.TIMEOUT
+        return large and stage.training and vote.round < REDRAW_ROUND and vote.phase is not Phase.TIMEOUT
 
     def collectors(self, vote: Vote) -> list[PeerId]:
         """Those to whom I send my vote, if any. Each leader has a link to one of them."""
@@ -73,15 +75,15 @@ class Collector:
         return voters
 
     def on_vote(self, signed: Signed, vote: Vote) -> None:
-        stage, turn = self._stage, (signed.signer, vote.phase is Phase.PRECOMMIT)
+        stage, turn = self._stage, (signed.signer, vote.slot)
         if vote.summed or not self._is_collected(vote) or signed.signer not in self._committee:
             return
         stage.signatures.verify(signed, vote)
         if turn in self._heard:
             return
         self._heard.add(turn)
-        if (key := (vote.phase, vote.subject)) not in self._sums:
-            message = stage.view.domain.vote(stage.height, vote.round, *key)
+        if (key := (vote.round, vote.phase, vote.subject)) not in self._sums:
+            message = stage.view.domain.vote(stage.height, *key)
             tally = Tally(stage.ctx, message, vote.round, lambda _: False)
             self._sums[key] = _Sum(tally, PAUSE_STEPS * stage.ctx.step_seconds)
         total = self._sums[key]
