@@ -12,7 +12,8 @@ from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.consensus.voter import Voter
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Phase
-from swarmgrad.protocol.types.statements import Vote
+from swarmgrad.protocol.types.messages import Routed, read_sent
+from swarmgrad.protocol.types.statements import Claim, Holdings, Vote
 
 PEERS = 60
 
@@ -58,8 +59,10 @@ def test_steps_go_on_without_any_collector(monkeypatch):
     swarm = on_a_grid()
     swarm.advance(3)
     monkeypatch.setattr(Collector, "on_vote", lambda *_: None)
+    routed = swarm.sent(Routed)
     swarm.advance(3)
-    assert not swarm.noted("round")
+    repeated = {type(read_sent(message.signed)) for _, _, message in routed if message.detour}
+    assert not swarm.noted("round") and Vote in repeated and repeated.isdisjoint([Holdings, Claim])
 
 
 def test_a_dead_leaders_successor_gets_sums_too():

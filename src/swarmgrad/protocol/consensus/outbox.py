@@ -11,7 +11,7 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Message
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Statement
+from swarmgrad.protocol.types.statements import Claim, Holdings, Statement, Vote
 
 
 class Outbox:
@@ -22,6 +22,8 @@ class Outbox:
         self._leader, self._training = leader, training
         self._posted: defaultdict[PeerId, list[tuple[Message, Blob | None, int]]] = defaultdict(list)
         self._for_leader: dict[tuple[type[Statement], int], Signed] = {}
+        self._voted = False
+        """On the proposal of the leader that I last told everything."""
 
     def post(
         self, to: Iterable[PeerId], message: Message, blob: Blob | None = None, *, relay: bool = False
@@ -45,12 +47,16 @@ class Outbox:
         Only its first copy goes `through` the given collectors.
         """
         signed = self._for_leader[type(statement), column] = self._ctx.sign(statement)
+        self._voted |= isinstance(statement, Vote)
         self._ctx.send(through, signed) if through else self._report(signed, detour=False)
         return signed
 
     def retell_leader(self, *, detour: bool) -> None:
-        for signed in self._for_leader.values():
-            self._report(signed, detour=detour)
+        """A `detour` is for a slow leader. Once it has proposed, the swarm's reports would only bury it."""
+        self._voted &= detour
+        for (kind, _), signed in self._for_leader.items():
+            if not (self._voted and kind in (Holdings, Claim)):
+                self._report(signed, detour=detour)
 
     def _report(self, signed: Signed, *, detour: bool) -> None:
         ctx, leader = self._ctx, self._leader()
