@@ -21,6 +21,7 @@ scripts are too.
 | [Waiting](waiting.md) | How long to wait, and for whom? |
 | [Silent peers](silent-peers.md) | Where did the time go when 15% said nothing? |
 | [Looking ahead](looking-ahead.md) | Can the next step start during the votes? |
+| [Vote sums](vote-sums.md) | How can one leader hear 1,000 voters? |
 | [Round changes](round-changes.md) | When should a voter give up on a leader? |
 | [Spreading](spreading.md) | From whom does a peer get the aggregate? |
 | [Overlap](overlap.md) | Should computing overlap the exchange? |

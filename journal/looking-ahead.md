@@ -69,6 +69,7 @@ the second cycle, but cost n links at each height.
 
 | Option | Why not |
 |---|---|
+| The attester sends a small tile to the committee itself | It saves a delay: 4.7 round trips in a prototype. But the owner must still send it, in case the attester is hostile or behind NAT, which doubles those messages. A way to ask the owner instead was not built |
 | Send only the inputs early | It hides the gradient and one delay of the eight |
 | Chain the votes, as HotStuff does | One record of votes would no longer cover a peer's promises, and recovery assumes that it voted at most one height ahead |
 | A new start-up nonce for each abandoned parent | It prevents false equivocation with no change of format, but a receiver cannot tell a stale report or plan from a current one |

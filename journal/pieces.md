@@ -89,5 +89,17 @@ An auditor compares all of its committee's columns, so a false gradient is found
 
 ## What is left
 
-The last column's chain sets the step: the slowest input at 2.1 s, its tile everywhere at 3.3 to 3.9 s, and the slice at 4.4 s. Uplinks are 64% busy. Committees differ by chance in their total upload, and the
-poorest sets the pace. More and smaller tiles for each owner would shorten the tail and even out the load, for twice the messages.
+A peer sends 22 MB a step, which takes the mean uplink 3.0 s. With [better speeds](speeds.md#too-much-caution) a simulated step takes 3.7 to 4.0 s, so uplinks are 75 to 80% busy. The rest is a tail: one tile is a coarse share of an uplink, and
+the poorest committee finishes up to a second after the richest. These were tried in the simulator, on `home` with seeds 0 and 1 unless there are four figures. None was kept.
+
+| Change | Goodput without | With | Verdict |
+|---|---|---|---|
+| The last columns' tiles go to the quickest owners | 24.7, 22.0 | 24.9, 21.5 | Owners are bound by their bytes, not by the last input |
+| The attester, which has the tile too, sends it to part of the committee | 25.6, 22.5 | 25.1, 22.1 | Tiles came more evenly, but slices later |
+| Slices come from sources by their speed, not its square | 25.6, 22.5 | 25.9, 22.4 | noise |
+| A slice that is a round trip behind the proposal is fetched elsewhere | 24.9, 23.7 | 24.4, 22.7 | The copies cost 3% more bytes |
+| Slices come from members with few tiles for their speed | 24.9, 23.7, 25.2, 24.2 | 26.9, 23.3, 25.0, 26.3 | 4%, which is about the noise |
+| Committees are dealt by quartiles of the true speed | 24.9, 23.7 | 25.8, 23.8 | 2%, and attackers could choose their row |
+| Twice the columns, with the same rows | 25.6, 22.5 | 27.2, 25.3 | 9%, for twice the inputs, tiles and slices to sign and check. It would slow swarms that their processors bound |
+
+The aim of 36 a second is beyond these bytes, even with every uplink always busy.

@@ -17,6 +17,36 @@ Every member sends an input to one owner in each column, at every step, so owner
 The simulator's times are exact, which hid a fault. Among 1,000 real peers with equal links, a small input's time is round trips and scheduling. Half of the honest peers were left without tiles, and the others had two or three.
 So a speed now differs from the usual only by what exceeds two standard errors (10bbfb3). The first version also kept a tuple for each input, and took 12% of all processor time at that size.
 
+### Too much caution
+
+That margin also hid real differences. Owners at 35 to 45 Mbit/s then held a tile while those at 90 held only one, and the slow ones' tiles came last in nearly every step.
+
+First, times were summed in shares of each step's own length, and the first steps are long, so the sums scattered even in the simulator. They now count against their column's middle time. Owners also send a tile to the quickest members first,
+since those serve most copies of the slice. `wide_area.py simulate home`, 10 steps from a cold start:
+
+| Code | Goodput, by seed |
+|---|---|
+| before | 22.5, 19.6, 21.2, 22.2 |
+| the true speeds, given to the ledger | 24.7, 22.0 |
+| the same, and the quickest get a tile first | 25.6, 22.5 |
+| measured speeds, and the quickest first (a4301b6) | 24.9, 23.7, 25.2, 24.2 |
+
+`home-nat` went from 18.7 and 14.4 to 19.8 and 14.9, and `home-attacked` from 9.0 and 7.0 to 8.1 and 8.8, which is within its noise.
+
+On 100 real processes that gained nothing: 16.9 against 17.0, in one run each on an overloaded machine. The ledger showed why. Real times scatter widely, as several senders share an owner's downlink and the hosts are busy, and every speed above the middle one
+was still recorded as 16 or 17. We replayed the times of one such run through other estimates. The error is the root mean square of the logarithm, against the true uplinks.
+
+| Estimate | After 1 step | 2 | 4 |
+|---|---|---|---|
+| the mean time, less two standard errors | 0.39 | 0.29 | 0.22 |
+| the mean time | 0.40 | 0.21 | 0.12 |
+| each step's median time | 0.55 | 0.27 | 0.18 |
+| each step's lower quartile | 0.64 | 0.31 | 0.26 |
+| the mean logarithm | 0.32 | 0.15 | 0.09 |
+| the same, shrunk by the share of the members' spread that scatter explains (9fdcfcd, **chosen**) | 0.32 | 0.17 | 0.09 |
+
+The shrinking costs next to nothing there, and keeps equal links equal. We had expected the lower quartile to win, since contention only lengthens a time. But an input that a busy owner reads at once seems to take no time at all.
+
 ## Laggards
 
 Lateness turned out to be the better sign of something else. `selective`, `last-moment`, `lurk` and `silent` all send late inputs or none, to every owner. A member whose inputs are a fifth of a step late on average, or

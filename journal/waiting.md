@@ -112,4 +112,28 @@ and a clean record with an owner outweighs the ledger's.
 
 With [laggards](speeds.md#laggards), 20 peers keep 80 to 92% of their goodput under the five attacks that only drop or delay, where they kept 63 to 91% before, of a slower calm rate. The aim of 90% is met only for `silent`.
 Part of the loss is the first few steps, before anybody is a laggard, and part is tiles whose two possible attesters are both hostile. Drawing attesters from the other members would save those, but hostile owners
-could then make honest members laggards to get an ally more often. We did not trace the rest.
+could then make honest members laggards to get an ally more often.
+
+### The rest, traced
+
+Among 20 peers, three attackers may share a committee of seven, where both possible attesters of every fifth tile are hostile. Goodput under `lurk`, on three seeds of 120 steps, against 147 when calm:
+
+| Code | Goodput |
+|---|---|
+| before | 125, 114, 114 |
+| all five changes below | 135, 133, 126 |
+| without: such a tile does not go on its owner's record, so the honest do not suspect each other | 134, 128, 125 |
+| without: suspects are asked last for a residue too | 135, 129, 127 |
+| without: the first commit's timeout goes by the prevotes' wait, not by a second | 135, 126, 126 |
+| without: such a tile gets no wait for its habit (not kept) | 134, 131, 127 |
+| without: laggards rank behind other suspects as attesters (not kept) | 135, 133, 126 |
+
+The changes overlap, since each ends the same false suspicions. The second also took one seed of `flood` from 117 to 128. Over 200 steps, and with other changes, `waiting.py` then gave `silent` 93%, `flood` 87%, `lurk` 86%, `last-moment` 86% and `selective` 80%.
+
+Most of what is left comes from auditors whose first target is absent or a laggard. They compute a second gradient, begin the next height 40 ms late, and are waited for, since no wait is shorter than that.
+
+| Tried | Result |
+|---|---|
+| Such an auditor gives up its next gradient | Steps were shorter, but goodput fell in 6 of 8 runs. Its own auditors then choose again |
+| Volunteers keep to their first target | `selective` 120 against 118, `last-moment` 125 against 127 |
+| A third attester where both are laggards | `lurk` 139 and 140, and 2 to 7% more in the other attacks. Not kept: attackers who make honest members laggards would have an ally attest more often, and a prompt input evades it |
