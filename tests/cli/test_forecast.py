@@ -2,8 +2,10 @@
 
 import pytest
 
+from swarmgrad.cli.preview import costs
 from swarmgrad.crypto import merkle
 from swarmgrad.node.home import Home
+from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.specs import Precision, TensorSpec
@@ -17,6 +19,7 @@ SLOW = "[expect]\nupload_mbit = 0.05\npeers = 16\n"
 
 def forecast(floats, network="internet", **expected):
     task = TaskSpec("hf", {"batch": 32, "context": 2048})
+    expected = {"device": "gpu"} | expected
     return Forecast(Expectation(**expected), network, Rules(), task, [TensorSpec("w", (floats,), "trained")])
 
 
@@ -79,6 +82,21 @@ def test_small_batches_are_joined_and_the_other_members_check(tmp_path, batch, l
 def test_batches_that_are_too_small_for_three_trainers_keep_single_steps(tmp_path):
     chosen = charter(tmp_path, f"steps = 400\n{SLOW}{TEXT.replace('64', '4')}")
     assert (chosen.task.local_steps, chosen.task.options["batch"], chosen.rules.trainers) == (1, 4, 32)
+
+
+def test_both_commands_foretell_the_device_that_will_compute(cli, tmp_path):
+    pytest.importorskip("torch")
+    task = '[task]\nname = "text"\nwidth = 256\nlayers = 2\nbatch = 64\nlocal_steps = 30\n'
+    runs = []
+    for name, expect in ("default", ""), ("gpu", '[expect]\ndevice = "gpu"\n'):
+        (tmp_path / "run.toml").write_text(f'name = "n"\nsteps = 20\n{task}{expect}')
+        cli("init", tmp_path / "run.toml", "--home", tmp_path / name, "--address", "127.0.0.1:7433")
+        runs.append(Home(tmp_path / name).run())
+    default, hopeful = runs
+    assert default.step_seconds > 10 * hopeful.step_seconds
+    assert "organizer" not in dict(costs(default, Settings()))["Speed"]
+    assert "--device cuda" in dict(costs(hopeful, Settings()))["Speed"]
+    assert "organizer" not in dict(costs(hopeful, Settings(device="cuda")))["Speed"]
 
 
 def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):

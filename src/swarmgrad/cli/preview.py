@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from swarmgrad.node.breaks import hours_per_day
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import amount, data_needed, history_needed, memory_needed
-from swarmgrad.node.setup.forecast import step_upload_bytes
+from swarmgrad.node.setup.forecast import Expectation, Forecast, step_upload_bytes
 from swarmgrad.numeric.aggregation import CENTERED_CLIPPING
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.terminal import duration
@@ -49,3 +49,15 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
             "Duration",
             f"about {duration(steps * run.step_seconds)} for {steps:,} steps, if the organizer is right",
         )
+        yield from _speed(run, settings)
+
+
+def _speed(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
+    """On this volunteer's device, which may not be what the organizer has planned for."""
+    on_cpu, task = settings.device == "cpu", run.task
+    own = Forecast(Expectation(device="cpu" if on_cpu else "gpu"), "internet", run.rules, task, task.tensors)
+    if seconds := own.computing_seconds(task.local_steps) / (settings.threads if on_cpu else 1):
+        work = f"about {duration(seconds)} for a {'round' if task.has_rounds else 'gradient'} here"
+        late = f", and the organizer expects steps of {duration(run.step_seconds)}"
+        advice = ": use --device cuda or more --threads" * on_cpu
+        yield "Speed", work + (late + advice) * (seconds > run.step_seconds)

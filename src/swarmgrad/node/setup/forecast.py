@@ -12,6 +12,7 @@ from swarmgrad.node.settings import Network
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.muon import ITERATIONS
 from swarmgrad.numeric.specs import FITTED_BITS, Precision, TensorSpec
 from swarmgrad.protocol.rules.rounds import rounds_per_peer, trainer_count
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, MAX_LOCAL_STEPS, Rules, TaskSpec
@@ -23,8 +24,8 @@ UPLINK_MBIT: dict[Network, float] = {"internet": 20, "private": 1000, "machine":
 ROUND_TRIP_SECONDS: dict[Network, float] = {"internet": 0.15, "private": 0.002, "machine": 0.002}
 ROUND_TRIPS = 6
 """In a step."""
-OPERATIONS_PER_SECOND = {"cpu": 4e11, "gpu": 2e13}
-"""In exact arithmetic. The first was measured, for four cores. The second is a guess for a gaming PC."""
+OPERATIONS_PER_SECOND = {"cpu": 1.5e11, "gpu": 2e13}
+"""In exact arithmetic: measured for the one thread that `join` uses, and guessed for a gaming PC."""
 SHORTEST_GRADIENT_SECONDS = 0.02
 LEAST_SENDING_SECONDS = 2.0
 """A model that is sent faster than this is better off with exact steps than with rounds."""
@@ -44,7 +45,8 @@ class Expectation(Struct, frozen=True, forbid_unknown_fields=True):
 
     peers: Annotated[int, Meta(ge=1, le=100_000)] | None = None
     upload_mbit: Annotated[float, Meta(ge=0.01, le=1e6)] | None = None
-    device: Literal["cpu", "gpu"] = "gpu"
+    device: Literal["cpu", "gpu"] = "cpu"
+    """The default is that of `join`."""
     gradient_seconds: Annotated[float, Meta(ge=1e-6, le=1e6)] | None = None
     """It replaces the estimate from `device`, which only `text` and `hf` have."""
 
@@ -109,6 +111,21 @@ class Forecast:
         operations = 6 * weights * self.tokens
         return max(operations / OPERATIONS_PER_SECOND[self.expected.device], SHORTEST_GRADIENT_SECONDS)
 
+    def computing_seconds(self, length: int) -> float:
+        """Of one contribution. With small batches, Muon's products take as long as a round's gradients."""
+        local = self.task.local_optimizer
+        muon = length > 1 and self.tokens and (local is None or local.name == "muon")
+        sides = (
+            sorted((t.shape[0], t.size // t.shape[0]))
+            for t in self.tensors
+            if muon and t.hidden and t.shape and t.size
+        )
+        operations = sum(ITERATIONS * 2 * short**2 * (2 * long + short) for short, long in sides)
+        own = (
+            0 if self.expected.gradient_seconds else operations / OPERATIONS_PER_SECOND[self.expected.device]
+        )
+        return length * ((self.gradient_seconds or 0) + own)
+
     def upload_bytes(self, precision: Precision) -> int:
         sent = (tensor.size for tensor in self.tensors if tensor.role in ("trained", "averaged"))
         return step_upload_bytes(sum(sent), precision)
@@ -118,7 +135,7 @@ class Forecast:
 
     def step_seconds(self, length: int, steps: int, precision: Precision) -> float:
         """With rounds of this `length`. Others' rounds are recomputed during the exchange."""
-        computing = length * (self.gradient_seconds or 0)
+        computing = self.computing_seconds(length)
         exchange = self.sending_seconds(precision) + ROUND_TRIPS * ROUND_TRIP_SECONDS[self.network]
         checked = length > 1 and self.task.arithmetic != "plain"
         repeats = rounds_per_peer(self.peers, self.rules.trainers, steps) if checked else 1
