@@ -45,6 +45,33 @@ The kernels' first row also has their sums kept in registers, and its machine wa
 Three more were not timed alone. An attester no longer clips each tile twice (31e6da9), which was about one gradient's unpacking. The radii (d4eb302) and the
 residues (1c14bff) were 8% and 2% of all time at 1,000 peers. The radii were 4% afterwards.
 
+### A second pass
+
+A timer of each thread's own processor time sampled the Python stacks of every real peer. The figures are ms for a peer and step at 1,000 x 1M, from one run each.
+Sampling adds about a fifth. The whole went from 216 to 177, and the release took 143.
+
+| Change | Commit | Measured by | Before | After |
+|---|---|---|---|---|
+| The radii are followed as one table | df20ebf | `radius.follow` | 5.3 | 2.3 to 2.7 |
+| A grid keeps its seating, and the owners of each committee that is unchanged | df20ebf | `View.grid` | 6.2 | under 1 |
+| A large message's header travels with its announcement, and a read takes a whole record | 51fe3c9 | receiving, without the protocol | 24 | 18 to 19 |
+| A row's senders are one shared set, and a mask's few bits are found one by one | 375d713 | `well_formed` and `Dues.settle` | 9.5 | 6.1 |
+| Packs are written past the kernel's cache | cdc3396 | 5.3 MB alone | 3.6 to 4.3 | 1.7 to 2.0 |
+| A juror packs only the disputed column | 37b5209 | 10M floats alone | 7.5 | 0.16 |
+
+The first, second and fourth were checked against the old code on random grids, lengths and debts, and give the same bits. Two were not timed alone: cheaper blobs,
+job queues and medians (c6cac2e), and a leader that checks no report that repeats its column's majority (595c0bb).
+
+All of that raised goodput by less than runs differ: 277 and 308 a second before, and 302 and 322 after. The leader spent 1.2 to 2 s of processor time on a
+height, and everybody waited for it. [Adding up votes on their way](../src/swarmgrad/protocol/consensus/collector.py) then gave 364.
+
+At 128 x 10M the gain was within the noise too. These are shares of all 32 cores with AVX2, over three runs each:
+
+| | Our kernels | Python | BLAKE3 | NumPy, mostly the task | System | Cipher | Signatures | Idle |
+|---|---|---|---|---|---|---|---|---|
+| 37b5209, a step of 1.33 s | 28% | 19% | 12% | 9% | 9% | 7% | 5% | 6% |
+| the release, 1.16 s | 26% | 14% | 11% | 9% | 9% | 7% | 5% | 14% |
+
 ### Reading a code without a power
 
 The reader took a cubic for each value, at about 21 vector operations. But a value is its group's top, times a factor for its level, times one for its noise.
@@ -66,24 +93,30 @@ simulator could not have shown this, since its signatures are free. Nothing that
 
 ## What did not help
 
-None of these was committed.
+None of these was kept.
 
 | Tried | Result |
 |---|---|
 | The two passes of the optimizer take turns every 4,096 floats, to stay in the nearest cache | 18 to 20 ms either way |
 | Arithmetic threads at a lower priority, so that a leader's event loop comes first | 10.6 s a step against 9.8 at 1,000 peers |
+| Packing finds the headers of eight blocks before it writes their levels | 3.9 ms to 3.75, and 6.1 to 5.6 with AVX2 |
+| A bundle is joined in huge pages | 8 to 10 ms against 3.4 in fresh memory, and unclear in a swarm |
+| Variants dealt to the peers of one swarm of 1,000, where a standard error is 0.8%: Python's heap in huge pages | 0.9% less time |
+| `SCHED_BATCH` | 0.8% less |
+| Garbage collected 30 times more seldom | 2.3% less, but a dead height's blobs would stay for many steps |
 | Turns of 10 ms | 0.36 to 0.42 CPU-s, and no shorter steps than with 20 |
 
-Two were rejected unbuilt. A universal hash in front of BLAKE3 would save about 6%, but anybody could then forge parameters for a published
+Three were rejected unbuilt. One pairing check for a block's beacon, parent and tickets would save under 1%, once the weights are paid for. A universal hash in front of BLAKE3 would save about 6%, but anybody could then forge parameters for a published
 hash. Compiling the protocol with mypyc would break the attackers and tests that replace its methods.
 
 ## Wrong guesses
 
 - That the kernels were the regression. Halving them left the swarm slower than the release, which sends 3 bits where we send 4 and carries no residues.
 - That the system's 27% for fresh pages was a leak. It was a virtual machine's first touch of its memory, and was 2% late in a run of 48 peers.
+- That less work for every peer would shorten the step at 1,000 peers. A quarter of the cores were idle, waiting for the leader.
 - That the gauge of the uplink had doubled the step at 1,000 peers. The waits for stragglers had. Once those were mended, it did cost about 13%.
 
 ## What is left
 
-The leader of 1,000 peers still checks about 3,000 signatures a step, one after another. Committees could add up their own votes first. A tile's header carries
-33 signed inputs that only its attester needs. And three bits would save a quarter of the bytes, for models that [can bear them](rounding.md#how-many-bits).
+No single cost is over a tenth. About 1 to 2% each could come from checking that a gradient is finite while it is packed, from naming a bundle by its parts' digests,
+and from a tile's header that leaves the inputs' signatures to its attester. And three bits would save a quarter of the bytes, for models that [can bear them](rounding.md#how-many-bits).
