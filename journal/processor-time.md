@@ -100,6 +100,7 @@ None of these was kept.
 | The two passes of the optimizer take turns every 4,096 floats, to stay in the nearest cache | 18 to 20 ms either way |
 | Arithmetic threads at a lower priority, so that a leader's event loop comes first | 10.6 s a step against 9.8 at 1,000 peers |
 | Packing finds the headers of eight blocks before it writes their levels | 3.9 ms to 3.75, and 6.1 to 5.6 with AVX2 |
+| Packing has a shorter path for groups without zeros | 3.9 ms to 3.2, which is 1% of a step, and sparse gradients would pay twice |
 | A bundle is joined in huge pages | 8 to 10 ms against 3.4 in fresh memory, and unclear in a swarm |
 | Variants dealt to the peers of one swarm of 1,000, where a standard error is 0.8%: Python's heap in huge pages | 0.9% less time |
 | `SCHED_BATCH` | 0.8% less |
