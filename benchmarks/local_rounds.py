@@ -26,16 +26,15 @@ from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
-from precision import LAYOUT_STEPS, exchange
+from precision import swarm_step
 
-from swarmgrad.crypto.hashing import derive
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.rules import radius
 from swarmgrad.protocol.rules.grid import column_count, committee_count
-from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, Calibration, PeerId
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, Calibration
 from swarmgrad.tasks import Machine, Task, Vector
 from swarmgrad.tasks.calibrate import BATCHES, RADIUS_CAP, RADIUS_FLOOR, first_radius
 from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
@@ -102,23 +101,15 @@ def one_by_one(task: Task, peers: int, seeds: Iterator[bytes], workers: int) -> 
 
 
 def train_in_swarm(case: Case, model: Model, work: Work, watch: Callable[[Model], None]) -> Vector:
-    floats, peers = len(model.parameters), [PeerId(peer) for peer in range(case.peers)]
+    floats = len(model.parameters)
     width = first_radius([sketch(vector) for vector in work(model.parameters, 0)[:BATCHES]])
     first = Calibration(floats, model.trainable, b"", width, width * RADIUS_FLOOR, width * RADIUS_CAP, 0)
     precision = Precision(*map(int, str(case.bits))) if case.bits > 0 else Precision()
     columns = column_count(case.peers, committee_count(case.peers, case.peers))
     codec, radii = Codec(floats, columns, precision), radius.first(first, b"")
     for step in range(case.steps):
-        vectors = work(model.parameters, step + 1)
-        inputs = [codec.encode(vector, derive("input", step, peer)) for peer, vector in enumerate(vectors)]
-        radii = radius.for_layout(radii, codec.columns, step // LAYOUT_STEPS)
-        each, sampled = [gauge.radius for gauge in radii.gauges], radius.sample(radii, peers)
-        made = [
-            exchange(codec, j, inputs, gauge.reach, sampled, step) for j, gauge in enumerate(radii.gauges)
-        ]
-        model.apply(codec, [data for data, _ in made], each)
+        radii = swarm_step(model, codec, first, radii, work(model.parameters, step + 1), step)
         watch(model)
-        radii = radius.follow(radii, first, sampled, [result for _, result in made], b"%d" % step)
     return model.parameters
 
 

@@ -25,7 +25,7 @@ from swarmgrad.protocol.rules import radius
 from swarmgrad.protocol.rules.evidence import outcome_of
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import SliceResult
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import Calibration, PeerId
 from swarmgrad.tasks import Machine, Task, Vector
 from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.registry import default_optimizer, load_task, prepare_task
@@ -80,19 +80,29 @@ def train_in_swarm(case: Case, task: Task, spec: OptimizerSpec) -> Vector:
     initial = task.initial().copy()
     model = Model(spec, len(initial), initial)
     codec = Codec(len(initial), COLUMNS[case.peers], Precision(*map(int, case.bits)))
-    calibration, peers = calibrate(task, case.seed), [PeerId(peer) for peer in range(case.peers)]
+    calibration = calibrate(task, case.seed)
     radii = radius.first(calibration, b"")
     for step in range(case.steps):
         vectors = gradients(task, model.parameters, case.batches(step))
-        inputs = [codec.encode(vector, derive("input", step, peer)) for peer, vector in enumerate(vectors)]
-        radii = radius.for_layout(radii, codec.columns, step // LAYOUT_STEPS)
-        each, sampled = [gauge.radius for gauge in radii.gauges], radius.sample(radii, peers)
-        made = [
-            exchange(codec, j, inputs, gauge.reach, sampled, step) for j, gauge in enumerate(radii.gauges)
-        ]
-        model.apply(codec, [data for data, _ in made], each)
-        radii = radius.follow(radii, calibration, sampled, [result for _, result in made], b"%d" % step)
+        radii = swarm_step(model, codec, calibration, radii, vectors, step)
     return model.parameters
+
+
+def swarm_step(
+    model: Model,
+    codec: Codec,
+    calibration: Calibration,
+    radii: radius.Radii,
+    vectors: list[Vector],
+    step: int,
+) -> radius.Radii:
+    """Apply the aggregate of each peer's vector, and return the next step's radii."""
+    inputs = [codec.encode(vector, derive("input", step, peer)) for peer, vector in enumerate(vectors)]
+    radii = radius.for_layout(radii, codec.columns, step // LAYOUT_STEPS)
+    sampled = radius.sample(radii, [PeerId(peer) for peer in range(len(vectors))])
+    made = [exchange(codec, j, inputs, gauge.reach, sampled, step) for j, gauge in enumerate(radii.gauges)]
+    model.apply(codec, [data for data, _ in made], [gauge.radius for gauge in radii.gauges])
+    return radius.follow(radii, calibration, sampled, [result for _, result in made], b"%d" % step)
 
 
 def exchange(

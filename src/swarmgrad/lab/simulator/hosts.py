@@ -85,7 +85,6 @@ class Host:
     arrivals: dict[int, float] = field(default_factory=dict)
     tick_at: float | None = None
     sent_bytes: float = 0
-    sent_messages: int = 0
 
     @property
     def address(self) -> str:

@@ -197,7 +197,6 @@ class Wires:
             other = self._host_of(host, peer)
             if other is None or not (serial := host.links.get(other.number)):
                 continue
-            host.sent_messages += 1
             host.sent_bytes += size
             if send.blob is None:
                 self._transmit(host, other.number, serial, send)
