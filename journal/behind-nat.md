@@ -76,3 +76,12 @@ Seven honest peers with uplinks of 5 to 100 Mbit/s were no slower with lapses: 1
 
 When the hostile rest, the honest dialable peers upload their share, and fewer columns
 make that worse. Only owners behind NAT, by [hole punching](punching.md), can mend that.
+
+## Losing one of few dialable peers
+
+Among 14 to 24 simulated peers of which 3 or 4 were dialable, with gradients from 0.3 to 8 times the usual, one crash cost up to 160 s where a step took 5. We blamed the redraws' backoff, which was the smaller part.
+The few owners saw everybody late, took all but the quickest for suspects, and closed their tiles with one input of four. The slice then lacked its third of the inputs, each redraw
+made more suspects, and the backoff stretched even the waits for a round trip, up to 130 times.
+
+An owner now waits for over a third of its row whatever their habits, and for over half after a redraw. Round trips are not lengthened by redraws. In twelve such swarms, chosen for being the worst of 30, the redraws fell from 47
+to 13, and the longest step from 160 s to 27 s. Three of the twelve were slower, by up to 49 s in eight steps.

@@ -74,6 +74,18 @@ slices of `text` with ReLU. With the auditor's 12 nudges, the counts of slices a
 The two are of one gradient, in which 33 values were up to 1.6 times their allowance. An auditor passes both, and so does a juror with five directions in place of
 three. We have not measured what those would add to an attacker's room.
 
+### Machines that err by 3e-6
+
+The narrow rule failed the test in which every parameter is off by 3e-6, thirty times what real processors do, and the swarm halted. We took that for
+kinks beyond the nudges. Adding those kinks' jumps changed little: three of three seeds still had suspects. Nearly every failure was one or two values of 14,464, close
+to zero, that moved smoothly and happened to move little in all three directions.
+
+So a claim that fails now gets twelve more directions, at 1e-5 and from both sides. If the two moves cancel, no kink was crossed and they widen the allowance, which the GELU row above
+shows to be harmless. If not, their sum is a jump, and a claim may take one jump whole. A liar thus chooses among a dozen true gradients, and not a sign for each value.
+
+Of four seeds with about 750 nudged checks each, three have no suspect and one has one, whose cause we did not read. None halts. `whisper` with the whole new allowance reached
+0.0032 with AdamW against a calm 0.0023, and 0.0025 against 0.0024 with SGD (2,000 steps on these pages' text, one seed). It does not pick jumps. A small lie now costs its checker 36 gradients, and not 12.
+
 ### Banning a liar but no honest device
 
 From outside, a device that differs and a liar are the same. Only what they do next differs, so the third offence bans, and honest

@@ -416,7 +416,7 @@ That would have hidden the four, so each was run on ten other draws (`pytest --d
 | a lie in the last step, and all others with `two-versions` | weaker, restored | The effort had become part of an input's slot, so the attacker's second input conflicted with nothing. Only its tiles were still caught |
 | the checker's `signs-its-gradient` | weaker, restored | It asked the product which batch was due, so an input that was stale or used twice would have passed |
 | the shift in `test_robustness` | weaker, restored | It was pinned to 4 bits, although small models had moved to 8 |
-| machines that round differently (`test_wobble`) | weaker, as the product is | At the old error of 3e-6 the swarm now halts at step 32. [The tolerance was narrowed](claims.md) against a backdoor, and only tasks that are not exact have one |
+| machines that round differently (`test_wobble`) | weaker, restored | At the old error of 3e-6 the swarm halted at step 32, since the tolerance had been narrowed against a backdoor. [Audits now try more directions](claims.md#machines-that-err-by-3e-6) |
 | the founder's memory (`test_calibrate`) | weaker, as the product is | The self-test's second point is one more copy of the parameters |
 | the checker's `radius` | weaker, as the product is | The floor is 1e-9, and a radius may jump when the columns change. No trial was long enough to reach the old floor |
 | copies of a request | as strict | It fails when requests are taken from others than the owner |
@@ -491,10 +491,10 @@ and now ask `Attack.view_at`. Their tests still passed.
 ## What is left
 
 - Of 2,250 seeded schedules, 350 of them with rounds, and 200 lifetimes, run as the code changed, one failed: schedule 1547, just after d9db88e. All six founders
-  leave, three newcomers join, and two of those get no place in 100 blocks. A roll of nine needs five awake for a new layout, so the rules allow that and the schedule
-  does not. Schedule 881, which had failed on an older commit, passes. Its draws have changed since, so that shows nothing.
+  leave, three newcomers join, and two of those get no place in 100 blocks. A roll of nine needs five awake for a new layout, and [they now contribute
+  without one](roll.md#newcomers-that-cannot-be-seated). Schedule 881, which had failed on an older commit, passes. Its draws have changed since, so that shows nothing.
 - With default rules, uneven machines and 85% behind NAT, the loss of one of three or four dialable peers cost a simulated swarm up to 50 times a gradient and its upload,
-  in redraws. That was on da4fb61.
+  in redraws. That was on da4fb61, and [has been mended](behind-nat.md#losing-one-of-few-dialable-peers).
 
 ## Wrong guesses
 

@@ -95,6 +95,14 @@ states for a run of 20, and fails without the floor, the plan or the roll call.
 | the test of leaving applicants | Refusing a handover that ends in its own block made leaders propose it for ever | Voters accept one that has seats to free, and a height tries eight leaders at most |
 | 40 real peers | A founder that waited for the invited made four empty blocks a second | It makes none |
 
+## Newcomers that cannot be seated
+
+In schedule 1547 five of six founders are away and three newcomers join. A roll of nine needs five awake for a new layout, so the lone voter went on, with room for one
+contributor without a vote. Seating four would break the floor. But the room only has to bound the hostile, and a roll of nine has one at most, so all three now contribute.
+A run of local rounds still has them wait, since a lone voter's rounds are not checked.
+
+The test of that found an older stall. One voter is no jury, and once it had audited a liar no round could get a note. It now picks another target, and leaves out the inputs of whoever it has caught.
+
 ## Windows that stay in blocks
 
 Limitation, juries' terms, suspensions, rests and watches count steps' worth of work or of harm, so they scale with the step.

@@ -40,3 +40,16 @@ On real processes, on a busy machine, the slow one of 4 peers had 12 of its 15 g
 
 Such a gradient is four steps old when it counts. Its auditor must first replay the parameters behind it, which took about 0.7 s on top of the gradient's 1.5 s, and then starts its own gradient late. In the second real run the median step
 was 4.7 s, against 3.2 s for four quick peers at the same time. So in a very small swarm the slow peer now costs more goodput than it brings. Keeping the parameters of the last four steps would spare the replay, for four times the model's memory.
+
+## Owners that could not answer a challenge
+
+Twelve simulated swarms of 20 honest peers and 10M floats ran for 50 steps, on uplinks from 2 Mbit/s, some behind NAT or with churn. They suspended owners 32 times. A bundle goes out behind the steps, and on a full
+uplink it waited for 10 to 20 blocks. Each timeout of the asker queued another copy ahead of the examiners'. The attester could have served it, but had dropped it with the block.
+
+| Change | Suspensions |
+|---|---|
+| none | 32 |
+| one copy for each link, the attester keeps it a block longer, examiners pass it on, and it goes before the step once a panel has waited in vain | 1 |
+
+The changes were not measured one by one. Goodput was the same within the noise. The last case was an owner that was killed just as its challenger got the bundle, so the challenger now serves it too.
+An owner still loses its tiles for 16 blocks if it crashes and nobody else has the bundle, since hiding looks the same. Writing each bundle to disk would mend only some of those, at the cost of a write for every tile.

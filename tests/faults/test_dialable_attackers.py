@@ -1,11 +1,14 @@
 """Being dialable gives no power: every attacker takes calls, and hardly any honest peer does."""
 
+import random
 from functools import cache
 
 import pytest
 
 from swarmgrad.lab.attacks import BUILT_IN
 from swarmgrad.lab.attacks.accusers import Purge
+from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.net.serving import Server
@@ -116,3 +119,24 @@ def test_a_suspended_owner_serves_on_if_all_others_are_behind_nat():
     view.state.suspend(2, "owner")
     grid = view.grid_for(view.state.layout)
     assert {grid.owner(row, 0) for row in range(grid.rows)} == {2}
+
+
+@pytest.mark.parametrize("seed", range(7, 12))
+def test_uneven_machines_lose_one_of_four_dialable_peers_without_redrawing_for_long(seed):
+    chance = random.Random(seed)
+    machines = [
+        Profile(
+            gradient_seconds=chance.choice([0.6, 2, 2, 4, 16]),
+            delay_seconds=chance.choice([0.0005, 0.02, 0.15]),
+            upload_bytes_per_second=chance.uniform(20, 100) * 1e6 / 8,
+            dialable=number < 4,
+        )
+        for number in range(24)
+    ]
+    skirmish = Skirmish(None, 24, 1000, seed, machines=machines, task_options={"floats": 2000}, scale=300)
+    simulation, checker = skirmish.simulation, skirmish.checker
+    assert simulation.run_until(lambda: checker.view.state.step >= 8, 1000)
+    simulation.crash(simulation.hosts[1], power=True)
+    blocks = len(checker.blocks)
+    assert simulation.run_until(lambda: checker.view.state.step >= 16, 1000)
+    assert sum(block.redraw for block in checker.blocks[blocks:]) <= 2

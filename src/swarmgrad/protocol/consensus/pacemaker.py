@@ -44,9 +44,9 @@ def idle_seconds(stage: Stage) -> float:
     return max(IDLE_SECONDS, stage.ctx.step_seconds / 2 if trying else 0)
 
 
-def backoff(stage: Stage, timeouts: int) -> float:
+def backoff(stage: Stage, timeouts: int, *, after_redraws: bool = True) -> float:
     """Only rounds that timed out lengthen a wait. One redraw is usually for the dead, not the slow."""
-    return float(BACKOFF ** min(timeouts + 2 * max(0, stage.view.state.redraws - 1), 12))
+    return float(BACKOFF ** min(timeouts + 2 * after_redraws * max(0, stage.view.state.redraws - 1), 12))
 
 
 class Pacemaker:
@@ -79,7 +79,9 @@ class Pacemaker:
         self.waiting, self._since, self._leaving = what, ctx.now, False
         self._restart_timer()
         if what:
-            self._patience = self._patience_for(what, worked) * backoff(stage, self._timeouts)
+            # A redraw has been voted on, so round trips are not what has made it necessary.
+            factor = backoff(stage, self._timeouts, after_redraws=what not in ROUND_TRIPS)
+            self._patience = self._patience_for(what, worked) * factor
             rest = 0 if stage.training or what in ROUND_TRIPS else idle_seconds(stage)
             self._timer.after(self._patience + rest, self._remind)
 

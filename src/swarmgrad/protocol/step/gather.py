@@ -48,16 +48,19 @@ class Gather:
         *,
         doubtful: Collection[Duty] = (),
         earliest: float = 0,
+        fewest: int = 0,
     ) -> None:
         """A part is worth waiting for if it is usually late by at most `limit` steps.
 
         `doubtful` parts may fail through no fault of their peers, and do not go on their records. The middle
         is no sooner than `earliest` seconds into the height.
+        Until `fewest` parts are here, I wait for the others whatever their habits.
         """
         self._stage, self._ctx, self._then = stage, (ctx := stage.ctx), then
         self.closed, self._doubtful = False, doubtful
         # A peer that was slow to apply the last block finds half of the others here at once.
         self._start = max(ctx.height_began, ctx.now - ctx.step_seconds / 2)
+        self._fewest = fewest
         self._earliest = stage.started + earliest
         self._middle: float | None = None
         """The time from which lateness counts."""
@@ -179,7 +182,7 @@ class Gather:
             self._review()
 
     def _deadline(self) -> float:
-        if self._middle is None:
+        if self._middle is None or len(self._arrived) < self._fewest:
             return inf
         trusted, grace = self.awaited - self._suspects, SUSPECTS_PATIENCE * self._step
         allowances = [

@@ -53,7 +53,11 @@ class TileOwner:
         self._timings: dict[PeerId, speeds.Timing] = {}
         """Of each input, unless it had no way to go or set out early."""
         earliest = ctx.pace.typical(f"inputs to {column}", 0)
-        self.gather = Gather(stage, map(self._duty, awaited), INPUT_LIMIT, self._clip, earliest=earliest)
+        # A slice needs over a third of the inputs. A redraw may have been for lack of them.
+        fewest = len(awaited) // (2 if stage.view.state.redraws else 3) + 1
+        self.gather = Gather(
+            stage, map(self._duty, awaited), INPUT_LIMIT, self._clip, earliest=earliest, fewest=fewest
+        )
         self._attesters = Attesters(stage.view, row, column)
         self._asked: dict[PeerId, float] = {}
         self._tile: Signed | None = None
