@@ -85,3 +85,8 @@ made more suspects, and the backoff stretched even the waits for a round trip, u
 
 An owner now waits for over a third of its row whatever their habits, and for over half after a redraw. Round trips are not lengthened by redraws. In twelve such swarms, chosen for being the worst of 30, the redraws fell from 47
 to 13, and the longest step from 160 s to 27 s. Three of the twelve were slower, by up to 49 s in eight steps.
+
+## Starting 1,800 peers
+
+With 85% behind NAT every dialable member is linked to all, so a start makes 0.15 n² links, with about eight messages on each. That is the star's price, and we have not found a cheaper one that is as safe. Two other costs were
+needless: a peer polled those that it was still dialling, and counted all voters at each answer. Without them, 800 simulated peers reach their first step in 153 CPU seconds and not 228, and each sends 43 polls and not 343.

@@ -84,7 +84,7 @@ So a claim that fails now gets twelve more directions, at 1e-5 and from both sid
 shows to be harmless. If not, their sum is a jump, and a claim may take one jump whole. A liar thus chooses among a dozen true gradients, and not a sign for each value.
 
 Of four seeds with about 750 nudged checks each, three have no suspect and one has one, whose cause we did not read. None halts. `whisper` with the whole new allowance reached
-0.0032 with AdamW against a calm 0.0023, and 0.0025 against 0.0024 with SGD (2,000 steps on these pages' text, one seed). It does not pick jumps. A small lie now costs its checker 36 gradients, and not 12.
+0.0032 with AdamW against a calm 0.0023, and 0.0025 against 0.0024 with SGD (2,000 steps on these pages' text, one seed). Under the narrow rule it reached 0.0018 with AdamW. It does not pick jumps. A small lie now costs its checker 36 gradients, and not 12.
 
 ### Banning a liar but no honest device
 

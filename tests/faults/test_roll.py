@@ -229,6 +229,14 @@ def test_with_slow_steps_the_absent_lose_their_seats_in_a_few_blocks_and_the_pre
     assert {news["peer"] for news in swarm.noted("evicted")} == {4}
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_an_auditor_that_has_timed_no_gradient_does_not_end_the_first_round(seed):
+    swarm = WatchedSwarm(5, seed=seed)
+    slow_down(swarm, 600)
+    swarm.wait(500)
+    assert not swarm.noted("round")
+
+
 @pytest.mark.parametrize("step_seconds", [0.2, 5, 600])
 def test_an_applicant_that_leaves_before_it_is_admitted_takes_no_seat(step_seconds):
     swarm = WatchedSwarm(1)

@@ -46,6 +46,7 @@ class Audit:
         self.inspected: set[int] = set()
         """The columns in which I have found the target."""
         self._attempt: Scope | None = None
+        self.computing = False
         self._gradient: dict[int, Expected] | None = None
         """By column."""
         self._awaited: list[int] = []
@@ -62,12 +63,12 @@ class Audit:
 
     def recompute(self) -> None:
         def recomputed(gradient: dict[int, Expected] | None) -> None:
-            self._gradient = gradient
+            self._gradient, self.computing = gradient, False
             self._compare()
 
         stage = self._stage
         if self._attempt is None:
-            self._attempt = self._scope.child()
+            self._attempt, self.computing = self._scope.child(), True
             wanted = range(stage.grid.columns) if self.wide else stage.columns
             self._attempt.run(Recompute(self._spec, wanted, stage.grid.columns), recomputed)
 
@@ -75,7 +76,7 @@ class Audit:
         """Drop a recomputation that has not ended. An input that turns up will start it again."""
         if self._attempt and self._gradient is None and not (self._inputs or self._withheld):
             self._attempt.close()
-            self._attempt = None
+            self._attempt, self.computing = None, False
 
     def inspect(self, held: HeldTile, attestation: Signed | None, *, thorough: bool) -> None:
         """Check the target's input to a tile and, if `thorough`, the tile as well."""

@@ -78,6 +78,10 @@ class Auditor:
         return self.plan.audits and self._court.health.fit
 
     @property
+    def computing(self) -> bool:
+        return any(audit.computing for audit in self._audits)
+
+    @property
     def may_overrun(self) -> bool:
         return self.plan.may_overrun
 

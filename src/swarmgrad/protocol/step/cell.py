@@ -126,9 +126,12 @@ class Cell:
         stage = self._stage
 
         def close_tiles() -> None:
+            if self.auditor.computing and not stage.ctx.gradient_seconds:
+                # I have timed no gradient, and the others' take as long as the one that I audit.
+                return self._arm_fallback(guess)
             for owner in self._owned.values():
                 owner.gather.close()
-            stage.scope.after(patience / 2, report)
+            return stage.scope.after(patience / 2, report)
 
         def report() -> None:
             self._report_timed = True
