@@ -94,7 +94,7 @@ def test_a_liar_that_hides_its_inputs_loses_its_tile(monkeypatch):
     # Four allies in three columns: two share one, and can attest each other's tiles.
     skirmish = Skirmish("hoard", 27, steps=40).run()
     assert_unharmed(skirmish)
-    assert skirmish.checker.view.state.suspensions["owner"].keys() == set(skirmish.attackers)
+    assert all(skirmish.suspended[peer].startswith("owner") for peer in skirmish.attackers)
 
 
 def test_an_honest_owner_answers_the_latest_possible_challenge():

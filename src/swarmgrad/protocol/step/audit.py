@@ -96,7 +96,11 @@ class Audit:
                 then(blob)
 
             self._withheld[name] = Accusation(stage.height, Charge.WITHHOLDING, held.signed, suspect=index)
-            self._fetcher.get(name, size, self._scope, obtained, holders, exclusive=True, patience=patience)
+            # Where I can only guess the attester, the owner goes first, since I would blame that one.
+            self._fetcher.get(
+                name, size, self._scope, obtained, holders,
+                exclusive=True, ranked=attestation is None, patience=patience,
+            )  # fmt: skip
 
         def second_audit() -> None:
             size = evidence.bundle_size(stage.codec, tile)
