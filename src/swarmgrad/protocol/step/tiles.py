@@ -189,7 +189,8 @@ class TileOwner:
 
     def _ask_attesters(self, tile: Signed, bundle: Blob) -> None:
         stage, ctx = self._stage, self._stage.ctx
-        if self._attesters.suffice(self._attestations):
+        # Once a block is prepared, no plan will take the tile that another bundle would be for.
+        if self._attesters.suffice(self._attestations) or "prepared" in stage.marks:
             return
         for late in self._asked.keys() - self._attestations.keys():
             ctx.detector.blame(Duty(late, "attestation"), stage.height)
