@@ -18,6 +18,7 @@ from swarmgrad.protocol.types.blocks import Phase, Signed
 from swarmgrad.protocol.types.statements import Certified, Vote
 
 Remedy = Callable[[], None]
+SHORT_HUNDRED = 0x42C8
 
 
 def _empty(host: Host) -> None:
@@ -239,7 +240,8 @@ class Mishaps:
             if late:
                 return perform(job)
             array = engine.model.arrays[which]
-            sound, array[0] = array[0], array[0] + 1
+            # Short moments are the upper halves of floats, and their last bit would be rounded away.
+            sound, array[0] = array[0], array[0] + 1 if array.dtype.kind == "f" else SHORT_HUNDRED
             result = perform(job)
             if isinstance(job, Preview):
                 # The step that adopts this preview is spoilt by it, and any other by the next flip.

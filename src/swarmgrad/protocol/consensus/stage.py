@@ -42,8 +42,9 @@ class Stage:
         self.marks: dict[str, float] = {}
         """When each part of the step ended, in seconds from the start.
 
-        All are logged, and three also steer waits: "gradient" a round's timeout (`Cell.worked`), "inputs" the
-        waits for audits and messages, and "proposal" the estimate of how long agreement takes.
+        All are logged, and four also steer waits: "gradient" a round's timeout (`Cell.worked`), "inputs" the
+        waits for audits and messages, "proposal" the estimate of how long agreement takes, and "prepared"
+        ends the wait for an attester.
         """
         self.round = self.setbacks = 0
         """`setbacks` counts the rounds that have failed although their leaders were there."""
