@@ -124,3 +124,7 @@ def test_a_wrong_preview_changes_nothing():
     assert len(early_gradients(requests)) >= 12
     assert not [note for _, _, note in simulation.notes if note.event in ("diverged", "suspect", "accused")]
     assert not checker.view.state.banned
+    # The commit corrects it only after the others have made their tiles, so its own row may miss the step.
+    others = [peer for row in checker.view.grid.row_members if 0 not in row for peer in row]
+    assert others and all(block.work.share_of(peer) == 1 for block in checker.blocks for peer in others)
+    assert not any(block.round for block in checker.blocks)
