@@ -49,6 +49,7 @@ def run(options: argparse.Namespace) -> None:
         for number in filter(site.holds, [*range(design.founders), *swarm.plan.scenario.joiners]):
             (log := record / f"events-{number}.jsonl").touch()
             link(swarm.home(number).events_file, log)
+    os.environ["WITNESS_MACHINE"] = str(options.host_index)  # Only now, since all must found the same run.
     (record / "faults.jsonl").touch()
     link(options.dir / "faults.jsonl", record / "faults.jsonl")
     link(record / "run", options.dir)

@@ -15,6 +15,8 @@ from blake3 import blake3
 from swarmgrad.tasks import Setup, Task, task_factory
 
 FLOATS = 20_000
+ROUNDING = np.float32(4e-7)
+"""How much each machine errs in its own way, if the task is not exact."""
 
 
 def _uniform(seed: bytes, floats: int) -> np.ndarray:
@@ -22,10 +24,8 @@ def _uniform(seed: bytes, floats: int) -> np.ndarray:
 
 
 class Bowl(Task):
-    bit_reproducible = True
-
-    def __init__(self, floats):
-        self.bottom = _uniform(b"bottom", floats)
+    def __init__(self, floats, exact=True):
+        self.bottom, self.bit_reproducible = _uniform(b"bottom", floats), exact
 
     def initial(self):
         return np.zeros_like(self.bottom)
@@ -48,7 +48,10 @@ class Bowl(Task):
             draft = Path(folder, str(os.getpid()))
             parameters.tofile(draft)
             draft.replace(Path(folder, line["parameters"]))
-        return self.slope(parameters, seed)
+        slope = self.slope(parameters, seed)
+        if not self.bit_reproducible and (machine := os.environ.get("WITNESS_MACHINE")):
+            slope *= 1 + ROUNDING * _uniform(seed + machine.encode(), len(slope))
+        return slope
 
     def loss(self, parameters):
         return float(np.mean((parameters - self.bottom) ** 2))
@@ -56,4 +59,4 @@ class Bowl(Task):
 
 @task_factory
 def make(setup: Setup) -> Task:
-    return Bowl(setup.options.get("floats", FLOATS))
+    return Bowl(setup.options.get("floats", FLOATS), setup.options.get("exact", True))

@@ -1,6 +1,7 @@
 """Swarms that are spread over machines: what each is made of, and how its parts become one record again."""
 
 import json
+import os
 import shutil
 from contextlib import closing
 from dataclasses import dataclass
@@ -30,6 +31,8 @@ class Design:
     task: str = "witness:make"
     punch_odds: float = 0.7
     """The share of the pairs behind NAT that can punch a link."""
+    lone_address: bool = False
+    """Of the honest peers, only the first can be dialled."""
 
     @property
     def witnessed(self) -> bool:
@@ -39,7 +42,8 @@ class Design:
     def tables(self) -> list[Table]:
         hostile, names = self.founders * 15 // 100, self.attacks.split()
         # Peer i is on machine i modulo their number, so a plain i % 3 could leave machines with no address.
-        hidden = [peer for peer in range(1, self.founders - hostile) if (peer + peer // 12) % 3]
+        honest = range(1, self.founders - hostile)
+        hidden = [peer for peer in honest if self.lone_address or (peer + peer // 12) % 3]
         hidden += [
             peer for _, event in self.more if event.get("action") == "join" for peer in event["numbers"]
         ]
@@ -47,7 +51,7 @@ class Design:
             ("[[peer]]", {"gradient_seconds": self.gradient_seconds}),
             ("[[peer]]", {"numbers": hidden, "nat": True, "punch_odds": self.punch_odds}),
             *(
-                ("[[attack]]", {"name": names[n % len(names)], "first_step": 2 + 7 * n})
+                ("[[attack]]", {"name": names[n % len(names)], "first_step": 2 + 7 * n % (self.steps - 30)})
                 for n in range(hostile)
             ),
             *self.more,
@@ -74,10 +78,13 @@ DISKS = (
     fault("corrupt-disk", 130, 0.02, 11),
     fault("lose-disk", 160, 0.01, 12),
 )
+LOCAL: Table = "[task]", {"local_steps": 4}
+MAPPED: Table = "[[peer]]", {"numbers": [0, 1, 2, 4, 7, 11, 13, 16], "mapped": True}
 EVERY_ROLE = (
     "sign-flip bad-tile cry-wolf two-blocks drift bad-slice stall silent drop-inputs purge withhold "
     "false-history censor lurk selective greedy twin-blocks hoard last-moment"
 )
+CHECKERS = " ".join(f"swarmgrad.lab.attacks.colluders:{name}" for name in ("Frame", "Favour", "Shirk"))
 DESIGNS = {
     "large": Design(132, 170, 0.3, EVERY_ROLE, _churn(132)),
     "churn": Design(24, 460, 0.15, "sign-flip two-blocks lurk", _churn(24)),
@@ -86,21 +93,44 @@ DESIGNS = {
     ),
     "unpaced": Design(24, 600, 0, "bad-tile twin-blocks withhold", punch_odds=0),
     "text": Design(14, 300, 0, "drift bad-tile", _churn(14), task="text"),
-    "rounds": Design(
-        24,
-        300,
-        0.2,
-        "drift bad-tile cry-wolf",
-        (("[task]", {"local_steps": 4}), *_churn(24)),
-    ),
+    "rounds": Design(24, 300, 0.2, "drift bad-tile cry-wolf", (LOCAL, *_churn(24))),
     "wide": Design(
-        24, 280, 0.2, "false-history drift bad-tile", (("[task]", {"floats": 2_200_000}), *DISKS), False
+        24,
+        280,
+        0.2,
+        "false-history drift bad-tile",
+        (("[task]", {"floats": 2_200_000}), MAPPED, *DISKS),
+        False,
+    ),
+    # Committees add up their votes only among 300 voters or more.
+    "crowd": Design(360, 130, 0.3, EVERY_ROLE, _churn(360), False),
+    # From about 30 members on, attackers could fill a round's line of checkers.
+    "lines": Design(48, 240, 0.2, f"sign-flip bad-tile cry-wolf {CHECKERS}", (LOCAL, MAPPED, *_churn(48))),
+    "inexact": Design(
+        24,
+        400,
+        0.3,
+        "sign-flip bad-tile cry-wolf",
+        (("[task]", LOCAL[1] | {"exact": False}), *_churn(24)),
+        False,
+    ),
+    # The one honest relay loses its seat, and needs the others' votes to get it back.
+    "star": Design(
+        14,
+        460,
+        0.15,
+        "lurk selective",
+        (("[rules]", {"absence_blocks": 16}), fault("kill", 8, 0, 0), fault("restart", 8, 20, 0)),
+        punch_odds=0,
+        lone_address=True,
     ),
 }
 
 
 class Gathered(Swarm):
     """The machines' parts of one swarm, copied into a folder such as `swarmgrad local` leaves."""
+
+    workers = os.cpu_count()
 
     def __init__(self, folder: Path, design: Design, parts: list[Path]) -> None:
         super().__init__(folder)

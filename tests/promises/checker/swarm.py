@@ -43,6 +43,7 @@ class Swarm:
     founders = 7
     skew = 0.0
     """The most that two peers' clocks differ, in seconds."""
+    workers = 4
 
     def __init__(self, folder: Path, build: Path | None = None) -> None:
         """`build` holds another copy of the package for the peers. The checker's commands never use it."""
@@ -110,7 +111,7 @@ class Swarm:
 
     def commands(self, arguments: dict[int, tuple]) -> dict[int, subprocess.CompletedProcess[str]]:
         """One for each peer, a few at a time."""
-        with ThreadPoolExecutor(4) as pool:
+        with ThreadPoolExecutor(self.workers) as pool:
             return dict(
                 zip(arguments, pool.map(lambda each: self.command(*each), arguments.values()), strict=True)
             )

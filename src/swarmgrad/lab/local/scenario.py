@@ -44,6 +44,7 @@ class Traits(Struct, frozen=True):
     punch_odds: float = 0.0
     threads: int = 1
     device: str = "cpu"
+    mapped: bool = False
     env: dict[str, str] = {}
 
 
@@ -59,6 +60,7 @@ class PeerTable(Naming, frozen=True):
     punch_odds: Annotated[float, Meta(ge=0, le=1)] | None = None
     threads: Positive | None = None
     device: str | None = None
+    mapped: bool | None = None
     env: dict[Variable, Value] | None = None
 
 

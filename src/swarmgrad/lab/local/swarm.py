@@ -102,6 +102,7 @@ class Swarm:
             invitation=invitation,
             threads=self.plan.scenario.traits(number).threads,
             device=self.plan.scenario.traits(number).device,
+            mapped=self.plan.scenario.traits(number).mapped,
             evaluate=self.evaluates(number),
         )
         self.home(number).save_settings(settings)
