@@ -62,6 +62,10 @@ Simulated seconds until the last leaver may go, and the empty blocks that it cos
 | 8 of 20, relayed | 3.0, none | 3.1, three |
 | 16 of 40 | 0.4, none | 1.8, three |
 
+A voter must apply a step before it can vote on the next block, which publishes that step's hash, and a gradient cannot be interrupted. So a handover waits while
+too many voters are in an audit that has outlasted its step. With half of 4 to 9 uneven peers leaving and 60 s gradients, 38 of 40 runs took under 10 s, and two took 18 and 60 s.
+The cure would be a block that publishes no hash, and a height that needs no model. It is not built.
+
 The call for a handover counts leavers and failed links, and not voters that are missing from certificates. A certificate
 holds only a quorum, so the slowest third always are, and hostile leaders could have interrupted any step.
 
