@@ -10,6 +10,7 @@
 import argparse
 import gzip
 import json
+import os
 import re
 import subprocess
 import sys
@@ -161,12 +162,12 @@ def prepare(options: argparse.Namespace) -> None:
             write_text(text := Path(folder, f"{size}.jsonl.gz"), size * 1_000_000)
             task, given = ("hf", {"model": options.model}) if options.model else ("text", {})
             for _ in range(2 if size == 1 else 1):
-                start, cpu = time.monotonic(), time.process_time()
+                start, cpu = time.monotonic(), sum(os.times()[:4])
                 prepare_task(task, given, [text], Path(folder, str(size)), 0)
-            seconds.append((time.monotonic() - start, time.process_time() - cpu))
+            seconds.append((time.monotonic() - start, sum(os.times()[:4]) - cpu))
     wall, cpu = np.subtract(seconds[1], seconds[0])
     memory = peak_resident_bytes() / 1e6
-    print(f"{options.corpus_mb / wall:.1f} MB/s on {cpu / wall:.1f} cores, with {memory:.0f} MB of memory")
+    print(f"{options.corpus_mb / wall:.1f} MB/s on {cpu / wall:.1f} cores, and {memory:.0f} MB in the reader")
 
 
 def main() -> None:

@@ -11,6 +11,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.tasks.corpus import CONVERSATIONS
 from swarmgrad.tasks.documents import Chat, Passage, check_tokens
 from swarmgrad.tasks.sources import Source
+from swarmgrad.tasks.spreading import spread
 from swarmgrad.tasks.tokenizing import MIXED
 
 PADDING = ~0
@@ -28,20 +29,31 @@ class ChatEncoder:
 
     def tokenize(self, passages: Iterable[Passage], source: Source) -> Iterator[bytes]:
         """One window for each conversation. `source` gets the counts of those that do not fit."""
-        for chat, _ in passages:
-            if not isinstance(chat, Chat):
-                raise UserError(MIXED)
-            try:
-                tokens = self._encode(chat.messages)
-            except (TemplateError, TypeError, ValueError) as error:
-                raise UserError(f"the chat template refuses {chat.place} ({error}): fix it") from error
-            kept = tokens[: self._window]
-            if (kept[1:] < 0).all():
-                source.unanswered += 1
-                continue
-            source.cut_short += bool((tokens[self._window :] >= 0).any())
-            padded = np.pad(kept, (0, self._window - len(kept)), constant_values=PADDING)
-            yield padded.astype(CONVERSATIONS).tobytes()
+        for window, cut_short in spread(self._windows, passages, self._size):
+            source.unanswered += not window
+            source.cut_short += cut_short
+            if window:
+                yield window
+
+    def _size(self, passage: Passage) -> int:
+        return self._window + len(repr(passage.content))
+
+    def _windows(self, passages: list[Passage]) -> list[tuple[bytes, bool]]:
+        return [self._window_of(chat) for chat, _ in passages]
+
+    def _window_of(self, chat: object) -> tuple[bytes, bool]:
+        """Empty if no answer begins within it. It comes with whether an answer is cut short."""
+        if not isinstance(chat, Chat):
+            raise UserError(MIXED)
+        try:
+            tokens = self._encode(chat.messages)
+        except (TemplateError, TypeError, ValueError) as error:
+            raise UserError(f"the chat template refuses {chat.place} ({error}): fix it") from error
+        kept = tokens[: self._window]
+        if (kept[1:] < 0).all():
+            return b"", False
+        padded = np.pad(kept, (0, self._window - len(kept)), constant_values=PADDING)
+        return padded.astype(CONVERSATIONS).tobytes(), bool((tokens[self._window :] >= 0).any())
 
     def _encode(self, messages: list[dict[str, Any]]) -> NDArray[np.int64]:
         """An answer is what the model would write: from the template's prompt for it, up to a stop token."""

@@ -1,8 +1,6 @@
 """Turning passages into a model's tokens on all processors, with bounded memory."""
 
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,17 +8,14 @@ import numpy as np
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.corpus import TokenType
 from swarmgrad.tasks.documents import Chat, Passage, check_tokens
+from swarmgrad.tasks.spreading import spread
 
 MIXED = "the data mixes conversations with plain text or tokens: train on one kind"
-GROUP_CHARACTERS = 1 << 20
-GROUPS_AT_ONCE = 3
-"""The tokenizer spreads one group over the processors. Others keep them busy while Python reads and packs."""
 
 
 @dataclass(frozen=True)
 class Encoder:
     encode: Callable[[list[str]], list[list[int]]]
-    """It must be safe from several threads."""
     spell: Callable[[int], str]
     start: list[int]
     end: list[int]
@@ -30,14 +25,7 @@ class Encoder:
 
     def tokenize(self, passages: Iterable[Passage]) -> Iterator[bytes]:
         """The bytes of each passage's tokens, in order."""
-        with ThreadPoolExecutor(GROUPS_AT_ONCE) as pool:
-            running: deque[Future[list[bytes]]] = deque()
-            for group in _groups(passages):
-                running.append(pool.submit(self._tokenize_group, group))
-                if len(running) > GROUPS_AT_ONCE:
-                    yield from running.popleft().result()
-            for future in running:
-                yield from future.result()
+        return spread(self._tokenize_group, _with_beginnings(passages), lambda item: len(item[0].content))
 
     def _tokenize_group(self, group: list[tuple[Passage, bool]]) -> list[bytes]:
         texts = [passage.content for passage, _ in group if isinstance(passage.content, str)]
@@ -58,16 +46,11 @@ class Encoder:
         return [row.astype(self.token_type).tobytes() for row in rows]
 
 
-def _groups(passages: Iterable[Passage]) -> Iterator[list[tuple[Passage, bool]]]:
+def _with_beginnings(passages: Iterable[Passage]) -> Iterator[tuple[Passage, bool]]:
     """Each passage comes with whether it begins a document."""
-    group, size, begins = [], 0, True
+    begins = True
     for passage in passages:
         if isinstance(passage.content, Chat):
             raise UserError(MIXED)
-        group.append((passage, begins))
-        size, begins = size + len(passage.content), passage.ends_document
-        if size >= GROUP_CHARACTERS:
-            yield group
-            group, size = [], 0
-    if group:
-        yield group
+        yield passage, begins
+        begins = passage.ends_document
