@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.node.succession.continuation import follow
 
 
@@ -58,6 +59,15 @@ def test_members_follow_without_the_lost_and_without_a_download(finished):
     assert [event["step"] for event in volunteer.events("applied")] == list(range(13, 31))
     assert state_of(folder / "a")[1] == state_of(folder / "organizer")[1] != arrays
     assert "No fault found" in finished.succeed("verify", folder / "a")
+
+
+@pytest.mark.parametrize(("given", "warmup"), [("", 12), ("[optimizer]\nwarmup_steps = 150", 150)])
+def test_a_longer_successor_does_not_warm_up_again_unless_asked(collective, given, warmup):
+    pytest.importorskip("torch")
+    collective.found(steps=120, task={"name": "text", "width": 16, "layers": 1})
+    (more := collective.folder / "more.toml").write_text(f'name = "test"\nsteps = 2500\n{given}')
+    home = Home(collective.folder / "organizer")
+    assert RunFile(more).charter(home.shards, earlier=home.run()).optimizer.warmup_steps == warmup
 
 
 def test_a_successor_with_another_model_or_an_earlier_step_is_refused(finished):

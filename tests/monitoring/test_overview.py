@@ -1,3 +1,4 @@
+import io
 import json
 import os
 import shutil
@@ -10,6 +11,7 @@ from contextlib import closing
 import pytest
 
 from swarmgrad.cli.main import main
+from swarmgrad.cli.narrator import Narrator
 from swarmgrad.node import events
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
@@ -17,6 +19,7 @@ from swarmgrad.node.overview import chain, log
 from swarmgrad.node.overview.log import Log
 from swarmgrad.node.overview.timing import split
 from swarmgrad.node.overview.watcher import Watcher
+from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
 
 
@@ -177,6 +180,23 @@ def test_the_condition_follows_what_the_peer_says(tmp_path):
             event = writer.write(name, fields)
             reader.refresh()
             assert reader.condition(event["time"]) == expected
+
+
+def test_news_that_repeats_itself_is_shown_once(tmp_path):
+    reader = Log(path := tmp_path / "events.jsonl")
+    with closing(EventLog(path)) as writer:
+        for name in "started", *["downloading"] * 50, "loaded", "downloading":
+            writer.write(name, {})
+    reader.refresh()
+    assert [news.event for news in reader.happenings] == ["started", "downloading", "loaded", "downloading"]
+
+
+def test_a_pause_does_not_spoil_the_step_time_that_join_shows(recording):
+    narrator = Narrator(io.StringIO(), Settings())
+    narrator.ctx = recording.simulation.hosts[0].peer.ctx
+    for step in range(1, 12):
+        narrator({"event": "applied", "step": step, "time": 0.25 * step + 600 * (step > 8)})
+    assert "0.25 s a step" in narrator.progress(narrator.ctx)
 
 
 def test_a_long_silence_is_a_pause(recording, home):

@@ -21,7 +21,7 @@ from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
 from swarmgrad.node.succession.continuation import copy_peer, found_successor
 from swarmgrad.node.succession.swap import exclusive
 from swarmgrad.node.succession.undoing import undo
-from swarmgrad.protocol.types.run import Run, TaskSpec
+from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.terminal import duration, say
 
@@ -68,7 +68,7 @@ def run(arguments: Namespace) -> None:
     with exclusive(old):
         if home != old:
             copy_peer(old, home)
-        charter = _charter(arguments.file, home, settings, old.run().task)
+        charter = _charter(arguments.file, home, settings, old.run())
         # They belong to the earlier run, and the successor's peer would be held to them.
         settings = replace(settings, contacts=(), invitation=None, anchor=None)
         home.save_settings(settings)
@@ -95,8 +95,8 @@ def _with_address(settings: Settings, arguments: Namespace) -> Settings:
     return replace(settings, network=addresses.locate(settings.address))
 
 
-def _charter(file: Path, home: Home, settings: Settings, kept: TaskSpec | None = None) -> Charter:
-    charter = RunFile(file).charter(home.shards, say, kept, settings.network or "internet")
+def _charter(file: Path, home: Home, settings: Settings, earlier: Run | None = None) -> Charter:
+    charter = RunFile(file).charter(home.shards, say, earlier, settings.network or "internet")
     dataset = charter.task.dataset
     epoch = f": an epoch is {dataset.batches:,} batches" if dataset else ""
     say(f"Prepared {len(charter.task.shard_names):,} data shards{epoch}. Calibrating the task.")

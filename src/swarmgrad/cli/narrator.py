@@ -4,6 +4,8 @@ import shutil
 import time
 from collections import deque
 from contextlib import suppress
+from itertools import pairwise
+from statistics import median
 from typing import TextIO
 
 from swarmgrad.node.events import Event
@@ -116,8 +118,9 @@ class Narrator:
 
     @property
     def _step_seconds(self) -> float | None:
-        steps = len(self._applied) - 1
-        return (self._applied[-1]["time"] - self._applied[0]["time"]) / steps if steps > 0 else None
+        """A median, which a pause does not spoil."""
+        gaps = [later["time"] - earlier["time"] for earlier, later in pairwise(self._applied)]
+        return median(gaps) if gaps else None
 
     def _contribution(self, ctx: Context) -> Contribution | None:
         return self._work.summary(self._step_seconds, self._settings, benched=ctx.me in ctx.view.benched)

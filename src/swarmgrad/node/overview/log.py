@@ -165,7 +165,10 @@ class Log:
 
     def _note(self, happening: Happening) -> None:
         name, reason = happening.event, happening.reason
-        self.happenings.append(happening)
+        last = self.happenings[-1] if self.happenings else None
+        # A download says so again and again, which would push out all other news.
+        if not last or (last.event, last.peer, last.reason) != (name, happening.peer, reason):
+            self.happenings.append(happening)
         if name in ("started", "paused", "unpaused"):
             self._paused = reason
         if name == "refused":

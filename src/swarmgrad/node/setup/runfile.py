@@ -19,7 +19,7 @@ from swarmgrad.node.setup.founding import Charter, check_choices
 from swarmgrad.numeric.rates import in_rounds
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.rounds import trainer_count
-from swarmgrad.protocol.types.run import Rules, TaskSpec
+from swarmgrad.protocol.types.run import Rules, Run, TaskSpec
 from swarmgrad.tasks.hf import PLACES, HfOptions
 from swarmgrad.tasks.registry import ARITHMETIC, LOCAL_STEPS, default_optimizer, prepare_task
 from swarmgrad.tasks.rounds import OUTER
@@ -93,13 +93,14 @@ class RunFile:
         self,
         shards: Path,
         report: Callable[[str], None] = lambda _: None,
-        kept: TaskSpec | None = None,
+        earlier: Run | None = None,
         network: Network = "machine",
     ) -> Charter:
         """Check every key first, and only then cut the data into `shards`, which can take long.
 
-        A file without a task gets `kept`, that of the run which it continues.
+        A file without a task gets that of the `earlier` run, which it continues.
         """
+        kept = earlier.task if earlier else None
         document = self._table(self._read(), _Document, "")
         rules = self._table(document.rules, Rules, "rules")
         precision = self._table(document.precision, Precision, "precision")
@@ -140,6 +141,8 @@ class RunFile:
             spec = structs.replace(spec, validation_steps=ceil(document.validation_steps / length))
         steps = -(-(document.steps or 0) // length) or self._steps(document.epochs, spec, rules, report)
         own = {key: getattr(in_rounds(given, length), key) for key in document.optimizer}
+        if earlier:  # The default grows with `steps`, and would begin again a warm-up that is over.
+            own.setdefault("warmup_steps", (earlier.task.local_optimizer or earlier.optimizer).warmup_steps)
         optimizer = structs.replace(default_optimizer(spec, steps), **own)
         if document.outer and not spec.has_rounds:
             raise UserError(f"{self.path}: [outer] follows rounds, and this run has none: set {LOCAL_STEPS}")
