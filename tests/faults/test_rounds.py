@@ -136,7 +136,7 @@ def test_checkers_cannot_choose_whose_rounds_count_and_cost_little_time(attack):
 
 
 @pytest.mark.parametrize("attack", ["", "sign-flip"])
-def test_machines_that_round_differently_train_together_and_bench_only_a_liar(attack):
+def test_machines_that_round_differently_train_together_and_ban_only_a_liar(attack):
     exact, chance = SyntheticTask.gradient, np.random.default_rng(0)
 
     def rounded(task, *arguments):
@@ -144,9 +144,12 @@ def test_machines_that_round_differently_train_together_and_bench_only_a_liar(at
 
     with patch.multiple(SyntheticTask, bit_reproducible=False, gradient=rounded):
         swarm = Swarm(8, attack)
-        assert swarm.reach(24) < 24 * 3
+        assert swarm.reach(90) < 90 * 2
     punished = {note.fields["peer"] for *_, note in swarm.notes if note.event in ("suspended", "banned")}
-    assert not swarm.run.calibration.exact and punished == swarm.hostile
+    assert not swarm.run.calibration.exact and punished == swarm.hostile == swarm.checker.view.state.banned
+    # Even one audit for each step finds a liar in seven steps on average, and the third finding bans it.
+    lies = sum(work.share_of(liar) for work in swarm.works[1:] for liar in swarm.hostile)
+    assert lies <= 3 * 7
     assert all(any(work.share_of(peer) for work in swarm.works) for peer in {*range(8)} - swarm.hostile)
 
 
