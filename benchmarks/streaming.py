@@ -163,7 +163,7 @@ def prepare(options: argparse.Namespace) -> None:
             task, given = ("hf", {"model": options.model}) if options.model else ("text", {})
             for _ in range(2 if size == 1 else 1):
                 start, cpu = time.monotonic(), sum(os.times()[:4])
-                prepare_task(task, given, [text], Path(folder, str(size)), 0)
+                prepare_task(task, given | {"context": options.context, "batch": options.batch}, [text], Path(folder, str(size)), 0)
             seconds.append((time.monotonic() - start, sum(os.times()[:4]) - cpu))
     wall, cpu = np.subtract(seconds[1], seconds[0])
     memory = peak_resident_bytes() / 1e6
@@ -185,6 +185,8 @@ def main() -> None:
     real.add_argument("--corpus-mb", type=int, default=240)
     (reading := commands.add_parser("prepare")).set_defaults(run=prepare)
     reading.add_argument("--model", help="a name on the hub or a folder (default: the text task)")
+    reading.add_argument("--context", type=int, default=1024)
+    reading.add_argument("--batch", type=int, default=8)
     reading.add_argument("--corpus-mb", type=int, default=200)
     options = parser.parse_args()
     options.run(options)

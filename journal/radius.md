@@ -36,6 +36,22 @@ rare batch does. Once a third of the members see no such batch in 128 steps, the
 The radius is 2 spreads where tails are light. At a flat 2.8, the spread of a single step of four loud floats would often be under a third of it.
 A mean that forgets gradually would remember the first steps' large gradients for a thousand steps, so the rule keeps two periods and drops the rest.
 
+## Why 0.03% positives still cost
+
+With batches of 16, one in 210 holds a positive. The same problem in one process, with the product's radius rule and clipping, AdamW at 0.05, 800 steps and 5 seeds.
+Each cell is the mean excess loss over the unclipped mean:
+
+| Peers | The rule | Its worst seed | No member doubted | No projection | Neither |
+|---|---|---|---|---|---|
+| 4 | 18% | 33% | 6.6% | 12% | 0.7% |
+| 8 | 11% | 33% | 1.1% | 8.4% | 0.0% |
+| 16 | 3.0% | 8% | 0.0% | 2.8% | 0.0% |
+| 40 | 1.2% | 6% | 0.0% | 1.2% | 0.0% |
+
+There are two causes, and both are the protection itself. Over half of the members see no positive in a period, so those who do can all fall in the loudest third, which must not set the radius.
+And one rare input among four moves the mean by 3.6 spreads, where the projection allows 1.4. A longer memory could help the first, but would keep a radius wide for liars after the gradients have
+shrunk, and the second would remain. We changed nothing. A larger batch cures it: with 64, 128 and 256 examples, four peers lose 1.1%, 0.3% and 0.0%.
+
 ## No median in the clipping
 
 Without the median, liars pull with the whole radius even where honest inputs agree closely. With 18 of 120 peers flipping signs, two passes shifted a

@@ -81,3 +81,21 @@ parameter that their code freezes and `from_pretrained` thaws, and we keep it fr
 - 2 read ahead and are refused, and 1 took over 100 s.
 - ProphetNet's own loss predicts several tokens at once, and we train only the next.
 - BigBird's first gradient differs from the reference. It replaces its attention layers in its first short batch, which probably shifts the dropout masks.
+
+## Tokenizing on all processors
+
+`prepare_task` with GPT-2's tokenizer, on 16 cores of an idle AMD EPYC. The text is Python's standard library in records of 5,000 characters, as gzipped JSON Lines.
+Each rate comes from the difference between 341 and 41 MB, which leaves out loading the model. The release got 21 and 1 MB, uncompressed.
+
+| Code | Batch | MB/s | Cores busy | Runs |
+|---|---|---|---|---|
+| a9ad0b6 | | 6.0 to 6.6 | 4.6 to 5.1 | 3 |
+| Three threads around the tokenizer's own | 4 by 128 | 11.1 to 11.9 | 7.3 to 7.6 | 3 |
+| **A fork for each processor** | 4 by 128 | 18.4, and 21.6 to 23.0 | 10.8 to 12.0 | 4 |
+| The same | 8 by 1,024 | 31.4 | 15.8 | 1 |
+
+We had reckoned the threads' cap at 25 MB/s from their processor time, and they reached half of it. Forks share the tokenizer's tables, need no pickling, and also render conversations.
+With batches of 1 KB the reading process is the limit, since it hashes each batch and writes a file for every sixteen. With larger ones it is busy for 55% of the time, so more cores would give at most about 57 MB/s.
+
+Single runs of further ideas, at 4 by 128, stayed near the spread between runs, and none was kept: a shorter interval between the interpreter's switches (20.2),
+one text for each call (20.4), groups four times as large (19.7), workers at a lower priority (23.0), and all but the large groups together (24.6, and 31.1 at 8 by 1,024).

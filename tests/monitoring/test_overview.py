@@ -194,8 +194,9 @@ def test_news_that_repeats_itself_is_shown_once(tmp_path):
 def test_a_pause_does_not_spoil_the_step_time_that_join_shows(recording):
     narrator = Narrator(io.StringIO(), Settings())
     narrator.ctx = recording.simulation.hosts[0].peer.ctx
-    for step in range(1, 12):
-        narrator({"event": "applied", "step": step, "time": 0.25 * step + 600 * (step > 8)})
+    last = recording.state.step
+    for step in range(last - 10, last + 1):
+        narrator({"event": "applied", "step": step, "time": 0.25 * step + 600 * (step > last - 3)})
     assert "0.25 s a step" in narrator.progress(narrator.ctx)
 
 
