@@ -161,9 +161,10 @@ def prepare(options: argparse.Namespace) -> None:
         for size in 1, 1 + options.corpus_mb:
             write_text(text := Path(folder, f"{size}.jsonl.gz"), size * 1_000_000)
             task, given = ("hf", {"model": options.model}) if options.model else ("text", {})
+            given |= {"context": options.context, "batch": options.batch}
             for _ in range(2 if size == 1 else 1):
                 start, cpu = time.monotonic(), sum(os.times()[:4])
-                prepare_task(task, given | {"context": options.context, "batch": options.batch}, [text], Path(folder, str(size)), 0)
+                prepare_task(task, given, [text], Path(folder, str(size)), 0)
             seconds.append((time.monotonic() - start, sum(os.times()[:4]) - cpu))
     wall, cpu = np.subtract(seconds[1], seconds[0])
     memory = peak_resident_bytes() / 1e6

@@ -153,5 +153,4 @@ Thirty steps multiply any difference between machines, and a tolerance wide enou
 | **Sample them with the audits of single gradients**, as that release did | Chosen. A lie counts until it is caught, within the radius |
 
 Seven real peers on three kinds of kernels trained a ReLU transformer for 150 rounds of 8. A peer that flipped its signs was suspended at step 6 and banned at
-step 60, and no honest one was accused. GELU gave the same.
-Among eight simulated peers, 6 to 18 such rounds counted before the ban, over 8 seeds. The first attempt stalled too: a round that had begun ahead of its block looked unwanted, and was abandoned.
+step 60, and no honest one was accused. GELU gave the same. The first attempt stalled too: a round that had begun ahead of its block looked unwanted, and was abandoned.
