@@ -6,6 +6,7 @@ import pytest
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.calibrate import calibrate, self_test
+from swarmgrad.tasks.registry import default_optimizer
 
 torch = pytest.importorskip("torch")
 transformers = pytest.importorskip("transformers")
@@ -67,6 +68,18 @@ def test_a_volunteer_trains_and_exports_without_the_founders_folder(founder, fol
     tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path / "out")
     written = model.generate(**tokenizer("Line 5 tells", return_tensors="pt"), max_new_tokens=4)
     assert tokenizer.decode(written[0]).startswith("Line 5 tells")
+
+
+@pytest.mark.parametrize(("factor", "gain"), [(1, 1), (6, 5)])
+@pytest.mark.parametrize("folder", ["llama"], indirect=True)
+def test_muon_takes_longer_steps_on_larger_pretrained_weights(founder, folder, story, factor, gain):
+    model = transformers.AutoModelForCausalLM.from_pretrained(folder)
+    for weights in model.parameters():
+        weights.data *= factor
+    model.save_pretrained(folder)
+    spec = founder.prepare("hf", story, model=str(folder), context=16, local_steps=4)
+    chosen = default_optimizer(spec, 20)
+    assert (chosen.name, chosen.learning_rate, chosen.muon_gain) == ("muon", 1e-4, gain)
 
 
 @pytest.mark.parametrize(

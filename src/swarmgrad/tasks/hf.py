@@ -47,6 +47,8 @@ class HfOptions(Struct, frozen=True):
     """A name or a folder. By default, that of the model or the configuration."""
     lora: Lora | None = None
     validation_batches: Annotated[int, Meta(ge=1)] = HELD_OUT_BATCHES
+    weight_scale: Annotated[int, Meta(ge=1, le=1000)] | None = None
+    """How many times larger than usual the pretrained weights are. Founding measures it."""
 
 
 PLACES = "model", "config", "tokenizer"
@@ -120,6 +122,7 @@ def _prepare(given: dict[str, Any], data: Source, seed: int) -> tuple[Struct, It
         tokenizer=_label(options.tokenizer),
         config=None if options.model else source.outline,
         micro_batch=options.micro_batch or micro_batch(options.batch, options.context),
+        weight_scale=options.weight_scale or source.weight_scale,
     )
     return settled, chain(source.shards(), corpus)
 
@@ -142,7 +145,10 @@ def _optimizer(options: dict[str, Any], steps: int) -> OptimizerSpec:
     if isinstance(chosen.config, dict):
         rate = min(3e-3, 0.6 / chosen.config["hidden_size"])
         return structs.replace(usual, learning_rate=rate, weight_decay=0.1, schedule="cosine")
-    return structs.replace(usual, learning_rate=3e-4) if chosen.lora else usual
+    if chosen.lora:
+        return structs.replace(usual, learning_rate=3e-4)
+    # At this rate Muon hardly moves large weights, and a higher one harms small ones: journal/fine-tuning.md.
+    return structs.replace(usual, muon_gain=float(chosen.weight_scale or 1))
 
 
 HF = BuiltIn(_prepare, _load, _optimizer)

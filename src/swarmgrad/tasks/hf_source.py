@@ -4,6 +4,7 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 import msgspec
@@ -34,6 +35,8 @@ from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces
 from swarmgrad.tasks.tokenizing import Encoder
 
 ROUNDING_ERROR = 1e-4
+USUAL_WEIGHT = 0.025
+"""The root mean square of a matrix, in a transformer whose training has kept its weights small."""
 _ADVICE = "name a causal language model"
 _OLDER_KEYS = "rope_theta", "torch_dtype"
 """Settings that transformers still takes, and stores under other names."""
@@ -80,6 +83,13 @@ class Pretrained:
         """What the run's options say of the architecture. The whole configuration travels in its shards."""
         width = self._model.get_input_embeddings().weight.shape[1]
         return {"model_type": self._model.config.model_type, "hidden_size": width}
+
+    @property
+    def weight_scale(self) -> int:
+        """A whole number, so that founders with different processors measure the same."""
+        matrices = (weights.detach() for weights in self._model.parameters() if weights.ndim == 2)
+        size = median(float(weights.square().mean().sqrt()) for weights in matrices)
+        return round(min(size / USUAL_WEIGHT, 1000)) if size > USUAL_WEIGHT else 1
 
     @property
     def _vocabulary(self) -> int:
