@@ -108,7 +108,7 @@ def main() -> None:
     run, settings = honest[0].run(), replace(honest[0].settings(), device="cuda")
     least = min(bare.values())
     for kind, foretold, found in (
-        ("memory", capacity.memory_needed(run, settings), [peaks[home.path][0] - least for home in honest]),
+        ("memory", capacity.peak_memory(run, settings), [peaks[home.path][0] - least for home in honest]),
         ("disk", capacity.history_needed(run, settings), [peaks[home.path][1] for home in honest]),
     ):
         middle, most = np.median(found) / floats, max(found) / floats

@@ -74,6 +74,7 @@ scripts are too.
 | [Real lines](real-lines.md) | What does TCP cost that emulated links hide? |
 | [Link layer](link-layer.md) | Where does the CPU go, and how do votes pass tensors? |
 | [Message path](message-path.md) | What does a step cost at 1,000 peers, whatever the model? |
+| [Memory](memory.md) | How does a peer with 1.3B parameters fit a gaming PC? |
 | [Checkpoints](checkpoints.md) | When to write one, and how does a slow newcomer get it? |
 | [Download timeouts](download-timeouts.md) | Is that source silent, or is my link slow? |
 | [Ledger growth](ledger-growth.md) | Why is the ledger not pruned? |

@@ -124,7 +124,7 @@ so only rounds may use two bits. One bit was not built: it has no room for both 
   one exact int8 product. At 10M parameters and 512 tokens the optimizer takes as long as the gradient, 0.21 s. That cost does not grow with the batch.
 - **The host, not 16 bits.** A GPU that is short of memory hands each tensor's gradient to the host as it is made, and fetches the momentum
   one tensor at a time. That changes no bit, so peers may differ in it, whereas 16 bits would bind the whole run. It leaves 5.2 GB of weights on the device
-  at 1.3B parameters. The test forces that path on a CPU. Its peak memory and its speed on a GPU are unmeasured.
+  at 1.3B parameters. The test forces that path on a CPU. That proved too much for 16 GB of RAM: see [Memory](memory.md).
 - **Founding takes no whole round.** It needs about eight gradients, and a newcomer's test two. As rounds those would take hours, so they are
   trials of two steps, stretched to a round's length. That errs towards a wide first radius, which narrows by up to a fifth in each step.
 - **`init` regroups the data.** The length of a round depends on the model's size, which is known only after the data has been cut.

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from swarmgrad.node.breaks import hours_per_day
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.setup.capacity import amount, data_needed, history_needed, memory_needed
+from swarmgrad.node.setup.capacity import amount, data_needed, history_needed, peak_memory
 from swarmgrad.node.setup.forecast import Expectation, Forecast, step_upload_bytes
 from swarmgrad.numeric.aggregation import CENTERED_CLIPPING
 from swarmgrad.protocol.types.run import Run
@@ -31,10 +31,8 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
     )
     if not settings.archive and settings.disk_bytes < history_needed(run, settings, whole=True):
         yield "Trials", "with this disk it can judge only the latest steps' work"
-    yield (
-        "Memory",
-        f"{amount(memory_needed(run, settings))}, beside libraries, frozen weights and activations",
-    )
+    memory = amount(peak_memory(run, settings))
+    yield "Memory", f"up to {memory}, beside libraries, frozen weights and activations"
     if settings.device != "cpu":
         held = (4 if task.has_rounds else 8) * run.calibration.floats
         yield "GPU", f"at least {amount(held)}, beside frozen weights and activations"

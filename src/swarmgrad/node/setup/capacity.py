@@ -30,6 +30,8 @@ BUNDLE_BYTES = 3
 """The inputs of tiles, which wait some steps for a challenge."""
 EXCHANGE_BYTES = 6
 """The other inputs, and tiles, slices and residues."""
+BUSIEST = 1.15
+"""A member that attests many tiles has taken this many times the memory."""
 ROOMY = 1.25
 """A peer maps its model from files unless it has this many times the memory to do without."""
 FREE_DISK_SHARE = 0.5
@@ -60,6 +62,10 @@ def memory_needed(run: Run, settings: Settings) -> int:
     return unmapped + ceil((computing + EXCHANGE_BYTES) * floats)
 
 
+def peak_memory(run: Run, settings: Settings) -> float:
+    return BUSIEST * memory_needed(run, settings)
+
+
 def history_needed(run: Run, settings: Settings, *, whole: bool = False) -> int:
     """The initial state, any mapped files, and the checkpoints and aggregates that pruning must spare.
 
@@ -73,19 +79,18 @@ def history_needed(run: Run, settings: Settings, *, whole: bool = False) -> int:
     return initial + sum(mapped_bytes(run, settings)) + checkpoints * _state_bytes(run) + aggregates
 
 
-def needs(run: Run) -> list[str]:
-    """In sentences, for an organizer."""
-    least, cpu = Settings(mapped=True, device="cuda"), Settings(mapped=True)
-    disk, roomy = (history_needed(run, each) + data_needed(run) for each in (least, Settings()))
-    memory, more = (
-        amount(memory_needed(run, least)),
-        ROOMY * memory_needed(run, replace(least, mapped=False)) - memory_needed(run, least),
+def needs(run: Run) -> tuple[str, str]:
+    """Of memory and of disk, in sentences for an organizer."""
+    least = Settings(mapped=True, device="cuda")
+    memory = f"{amount(peak_memory(run, least))} of memory"
+    if run.task.has_rounds:
+        memory += f" with a GPU and {amount(peak_memory(run, Settings(mapped=True)))} without,"
+    disk, less = (amount(history_needed(run, each) + data_needed(run)) for each in (least, Settings()))
+    roomy = amount(ROOMY * memory_needed(run, replace(least, mapped=False)))
+    return (
+        f"A peer needs up to {memory} beside libraries, frozen weights and activations.",
+        f"It needs {disk} of disk, or {less} if it has {roomy} of memory free.",
     )
-    without = f" with a GPU and {amount(memory_needed(run, cpu))} without," if run.task.has_rounds else ""
-    return [
-        f"A peer needs {memory} of memory{without} beside libraries, frozen weights and activations.",
-        f"It needs {amount(disk)} of disk, or {amount(roomy)} if it has {amount(more)} more memory.",
-    ]
 
 
 def data_needed(run: Run) -> int:
