@@ -45,7 +45,7 @@ was still recorded as 16 or 17. We replayed the times of one such run through ot
 | the mean logarithm | 0.32 | 0.15 | 0.09 |
 | the same, shrunk by the share of the members' spread that scatter explains (9fdcfcd, **chosen**) | 0.32 | 0.17 | 0.09 |
 
-The shrinking costs next to nothing there, and keeps equal links equal. We had expected the lower quartile to win, since contention only lengthens a time. But an input that a busy owner reads at once seems to take no time at all.
+The shrinking costs next to nothing there, and keeps equal links equal. We had expected the lower quartile to win, since contention only lengthens a time. It lost, probably because an input that a busy owner reads all at once seems to take no time.
 
 ## Laggards
 

@@ -134,6 +134,6 @@ Most of what is left comes from auditors whose first target is absent or a lagga
 
 | Tried | Result |
 |---|---|
-| Such an auditor gives up its next gradient | Steps were shorter, but goodput fell in 6 of 8 runs. Its own auditors then choose again |
+| Such an auditor gives up its next gradient | Steps were hardly shorter, and goodput fell in 6 of 8 runs. Its own auditors then choose again |
 | Volunteers keep to their first target | `selective` 120 against 118, `last-moment` 125 against 127 |
 | A third attester where both are laggards | `lurk` 139 and 140, and 2 to 7% more in the other attacks. Not kept: attackers who make honest members laggards would have an ally attest more often, and a prompt input evades it |
