@@ -48,7 +48,7 @@ was still recorded as 16 or 17. We replayed the times of one such run through ot
 The shrinking costs next to nothing there, and keeps equal links equal. We had expected the lower quartile to win, since contention only lengthens a time. It lost, probably because an input that a busy owner reads all at once seems to take no time.
 
 With 100 real peers and 10M floats on 32 quiet cores, 9fdcfcd and its parent took turns three times, for 11 steps of seed 0. Goodput was 20.2, 20.6 and 20.2, against 18.6, 18.1 and 19.9, and uplinks were about 60% busy. Much of that
-gain is in the first steps. The simulator gives about a fifth more, as it has neither downlinks nor processors.
+gain is in the first steps: over 20 steps and three seeds on 24 cores, b8e0847 gave 21.2, 19.7 and 20.9, and 89778c5, which lacks it, 22.3, 18.4 and 21.3. The simulator gives about a fifth more, as it has neither downlinks nor processors.
 
 ## Laggards
 

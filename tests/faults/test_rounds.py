@@ -1,5 +1,6 @@
 """Runs of rounds under attack and under faults. The promise checker sees that no round goes unchecked."""
 
+from functools import cache
 from unittest.mock import patch
 
 import numpy as np
@@ -13,7 +14,7 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.rounds import Standard
+from swarmgrad.protocol.rules.rounds import Standard, _needed
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import encode
@@ -68,7 +69,9 @@ def test_a_lie_that_allies_confirm_never_counts_and_bans_the_liar(settings):
     assert swarm.liars and swarm.checker.view.state.banned == swarm.liars
 
 
-def test_with_one_checker_such_a_lie_would_count():
+def test_with_one_checker_such_a_lie_would_count(monkeypatch):
+    # The shared cache must not keep this standard for later tests, nor give it theirs.
+    monkeypatch.setattr("swarmgrad.protocol.rules.rounds._needed", cache(_needed.__wrapped__))
     with patch.object(Standard, "certain", 1), pytest.raises(BrokenPromise, match="an unchecked round"):
         Swarm(14, "Bide", allies_first=0).reach(6)
 
