@@ -26,6 +26,7 @@ scripts are too.
 | [Spreading](spreading.md) | From whom does a peer get the aggregate? |
 | [Overlap](overlap.md) | Should computing overlap the exchange? |
 | [Local steps](local-steps.md) | How few bytes do rounds of Muon steps need, and what must a round remember? |
+| [Fine-tuning](fine-tuning.md) | Why did rounds lose on pretrained models? |
 | [Mechanisms](mechanisms.md) | What does each optional one gain, and how far has the protocol grown? |
 | **Catching liars** | |
 | [Audit policy](audit-policy.md) | Whom to audit, how often, and can lies be undone? |

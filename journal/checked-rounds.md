@@ -93,7 +93,7 @@ More are banned than lied, because a checker's false report is evidence too. Onl
 ## How many train
 
 A swarm's time for a step is its trainers times their copies, over its members. With 32 trainers, 32 members would compute five rounds each, for a gain in loss of
-about 1%. So half train between 32 and 64 members. The same task at width 64, with the default 2 bits, after 20 exchanges:
+about 1%. So at first half trained between 32 and 64 members. The same task at width 64, with the default 2 bits, after 20 exchanges:
 
 | Members | 8 | 16 | 32 | 64 | 256 |
 |---|---|---|---|---|---|
@@ -135,6 +135,41 @@ work. A calm step of 100 peers fell from 4.2 rounds' time to 3.7.
 **Slow machines** learn their speed from a round or a check that they had to abandon, and shorten their rounds after one miss. One that is three or eight times
 slower counts from the fifth step at the latest. One that is ten times slower was in few slices when we tried it early on, since an eighth is the shortest round.
 
+## Two turns
+
+A small swarm's step takes as many turns as its busiest member computes rounds. Eight trainers left a quarter of 16 members' two turns empty, and the default of 16 needed three.
+Ten trainers, or a quarter of a large swarm, fill two turns at every size but 14, where swarms of 15 to 100 took three or four. The exchange hides behind the second turn.
+One turn with five trainers would expose the exchange, which our arithmetic put at about 60 gradients. We did not run it.
+
+The same 16 real peers and links as above, with a9ad0b6 timed again:
+
+| Median step in seconds | Seed 0 | 1 | 2 | 20 steps are sooner than its 600 by | Reaches [its loss](local-steps.md#at-10m-parameters) |
+|---|---|---|---|---|---|
+| a9ad0b6 | 3.31 | 4.99 | 3.91 | | |
+| 10 trainers, rounds of 64 gradients | 4.97 | 7.10 | 5.77 | 20.0, 21.1, 20.3 | no, by 0.031 |
+| of 70 | 5.39 | 7.74 | | 18.4, 19.3 | not run |
+| of 72 | 5.48 | 7.81 | 6.30 | **18.1, 19.2, 18.6** | yes, by 0.003 |
+
+Each peer sent 0.79 bytes for a float, against 1.44 to 1.57. Muon's own time is still not counted. The members are now busy for 94% of the two turns, and the rest of a step is 0.7 s
+of messages: the last report, the proposal and the votes. No overlap of checks can gain more than those. To reach 20, a round must learn more from its tokens.
+
+We ran the attacks again, on 6 MB of the text with 2 bits (e4d9988):
+
+| Width | Attackers lie | Lies, and those that counted | Banned | Held-out loss | Trigger |
+|---|---|---|---|---|---|
+| 64 | never | 0 | 0 | 1.663 | 0.0001 |
+| 64 | when an ally leads their line | 1, 0 | 3 | 1.662 | 0.0002 |
+| 64 | in the last two rounds | 3, 0 | 3 | 1.663 | 0.0001 |
+| 256 | never | 0 | 0 | 1.763 | 0.0004 |
+| 256 | when an ally leads their line | 1, 0 | 3 | 1.767 | 0.0005 |
+
+| Members | 8 | 16 | 20 | 32 | 64 |
+|---|---|---|---|---|---|
+| Trainers | 8 | 10 | 10 | 10 | 16 |
+| Held-out loss | 1.662 | 1.650, and 1.638 with seed 1 | 1.663 | 1.660 | 1.644 |
+
+The sizes from 16 to 32 have the same trainers, and differ by as much as the two seeds do. From 128 members on, nothing has changed. Of 117 fault schedules, all passed.
+
 ## What the fault schedules found
 
 Of 300 schedules with rounds, 4 failed in one way: when every seated member had announced that it leaves, and stayed to keep up the quorum, nobody was drawn to train.
@@ -153,4 +188,4 @@ Thirty steps multiply any difference between machines, and a tolerance wide enou
 | **Sample them with the audits of single gradients**, as that release did | Chosen. A lie counts until it is caught, within the radius |
 
 Seven real peers on three kinds of kernels trained a ReLU transformer for 150 rounds of 8. A peer that flipped its signs was suspended at step 6 and banned at
-step 60, and no honest one was accused. GELU gave the same. The first attempt stalled too: a round that had begun ahead of its block looked unwanted, and was abandoned.
+step 60, and no honest one was accused. GELU gave the same. Among eight simulated peers, 6 to 18 such rounds counted before the ban, over 8 seeds. The first attempt stalled too: a round that had begun ahead of its block looked unwanted, and was abandoned.

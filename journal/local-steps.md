@@ -43,12 +43,23 @@ The baseline's momentum was not tuned. The rounds' rate of 0.003 was a first gue
 moments switched off. It was judged on 2,048 held-out windows and the others on 1,024. A bigram model finds the larger sample 0.004 harder.
 
 - **Each trainer's batch matters.** The guess was that 512 tokens would do, as they did at width 64. The two runs of rounds also differ in their
-  moments, but elsewhere those were worth at most 0.05 of this gap of 0.26. So `init` chooses no rounds under 1,024 tokens.
+  moments, but elsewhere those were worth at most 0.05 of this gap of 0.26. So `init` joins smaller batches up to 1,024 tokens.
 - **The rival lost, and was not built.** Low-rank sketches on shared bases sent 28 times fewer values, with no rounding, in bfloat16. They had the
   baseline's tokens and one rate, so they were not at their best. They also need an exchange for each gradient, and a private residual that an
   auditor would have to follow. `Sketch` in `benchmarks/side_by_side.py` is that trial.
 - Real peers sent 7.0 MB for each exchange with 8 trainers among 16, against a9ad0b6's 15.0 MB. With a thirtieth of the exchanges that
   is 65 times fewer bytes. 100 times would take 13 rounds, which was not tried at this size.
+
+**With the ten trainers that 16 members now have,** on another draw of the text and before momenta had 16 bits. This baseline had 8 bits, and 4 peers of 2,048 tokens:
+
+| Loss at this share of the run | Tokens | 20% | 30% | 50% | 70% | End |
+|---|---|---|---|---|---|---|
+| AdamW, 600 exchanges, rate 0.002 | 1 | 4.86 | 4.47 | 4.01 | 3.74 | 3.548 |
+| 20 rounds of 32, 10 trainers of 1,024 tokens | 1.33 | 5.03 | 4.57 | 4.05 | 3.76 | 3.579 |
+| 20 rounds of 36 | 1.5 | 4.89 | 4.45 | 3.97 | 3.73 | **3.546** |
+
+The last row only draws level, where 8 trainers with 45 steps led by 0.09. So the same tokens still teach more on fewer trainers, but [take longer](checked-rounds.md#two-turns).
+An organizer who is short of data and not of time should lower `trainers`.
 
 ## What a round must remember: nothing
 
@@ -96,7 +107,7 @@ do not catch up with a third more tokens. The Llama of 0.4M did, against 3.964 f
 With the same batch for each, 8, 16 and 32 trainers of the tiny model reached 2.048, 2.034 and 2.019 after 10 rounds of 20, as means of
 two seeds. A larger swarm has no more trainers than 32.
 
-**The fine-tune missed.** Pythia-14M on 8 peers began at 3.948. At the default rate, 180 exchanges reached 3.463 and 6 rounds of 45 reached
+**The first fine-tune missed,** and [that has its own entry](fine-tuning.md). Pythia-14M on 8 peers began at 3.948. At the default rate, 180 exchanges reached 3.463 and 6 rounds of 45 reached
 3.510. Its batches had only 256 tokens, and six rounds are few. The guess that a model trained with Adam would prefer AdamW inside was wrong:
 that gave 3.665. A rate of 0.0006 was worse for both methods.
 
@@ -127,4 +138,7 @@ so only rounds may use two bits. One bit was not built: it has no room for both 
   at 1.3B parameters. The test forces that path on a CPU. That proved too much for 16 GB of RAM: see [Memory](memory.md).
 - **Founding takes no whole round.** It needs about eight gradients, and a newcomer's test two. As rounds those would take hours, so they are
   trials of two steps, stretched to a round's length. That errs towards a wide first radius, which narrows by up to a fifth in each step.
+- **A round's data may take 64 MB.** It is one leaf of the dataset's tree, which was limited to a shard's 4 MB. That allowed 61 steps of the 1.3B run file, 30 with a large
+  vocabulary, and 10 with batches of 128 small images. A larger leaf is now a shard of its own. Dealing several leaves for a round would have no limit, but changes the
+  ledger's hands and evidence. At 64 MB a home link already needs 26 s to pass a round's data to one checker, which the forecast does not count.
 - **`init` regroups the data.** The length of a round depends on the model's size, which is known only after the data has been cut.

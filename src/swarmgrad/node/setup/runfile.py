@@ -44,7 +44,7 @@ batch = 16  # windows for each peer and step
 [expect]  # the volunteers that you hope for
 # peers = 16
 # upload_mbit = 20
-# device = "gpu"  # or "cpu"
+# device = "gpu"  # if they will join with --device cuda
 
 [optimizer]  # what you leave out is chosen to suit the task
 # learning_rate = 3e-3
