@@ -129,6 +129,7 @@ Among 20 peers, three attackers may share a committee of seven, where both possi
 | without: laggards rank behind other suspects as attesters (not kept) | 135, 133, 126 |
 
 The changes overlap, since each ends the same false suspicions. The second also took one seed of `flood` from 117 to 128. Over 200 steps, and with other changes, `waiting.py` then gave `silent` 93%, `flood` 87%, `lurk` 86%, `last-moment` 86% and `selective` 80%.
+Closing no tile before it has a third of its row (9ed4bff) later took `lurk` from 131 to 124.
 
 Most of what is left comes from auditors whose first target is absent or a laggard. They compute a second gradient, begin the next height 40 ms late, and are waited for, since no wait is shorter than that.
 
