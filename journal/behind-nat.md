@@ -89,4 +89,4 @@ to 13, and the longest step from 160 s to 27 s. Three of the twelve were slower,
 ## Starting 1,800 peers
 
 With 85% behind NAT every dialable member is linked to all, so a start makes 0.15 n² links, with about eight messages on each. That is the star's price, and we have not found a cheaper one that is as safe. Two other costs were
-needless: a peer polled those that it was still dialling, and counted all voters at each answer. Without them, 800 simulated peers reach their first step in 153 CPU seconds and not 228, and each sends 43 polls and not 343.
+needless: a peer polled those that it was still dialling, and counted all voters at each answer. Without them, 800 simulated peers reach their first step in 153 CPU seconds and not 228, and each sends 43 polls and not 343. 1,800 take 585 s.
