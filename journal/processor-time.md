@@ -65,7 +65,11 @@ job queues and medians (c6cac2e), and a leader that checks no report that repeat
 All of that raised goodput by less than runs differ: 277 and 308 a second before, and 302 and 322 after. The leader spent 1.2 to 2 s of processor time on a
 height, and everybody waited for it. [Adding up votes on their way](../src/swarmgrad/protocol/consensus/collector.py) then gave 364.
 
-At 128 x 10M the gain was within the noise too. These are shares of all 32 cores with AVX2, over three runs each:
+Neither change shows in `far-attacked`. Over 20 steps 89778c5 made 69 a second in one run, and b8e0847 made 66 in two, each with a step of about 25 s as the attack began.
+Earlier, 70c8c36 had made 73 over 30 steps on other machines. The release made 55 and 71 here, and 70 there.
+
+At 128 x 10M the gain was within the noise too: 37b5209 made 90 to 94 a second against the release's 101 to 114, and on a busier host 6cd461e made 81 to 91 against 93 to 108.
+These are shares of all 32 cores with AVX2, over three runs each:
 
 | | Our kernels | Python | BLAKE3 | NumPy, mostly the task | System | Cipher | Signatures | Idle |
 |---|---|---|---|---|---|---|---|---|
