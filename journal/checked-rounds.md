@@ -163,10 +163,10 @@ We ran the attacks again, on 6 MB of the text with 2 bits (e4d9988):
 | 256 | never | 0 | 0 | 1.763 | 0.0004 |
 | 256 | when an ally leads their line | 1, 0 | 3 | 1.767 | 0.0005 |
 
-| Members | 8 | 16 | 20 | 32 | 64 |
-|---|---|---|---|---|---|
-| Trainers | 8 | 10 | 10 | 10 | 16 |
-| Held-out loss | 1.662 | 1.650, and 1.638 with seed 1 | 1.663 | 1.660 | 1.644 |
+| Members | 8 | 16 | 20 | 32 | 64 | 128 |
+|---|---|---|---|---|---|---|
+| Trainers | 8 | 10 | 10 | 10 | 16 | 32 |
+| Held-out loss | 1.662 | 1.650, and 1.638 with seed 1 | 1.663 | 1.660 | 1.644 | 1.626 |
 
 The sizes from 16 to 32 have the same trainers, and differ by as much as the two seeds do. From 128 members on, nothing has changed. Of 117 fault schedules, all passed.
 

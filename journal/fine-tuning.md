@@ -52,7 +52,7 @@ rate was tried only here, on a third as many rounds as `init` ever chooses.
 | Pythia-31M, Shakespeare | 120, 2,048, 4.114 | 3, 1,024, 20 | 5 | 4.203 |
 | | | the same at a rate of 0.00025 | 2 | stopped after two rounds: 4.379, where a gain of 1 had 4.199 |
 | | | 3, 1,024, 20 | 1 | **4.031** |
-| Top two blocks of SmolLM2-135M-Instruct, Shakespeare | 120, 1,024, 3.951 after 72 | 3, 512, 20 | 8 | **3.713** |
+| Top two blocks of SmolLM2-135M-Instruct, Shakespeare | 120, 1,024, 3.917 | 3, 512, 20 | 8 | **3.713** |
 
 DistilGPT2 was meant as the check, and failed it by far. We guessed that every fine-tune wants five times the rate for Muon, and Pythia-31M refuted that. What tells them
 apart is **the size of their weights**. The median matrix has a root mean square of 0.03 in Pythia, 0.13 in DistilGPT2 and 0.2 in SmolLM2. So founding divides that by 0.025,
