@@ -114,13 +114,26 @@ DESIGNS = {
         (("[task]", LOCAL[1] | {"exact": False}), *_churn(24)),
         False,
     ),
-    # The one honest relay loses its seat, and needs the others' votes to get it back.
+    # The one honest relay is away for a while, and the attackers drop what they should pass on.
     "star": Design(
         14,
         460,
         0.15,
         "lurk selective",
         (("[rules]", {"absence_blocks": 16}), fault("kill", 8, 0, 0), fault("restart", 8, 20, 0)),
+        punch_odds=0,
+        lone_address=True,
+    ),
+    # Here the attackers relay until it has lost its seat, and then vanish.
+    "seatless": Design(
+        24,
+        460,
+        0.15,
+        "accomplice",
+        (
+            ("[rules]", {"absence_blocks": 16}),
+            *(fault("kill", 4, 0, 0), fault("kill", 36, 0, 21, 22, 23), fault("restart", 35, 8, 0)),
+        ),
         punch_odds=0,
         lone_address=True,
     ),
