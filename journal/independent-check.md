@@ -488,6 +488,48 @@ and now ask `Attack.view_at`. Their tests still passed.
 | no order of jobs gives a wrong version | weaker: a stray preview can be recalled. Its one caller compares the hash |
 | a paused peer keeps looking | weaker, as the product is: at an address that never answered, the wait grows to 6% of the pause |
 
+## Twelve swarms on overloaded machines
+
+Since c49790b the code had gained paths that no design reached: sums of votes need 300 voters, and no peer was short of memory or had an inexact round.
+So `wide` now has eight peers that keep their model in files, and five designs are new. All ran together on 12 machines with 8 cores each, in two sites 30 ms apart,
+under the faults of [the seven swarms](#seven-swarms-behind-nat). The median machine was 96 to 98% busy, so the times are of starved peers.
+
+The first run was on 545fcaa, and its faults began while the peers were still starting. The second was on 1b4ca12 with the later fix that polls every missing voter after
+two seconds. Each ran once. No verdict broke in either, and no peer crashed. Each cell gives the first run and then the second.
+
+| Design | Founders | Steps | Restarts | Attackers | Banned | Longest step, s |
+|---|---|---|---|---|---|---|
+| `crowd`, whose committees add up votes | 360 | 130 | 409, 435 | 54 | 18, 17 | 70, 99 |
+| `large` | 132 | 170 | 165, 163 | 19 | 7, 6 | 57, 61 |
+| `churn` | 24 | 460 | 34, 32 | 3 | 2, 2 | 24, 26 |
+| `disks` | 40 | 420 | 60, 60 | 6 | 3, 3 | 23, 30 |
+| `unpaced` | 24 | 600 | 30, 30 | 3 | 1, 1 | 25, 30 |
+| `text` | 14 | 300 | 17, 20 | 2 | 2, 2 | 34, 36 |
+| `wide` | 24 | 280 | 37, 39 | 3 | 2, 2 | 25, 24 |
+| `rounds` | 24 | 300 | 34, 33 | 3 | 3, 3 | 35, 28 |
+| `lines`, rounds with hostile checkers | 48 | 240 | 59, 61 | 7 | 5, 5 | 29, 27 |
+| `inexact`, rounds on machines that round differently | 24 | 400 | 34, 33 | 3 | 3, 3 | 23, 27 |
+| `star`, with one honest address | 14 | 460 | 18, 18 | 2 | 0, 0 | 43, 24 |
+| `seatless`, in the second run only | 24 | 460 | 31 | 3 | 0 | 24 |
+
+- In the second run `verify` passed all 668 honest folders and repeated all 44 bans. An honest peer had computed each of the 5,872 exact rounds that counted.
+- Two honest peers were suspended in the first run, one in `disks` for an unanswered challenge and one in `inexact`, and none in the second. None was kept from contributing.
+- `star` was meant to unseat its one honest relay, but the swarm stood still without it. In `seatless` the relay lost its seat, the attackers died, and it had the seat
+  back 3.5 s after its restart.
+- After the loss of all power, the last peer of `large` had started at 29 s, and the next step came at 61 s, after rounds that timed out. The 99 s of `crowd` span
+  two partitions and that loss. All faults fell within its first 20 steps.
+- `no-free-lie` was untried again, since no wrong tile was committed. `crowd`, `disks`, `wide` and `inexact` keep no archives, so they got no verdicts on tiles or slices.
+- For `crowd`, and `large` in the second run, `verify` and `export` ran on the peers' own machines and the checker was given their output.
+- A launcher ends when a scenario kills its only honest peer, as in `text` on 12 machines. It has to be started again, like one that a fault has stopped.
+
+| Changes to tests since c49790b | Verdict |
+|---|---|
+| machines that round differently, with rounds | weaker, as the product is: such rounds are sampled, so a liar's may count. The test now demands its ban within 21 counted lies |
+| checkers that frame, favour or shirk | as strict: fewer members train, so it demands every drawn trainer's round, and a turn for every member |
+| a script's damaged file | as strict: the task raises in place of healing, and a new test has real peers recover unaccused |
+| the pinned hash of two rounds; the numbers of trainers; small batches; renamed constants | they follow changed rules |
+| slow steps; `test_wobble`; a wrong preview; the forecast's step time | stricter |
+
 ## What is left
 
 - Of 2,250 seeded schedules, 350 of them with rounds, and 200 lifetimes, run as the code changed, one failed: schedule 1547, just after d9db88e. All six founders
