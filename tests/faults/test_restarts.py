@@ -5,6 +5,7 @@ import gc
 import pytest
 
 from swarmgrad.lab.promises import stored_record
+from swarmgrad.lab.schedules import Schedule
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
@@ -220,3 +221,7 @@ def test_a_peer_that_polls_distant_voters_takes_up_their_pace():
     swarm.restart([host := swarm.hosts[0]])
     assert swarm.run_until(lambda: len(swarm.noted("resumed", host)) == 2, 10)
     assert normal / 2 < host.peer.ctx.step_seconds < 2 * normal
+
+
+def test_a_peer_that_has_moved_polls_those_who_cannot_dial_it_while_blocks_come_quickly():
+    Schedule(303370).run()

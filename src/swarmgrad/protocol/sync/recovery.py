@@ -1,6 +1,7 @@
 """What a peer must learn after a start before it may take part, and before it may vote."""
 
 from collections.abc import Callable, Collection
+from math import inf
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context
@@ -59,7 +60,7 @@ class Recovery:
         self._fence: int | None = None
         self._missing: set[PeerId] = set()
         self._asking_since: float | None = None
-        self._polling = False
+        self._polling, self._first_poll = False, inf
         self._unweighed = 0
         """Answers since I last counted them."""
         self.done = False
@@ -185,7 +186,8 @@ class Recovery:
         self._polling = bool(self._missing)
         if self._polling:
             # A link is usually about to come up and make the poll needless.
-            patient = not self.done and ctx.now < (self._asking_since or 0) + PATIENCE_SECONDS
+            self._first_poll = min(self._first_poll, ctx.now)
+            patient = not self.done and ctx.now < self._first_poll + PATIENCE_SECONDS
             if again or not ctx.view.meshed:
                 self._status_poll.poll(self._missing, detour=again, dialled_too=not patient)
             if again or self.done:
