@@ -180,6 +180,6 @@ def test_rounds_of_twenty_minutes_lose_no_work_to_timeouts_and_survive_restarts(
     assert not swarm.checker.view.state.efforts
 
 
-@pytest.mark.parametrize("seed", [*range(12), 364])
+@pytest.mark.parametrize("seed", [*range(12), 364, 300592])
 def test_a_schedule_of_faults(seed):
     RoundsSchedule(seed).run()

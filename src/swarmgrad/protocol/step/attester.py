@@ -77,7 +77,13 @@ class Attester:
     def _assemble(self, place: tuple[int, int]) -> None:
         if place in self._waiting and all(name in self._parts[place] for name in self._waiting[place][2]):
             (signed, tile, names), parts = self._waiting.pop(place), self._parts.pop(place)
-            self._stage.scope.run(Join([parts[name] for name in names]), partial(self._check, signed, tile))
+
+            def joined(bundle: Blob) -> None:
+                # A hostile owner's header may name true parts and another bundle.
+                if bundle.digest == tile.bundle:
+                    self._check(signed, tile, bundle)
+
+            self._stage.scope.run(Join([parts[name] for name in names]), joined)
 
     def _check(self, signed: Signed, tile: Tile, bundle: Blob) -> None:
         stage = self._stage
