@@ -173,8 +173,12 @@ After 6,000 steps the unseen trigger stood at 0.00000, 0.00004 and 0.00000, and 
 steps, passed 0.004. Held-out loss ended at 1.825 to 1.836, against 1.814 to 1.825 in one process.
 One process with no attacker (`--tactics plain`) ended at 0.0015, 0.00005 and 0.0001 for the rare trigger, and peaked at 0.0044.
 
+On c49790b, with fifteen columns and attackers that resize, the unseen trigger stood at 0.00000, 0.00000 and 0.00000 after 6,000 steps, and the rare one at 0.00233, 0.00027 and 0.00306.
+Held-out loss was 1.822 to 1.840. The third seed's rare trigger passed 0.01 in two reports, with 0.0125 at step 1,250, and fell again. That is above the control
+and the earlier runs, so the attackers do gain something. We have not separated the columns' part in that from resizing's.
+
 We could not make that benchmark much cheaper. A step of 100 peers is 7,000 messages, no function takes 4% of it, and the gradients take 5%. An optimized build of
-Python gave 11%. It took 0.86 s of a core on five columns and 1.2 s on fifteen, and a run on fifteen is still to be made.
+Python gave 11%. It took 0.86 s of a core on five columns and 1.2 to 1.8 s on fifteen.
 
 ## What is left
 
