@@ -144,7 +144,11 @@ def test_a_script_trains_and_a_latecomer_exports_the_same_moving_average(collect
     loss = torch.nn.functional.cross_entropy(model(x), y).item()
     assert organizer.events("loss")[-1]["loss"] == pytest.approx(loss, rel=1e-5)
     shown = json.loads(collective.succeed("status", organizer.home, "--json"))["metrics"]["accuracy"]
-    assert accuracy > 0.95 and shown[-1] == [120, pytest.approx(accuracy)]
+    assert shown[-1] == [120, pytest.approx(accuracy)]
+    # Which points near an axis come out right depends on the batches drawn, with or without a swarm. In 600
+    # runs of plain PyTorch no wrong one was over 0.11 away, and the loss was 0.155 +- 0.012.
+    clear = x.abs().amin(1) > 0.2
+    assert clear.sum() > 100 and (model(x).argmax(1) == y)[clear].all() and loss < 0.23
     assert f"accuracy {accuracy:.4g} at step 120" in collective.succeed("status", organizer.home)
     assert b"metrics/accuracy" in next((folder / "board").iterdir()).read_bytes()
     collective.succeed("verify", latecomer.home)
