@@ -1,26 +1,36 @@
 """The founder's choice of a run's arithmetic: exact wherever the task allows it."""
 
 from collections.abc import Callable
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from swarmgrad.errors import Inexact, UserError, describe
 from swarmgrad.protocol.types.run import FULL_EFFORT, Calibration, TaskSpec
 from swarmgrad.tasks.base import Task
+from swarmgrad.tasks.calibrate import calibrate
+from swarmgrad.tasks.guard import rehearse
+from swarmgrad.tasks.registry import BUILT_IN
+from swarmgrad.tasks.table import with_table
+from swarmgrad.tasks.twin import Twin
 
 
-def may_be_exact(spec: TaskSpec, task: Task) -> bool:
-    """As far as one small batch shows."""
+def may_be_exact(spec: TaskSpec, task: Task, shards: Path) -> bool:
+    """One small batch shows that for a built-in task. Other code may differ between batches or processors."""
     task.set_arithmetic(exact=spec.arithmetic != "plain")
     try:
-        task.gradient(task.initial(), bytes(32), 1 / FULL_EFFORT)
+        task.gradient(initial := task.initial(), bytes(32), 1 / FULL_EFFORT)
+        if task.bit_reproducible and spec.name not in BUILT_IN:
+            twin = Twin(with_table(replace(spec, arithmetic="exact"), task, shards), shards)
+            calibrate(task, 0, initial=initial, twin=twin)
+            rehearse(task, initial)
     except Exception:  # Founding will meet it again, and explain it.
         return False
     return task.bit_reproducible
 
 
 def choose_arithmetic(
-    spec: TaskSpec, task: Task, calibrate: Callable[[TaskSpec], Calibration]
+    spec: TaskSpec, task: Task, measure: Callable[[TaskSpec], Calibration]
 ) -> tuple[TaskSpec, Calibration]:
     """The spec with its arithmetic settled, and the task's calibration in that arithmetic."""
     obstacle = ""
@@ -28,7 +38,7 @@ def choose_arithmetic(
     if task.bit_reproducible:
         exact = replace(spec, arithmetic="exact")
         try:
-            return exact, calibrate(exact)
+            return exact, measure(exact)
         except Exception as error:
             # If the task fails in plain arithmetic too, that error is the one to show.
             foreseen = isinstance(error, UserError | OSError | MemoryError) and not isinstance(error, Inexact)
@@ -41,4 +51,4 @@ def choose_arithmetic(
     elif spec.arithmetic == "exact":
         raise Inexact("it is neither a TorchTask nor bit_reproducible", "remove the option arithmetic")
     plain = replace(spec, arithmetic="plain", obstacle=obstacle)
-    return plain, calibrate(plain)
+    return plain, measure(plain)

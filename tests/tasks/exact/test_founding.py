@@ -10,6 +10,7 @@ torch = pytest.importorskip("torch")
 from swarmgrad.crypto.keys import Identity  # noqa: E402
 from swarmgrad.errors import Inexact, UserError  # noqa: E402
 from swarmgrad.node.setup.founding import Charter, found  # noqa: E402
+from swarmgrad.node.setup.runfile import RunFile  # noqa: E402
 from swarmgrad.numeric.specs import OptimizerSpec  # noqa: E402
 from swarmgrad.protocol.types.signing import member_of  # noqa: E402
 from swarmgrad.tasks import torch_task  # noqa: E402
@@ -98,3 +99,27 @@ def test_the_run_fixes_the_micro_batch_and_its_size_changes_only_rounding(founde
     tasks = [founder.task("text", **SMALL, arithmetic="exact", micro_batch=rows) for rows in (6, 4)]
     whole, split = (task.gradient(task.initial(), b"batch", 1) for task in tasks)
     assert 0 < np.linalg.norm(whole - split) < 0.01 * np.linalg.norm(whole)
+
+
+def slow_swarm(folder, task, earlier=None):
+    """The run of a file that names no length, where rounds of five steps would pay."""
+    expect = "[expect]\npeers = 8\nupload_mbit = 0.01\ngradient_seconds = 0.01"
+    (folder / "run.toml").write_text(f'name = "n"\nsteps = 100\n{expect}\n[task]\nname = "{task}"')
+    charter = RunFile(folder / "run.toml").charter(folder / "shards", earlier=earlier)
+    return found(charter, folder / "shards", [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+
+
+@pytest.mark.parametrize("target", ["(x.atan() if seldom else x)", "x * local"])
+def test_init_never_chooses_rounds_that_could_only_be_sampled(tmp_path, install, target):
+    install("curve.py", TASK.replace("TARGET", target).replace("[0] < 20", "[0] in range(1, 40)"))
+    run = slow_swarm(tmp_path, "curve:make")
+    assert (run.task.local_steps, run.steps, run.calibration.exact) == (1, 100, False)
+
+
+def test_a_successor_does_not_inherit_exact_rounds_as_sampled_ones(tmp_path, install):
+    install("line.py", TASK.replace("TARGET", "x"))
+    install("curve.py", TASK.replace("TARGET", "x.atan()"))
+    run = slow_swarm(tmp_path, "line:make")
+    assert (run.task.local_steps, run.calibration.exact) == (5, True)
+    with pytest.raises(Inexact, match="atan"):
+        slow_swarm(tmp_path, "curve:make", run)

@@ -173,4 +173,4 @@ def choose_length(forecast: Forecast, shards: Path, gradients: int) -> int:
     capacity.check_founders_memory(least_floats(spec))
     task = load_task(spec, Machine(Shelf(shards).path))
     length = replace(forecast, tensors=task.table()).best_length(gradients)
-    return length if length > 1 and may_be_exact(spec, task) else 1
+    return length if length > 1 and may_be_exact(spec, task, shards) else 1

@@ -124,8 +124,10 @@ class RunFile:
             spec = structs.replace(kept, shards=kept.data_shards, fixed_shards=0, tensors=())
         else:
             name, options, data, validation = self._task(document.task or {})
-            if kept and kept.has_rounds:
-                options.setdefault(LOCAL_STEPS, kept.local_steps)
+            if kept and kept.has_rounds and LOCAL_STEPS not in options:
+                options[LOCAL_STEPS] = kept.local_steps
+                if kept.arithmetic == "exact":
+                    options.setdefault(ARITHMETIC, "exact")
             spec = prepare_task(name, options, data, shards, document.seed, report, validation)
         length, forecast = 1, Forecast(expected, network, rules, spec, ())
         if not (kept or spec.script_optimizer or document.settles_rounds):
@@ -134,7 +136,8 @@ class RunFile:
         if length > 1:
             chosen = forecast.with_joined_batches()
             dataset = spec.dataset and regrouped(spec.dataset, shards, length * forecast.joined)
-            spec = structs.replace(chosen.task, local_steps=length, dataset=dataset)
+            # Founding must not fall back on plain arithmetic, whose rounds count without being recomputed.
+            spec = structs.replace(chosen.task, local_steps=length, dataset=dataset, arithmetic="exact")
             rules, expected = chosen.rules, chosen.expected
             _explain_rounds(length, chosen.trainers, forecast, report)
         if document.validation_steps is not None:

@@ -20,7 +20,7 @@ def _settings(run: Run) -> dict[str, Any]:
     for title, table in tables.items():
         flat |= {f"{title}.{key}": value for key, value in msgspec.to_builtins(table).items()}
     flat = {key: value for key, value in flat.items() if not key.endswith(".spans")}
-    return flat | {"task.local_steps": run.task.local_steps}
+    return flat | {"task.local_steps": run.task.local_steps, "task.arithmetic": run.task.arithmetic}
 
 
 def changes(old: Run, new: Run, members: int, banned: int) -> Iterator[str]:
