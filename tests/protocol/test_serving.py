@@ -3,6 +3,7 @@
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Options
 from swarmgrad.protocol.effects import Perform
+from swarmgrad.protocol.jobs import CHUNK_BYTES
 from swarmgrad.protocol.net.serving import REPEATS, Server
 from swarmgrad.protocol.types.messages import Give
 
@@ -43,3 +44,20 @@ def test_a_neighbour_gets_only_a_few_blobs_ahead_of_my_own_work(court):
         server.want(1, blob.digest)
     server.want(2, blob.digest)
     assert [send.urgency for send in ctx.effects] == ["step"] * 2 + ["background"] * 3 + ["step"]
+
+
+def test_a_voters_ration_does_not_hold_up_the_plain_shards_that_its_gradient_reads(court):
+    """A step that waited for the next step's ration made that one longer too: 13 s in place of 0.3."""
+    ctx, server = server_of(court)
+    shards = [Blob.of(bytes([number]) * CHUNK_BYTES) for number in range(5)]
+    server._shards, ctx.linked[1] = frozenset(shard.digest for shard in shards), 1
+
+    def given(blob):
+        server.want(1, blob.digest)
+        if isinstance(read := ctx.effects[-1], Perform):
+            read.then([blob])
+        return ctx.effects[-1].message == Give()
+
+    assert all(map(given, shards))
+    assert given(BLOB), "they leave the ration for the step's own blobs"
+    assert [given(shards[0]) for _ in range(REPEATS + 2)] == [True] * REPEATS + [False] * 2

@@ -84,13 +84,15 @@ class Server:
         # A voter with a small disk drops data and wants it again, and a gradient waits for a single batch.
         repeatable = (part is not None or digest in self._shards) and self._is_rationed(sender)
         awaited = repeatable and part is not None and part.level == 0
+        # A task may read any number of plain shards. A step that waited for its own ration would never end.
+        free = repeatable and part is None and self.allow(sender, digest)
 
         def answer(blob: Blob | None, *, fresh: bool) -> None:
-            due = blob and self._has_ration(sender) and not self._is_under_way(sender, digest)
+            due = blob and (free or self._has_ration(sender)) and not self._is_under_way(sender, digest)
             if blob and due and (repeatable or self.allow(sender, digest)):
                 if digest in ctx.blobs.unhurried and sender in ctx.links:
                     self._given[sender, digest] = ctx.linked[sender]
-                self._spent[sender] += blob.size
+                self._spent[sender] += 0 if free else blob.size
                 lane: Urgency = self.lane(sender) if fresh else "background"
                 ctx.send([sender], Give(), blob, "step" if awaited else lane, relay=True)
             else:
@@ -102,7 +104,7 @@ class Server:
 
         if (blob := ctx.blobs.held(digest)) or self._reading[sender] >= READS_PER_PEER:
             answer(blob, fresh=self._is_neighbour(sender) and digest not in ctx.blobs.unhurried)
-        elif not self._has_ration(sender) or (
+        elif not (free or self._has_ration(sender)) or (
             not repeatable and self._served.is_spent((sender, digest)) and not self.allow(sender, digest)
         ):
             answer(None, fresh=False)
