@@ -21,12 +21,13 @@ def stand_ins(ctx: Context, routes: Routes) -> frozenset[PeerId]:
     """The dialable members without a vote, for as long as all the relays that I reach may be hostile.
 
     An honest one among them needs blocks to get its seat, and only it may be able to carry their votes.
+    My own address is no help once it has changed or my port has closed, so it needs a quorum's links.
     """
     view, voters = ctx.view, ctx.view.grid.voters
-    if not routes.star or ctx.me in view.dialable or ctx.me not in voters:
+    if not routes.star or (ctx.me in view.dialable and len(voters & ctx.links) + 1 >= view.quorum):
         return frozenset()
     exposed = len(view.dialable & ctx.links & voters) <= view.hostile
-    return view.dialable - voters - view.state.banned if exposed else frozenset()
+    return view.dialable - voters - view.state.banned - {ctx.me} if exposed else frozenset()
 
 
 class Router:
@@ -63,9 +64,9 @@ class Router:
         )
 
     def is_dialled(self, peer: PeerId) -> bool:
-        """Whether one of us keeps dialling the other."""
+        """Whether one of us keeps dialling the other, unless I need stand-ins: addresses may be old."""
         ctx, view = self._ctx, self._ctx.view
-        if view.dialable.isdisjoint((ctx.me, peer)):
+        if view.dialable.isdisjoint((ctx.me, peer)) or self._stand_ins():
             return False
         return peer in self.routes.links(ctx.me) or (ctx.seated and peer in view.grid.neighbours(ctx.me))
 
