@@ -23,23 +23,6 @@ def slow_down(swarm, seconds):
         host.profile.gradient_seconds = seconds
 
 
-def leave(swarm, hosts, seconds, **how):
-    """Each goes as soon as it is told that it may. Returns how long the last one took."""
-    start = swarm.now
-
-    def go(host, effect):
-        if isinstance(effect, fx.Note) and effect.event == "departed":
-            swarm.at(0.2, lambda: swarm.crash(host))
-
-    swarm.observers.append(go)
-    for host in hosts:
-        swarm.feed(host, fx.Leave(**how))
-    assert swarm.run_until(lambda: all(swarm.noted("departed", host) for host in hosts), seconds)
-    swarm.wait(0.3)
-    swarm.observers.remove(go)
-    return swarm.now - start
-
-
 def test_attackers_that_join_first_wait_for_the_others_who_were_invited():
     swarm = WatchedSwarm(1, invited=19)
     join_hostile(swarm, 3)
@@ -63,7 +46,7 @@ def test_friends_train_on_while_a_later_crowd_gathers_and_withdrawals_let_it_in(
     swarm.feed(swarm.hosts[0], fx.Issued(37))
     swarm.advance(2)
     newcomer = swarm.join(Profile())
-    leave(swarm, swarm.hosts[2:3], 10)
+    swarm.leave(swarm.hosts[2:3], 10)
     swarm.advance(20)
     assert swarm.checker.view.grid.voters == {0, 1} and swarm.checker.view.state.waiting == {3}
     swarm.feed(swarm.hosts[0], fx.Issued(37, frozenset(bytes([n]) * 32 for n in range(36))))
@@ -74,7 +57,7 @@ def lone_voter_of_six():
     """With three newcomers the roll needs five awake for a new layout, and has four."""
     swarm = WatchedSwarm(6)
     swarm.advance(2)
-    leave(swarm, swarm.hosts[1:], 15)
+    swarm.leave(swarm.hosts[1:], 15)
     return swarm
 
 
@@ -163,7 +146,7 @@ def test_a_leave_after_a_crash_stops_nothing(peers, crashed, power):
     for host in swarm.hosts[-crashed:]:
         swarm.crash(host, power=power)
     swarm.advance(2)
-    leave(swarm, swarm.hosts[1:2], 15)
+    swarm.leave(swarm.hosts[1:2], 15)
     swarm.advance(5)
 
 
@@ -174,7 +157,7 @@ def test_leaving_takes_seconds_whatever_a_step_takes(step_seconds, peers, leaver
     swarm.advance(2)
     slow_down(swarm, step_seconds)
     swarm.wait(20 if step_seconds > 1 else 0)
-    assert leave(swarm, swarm.hosts[-leavers:], 60) < 8
+    assert swarm.leave(swarm.hosts[-leavers:], 60) < 8
     slow_down(swarm, 0.05)
     swarm.advance(5, seconds=3 * step_seconds + 60)
     assert len(swarm.checker.view.state.away) == leavers
@@ -187,7 +170,7 @@ def test_a_leader_that_ignores_the_leavers_loses_its_round():
     swarm.wait(20)
     leader = swarm.hosts[swarm.checker.view.leader(0)]
     leader.peer._height._leader.hand_over = lambda: None
-    assert leave(swarm, [host for host in swarm.hosts if host is not leader][:3], 60) < 12
+    assert swarm.leave([host for host in swarm.hosts if host is not leader][:3], 60) < 12
     assert len(swarm.checker.view.grid.voters) == 3
 
 
@@ -208,13 +191,13 @@ def test_a_hung_leader_holds_up_no_block_of_a_handover():
 def test_the_only_member_may_go_too():
     swarm = WatchedSwarm(1)
     swarm.advance(2)
-    assert leave(swarm, swarm.hosts, 60) < 8
+    assert swarm.leave(swarm.hosts, 60) < 8
 
 
 def test_members_that_leave_for_good_lower_the_floor():
     swarm = WatchedSwarm(10)
     swarm.advance(2)
-    leave(swarm, swarm.hosts[3:], 15, for_good=True)
+    swarm.leave(swarm.hosts[3:], 15, for_good=True)
     swarm.advance(3)
     assert swarm.checker.view.grid.voters == {0, 1, 2}
 
@@ -244,7 +227,7 @@ def test_an_applicant_that_leaves_before_it_is_admitted_takes_no_seat(step_secon
     swarm.advance(1, seconds=2000)
     applicant = swarm.join(Profile())
     assert swarm.run_until(lambda: applicant.peer.ctx.membership.applied_at, 2000)
-    assert leave(swarm, [applicant], 60) < 35
+    assert swarm.leave([applicant], 60) < 35
     swarm.advance(8, seconds=30 * step_seconds)
     assert len(swarm.checker.view.state.members) == 2 and swarm.checker.view.grid.voters == {0}
 

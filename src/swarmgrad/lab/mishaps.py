@@ -269,6 +269,11 @@ class Mishaps:
                 self.leaving.add(host.number)
                 host.act(host.life, partial(self._sim.feed, host, fx.Leave()))
 
+    def come_back(self) -> None:
+        """All that have left start again."""
+        hosts, self.leaving = [host for host in self._sim.hosts if host.number in self.leaving], set()
+        self._stop("come back", hosts)()
+
     def destroy(self) -> None:
         """For good. The first two hosts are spared, so that somebody can always be dialled."""
         voters = min(self._fewest_voters, len(self._checker.view.grid.voters))

@@ -108,7 +108,8 @@ class Checker:
                 self._check_rounds(block)
             else:
                 _expect(block.work.audits, f"step {block.step} has no audited gradient")
-        self._check_hash(block.hashed_step, block.state_hash.hex(), f"block {block.height}")
+        if block.state_hash:
+            self._check_hash(block.hashed_step, block.state_hash.hex(), f"block {block.height}")
         self.view = ledger.extend(self.view, commit.block)
         self._tips.append(tip)
         self.blocks.append(block)

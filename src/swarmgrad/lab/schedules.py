@@ -9,12 +9,13 @@ from swarmgrad.lab.attacks import BUILT_IN, colluders, parts_for
 from swarmgrad.lab.mishaps import Mishaps, Remedy
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
-from swarmgrad.protocol.rules.grid import most_hostile
+from swarmgrad.protocol.rules.grid import fewest_voters, most_hostile, quorum
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.run import Rules
 
 SIZES = range(1, 26)
 HEALING_SECONDS, HEALING_BLOCKS = 600, 100
+QUIET_SECONDS = 60
 ENDLESS = 10_000
 FAULTS = {
     Mishaps.crash: 8,
@@ -81,6 +82,7 @@ class Schedule:
             profiles, seed, steps=setting.steps, rules=setting.rules, options=options
         )
         self.healing_seconds = 0.0
+        self._unwell: list[int] = []
         self.checker = Checker(self.simulation, setting.hostile)
         self.mishaps = Mishaps(self.simulation, self.checker, setting.hostile, setting.usual)
 
@@ -136,6 +138,35 @@ class Schedule:
         simulation, checker, usual = self.simulation, self.checker, self.setting.usual
         for host in simulation.hosts:
             host.profile = replace(usual, dialable=host.profile.dialable, parts=host.profile.parts)
+        self._await_recovery()
+        if self._unwell and self._too_few_to_begin():
+            self._expect_pause()
+            self.mishaps.come_back()
+            self._await_recovery()
+        if self._unwell:
+            raise BrokenPromise(f"hosts {self._unwell} have not recovered by height {checker.view.height}")
+
+    def _too_few_to_begin(self) -> bool:
+        """Any member may be hostile once the roll has one, so the first step needs a quorum of its floor."""
+        state = self.checker.view.state
+        awake = {
+            host.identity.key for host in self.simulation.hosts if host.number not in self.mishaps.leaving
+        }
+        members = [member.key for peer, member in enumerate(state.members) if peer not in state.probation]
+        needed = quorum(fewest_voters(most_hostile(len(members))))
+        return bool(self.mishaps.leaving) and not state.step and len(awake.intersection(members)) < needed
+
+    def _expect_pause(self) -> None:
+        simulation, height = self.simulation, self.checker.view.height
+        simulation.run_until(lambda: False, QUIET_SECONDS)
+        if self.checker.view.height > height:
+            raise BrokenPromise(f"a run that cannot begin still makes blocks at height {height}")
+        said = {number: note.fields for _, number, note in simulation.notes if note.event.endswith("paused")}
+        if silent := [n for n in self._unwell if "missing" not in said.get(n, {}).get("reason", "")]:
+            raise BrokenPromise(f"hosts {silent} do not say whom they wait for")
+
+    def _await_recovery(self) -> None:
+        simulation, checker = self.simulation, self.checker
         start, left_out = checker.view.height, self.setting.hostile | self.mishaps.gone
         self.mishaps.log.append(f"{simulation.now:.3f} h{start} healed")
         waiting = [host for host in simulation.hosts if host.number not in left_out]
@@ -148,8 +179,7 @@ class Schedule:
         healed_at = simulation.now
         simulation.run_until(done, HEALING_SECONDS)
         self.healing_seconds = simulation.now - healed_at
-        if waiting := [host.number for host in waiting if not self._is_well(host, start)]:  # type: ignore[misc]
-            raise BrokenPromise(f"hosts {waiting} have not recovered by height {checker.view.height}")
+        self._unwell = [host.number for host in waiting if not self._is_well(host, start)]
 
     def _is_well(self, host: Host, healed: int) -> bool:
         """It has left if it wanted to, finished if the run has, and else contributed since the healing."""

@@ -61,6 +61,24 @@ class WatchedSwarm(Simulation):
             host.store = MemoryStore(created=True) if wipe else host.store
             self.start(host)
 
+    def leave(self, hosts: Sequence[Host], seconds: float, *, for_good: bool = False) -> float:
+        """Each goes as soon as it is told that it may. Returns how long the last one took."""
+        start, staying = self.now, set(hosts)
+
+        def go(host: Host, effect: fx.Effect) -> None:
+            if isinstance(effect, fx.Note) and effect.event == "departed":
+                staying.discard(host)
+                self.at(0.2, lambda: self.crash(host))
+
+        self.observers.append(go)
+        for host in hosts:
+            self.feed(host, fx.Leave(for_good))
+        if not self.run_until(lambda: not staying, seconds):
+            raise BrokenPromise(f"{len(staying)} leavers are still there after {seconds} s")
+        self.wait(0.3)
+        self.observers.remove(go)
+        return self.now - start
+
     def noted(self, event: str, host: Host | None = None) -> list[dict[str, Any]]:
         return [n.fields for _, who, n in self.notes if n.event == event and (not host or who == host.number)]
 

@@ -11,6 +11,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.setup import register
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.consensus.departures import QUICK_SECONDS
 from swarmgrad.protocol.context import NOBODY, Options
 from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules.membership import NO_ROOM_ON_PROBATION, changes_standing
@@ -20,7 +21,7 @@ from swarmgrad.protocol.types.messages import Status, Want
 from swarmgrad.protocol.types.run import PeerId
 
 POLL_SECONDS, BREAK_POLL_SECONDS = 0.05, 1.0
-LEAVE_SECONDS, LEAVE_STEPS = 60.0, 1
+LEAVE_SECONDS = 60.0
 """The longest that a leaver waits, which it does only while the others need its vote and fail to use it."""
 LINGER_SECONDS = 120.0
 REPORT_SECONDS = 5.0
@@ -165,19 +166,21 @@ class Attendance:
     async def _leave(self) -> None:
         ctx = self._ctx
         self.shell.note("leaving", reason=self._break_reason)
-        # The last voter keeps its seat, since only a voter can readmit the others.
-        if (ctx.me != NOBODY or ctx.membership.applied_at) and ctx.view.grid.voters != {ctx.me}:
+        # The last voter can hand over only to somebody who has called.
+        alone = ctx.view.grid.voters == {ctx.me} and not ctx.links
+        if (ctx.me != NOBODY or ctx.membership.applied_at) and not alone:
             self.shell.feed(fx.Leave(self._for_good))
             # Without links no block can come, but a peer that has only just started may get them yet.
             await self._until(lambda: self._departed or bool(ctx.links), QUIET_SECONDS)
-            patience = max(LEAVE_SECONDS, LEAVE_STEPS * ctx.step_seconds)
-            await self._until(lambda: self._departed or self._finished or not ctx.links, patience)
+            await self._until(lambda: self._departed or self._finished or not ctx.links, LEAVE_SECONDS)
             if self._for_good:
-                await self._until(lambda: self._recorded or not ctx.links, LEAVE_SECONDS)
+                await self._until(lambda: self._recorded or not ctx.links, QUICK_SECONDS)
             # The block that released me may have come from me, and others cannot go on without it.
             await self._neighbours_reach(ctx.view.height, QUIET_SECONDS)
-        if self._for_good and not self._recorded:
-            raise UserError("no block has recorded that this peer left: try again while the run is training")
+        # During a long step, the voters hold my notice for its block.
+        noticed = self._departed and ctx.links & ctx.view.grid.voters
+        if self._for_good and not (self._recorded or noticed):
+            raise UserError("no voter has heard that this peer left: try again while the run is training")
         released = ctx.me not in ctx.view.grid.voters
         self.shell.note("stopped", seat_released=released, for_good=self._for_good, reason=self._break_reason)
 

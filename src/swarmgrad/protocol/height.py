@@ -26,7 +26,7 @@ from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.speculation import Speculation
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.recovery import Recovery
-from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Phase, Signed
+from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Entry, Phase, Signed
 from swarmgrad.protocol.types.messages import (
     Abstain,
     Ask,
@@ -36,6 +36,7 @@ from swarmgrad.protocol.types.messages import (
     Part,
     Push,
     Status,
+    Submit,
     WantHeader,
     WantTile,
 )
@@ -84,14 +85,16 @@ class Height:
         sitting_out: Callable[[int], set[PeerId]],
         ask: Callable[[list[PeerId]], None],
         carry: Callable[[Signed], None],
+        pending: Callable[[], list[Entry]],
     ) -> None:
         """`new_cell` is given what to call on a change, and `sitting_out` names who may not vote in a round.
 
         `ask` asks peers for what I lack, and `carry` keeps offering an accusation to later leaders.
+        `pending` gives the entries that I hold for the next block.
         """
         self.stage, self._speculation, self._aggregate_store = stage, speculation, aggregate_store
         self._recovery, self._departures = recovery, departures
-        self._sitting_out, self._ask = sitting_out, ask
+        self._sitting_out, self._ask, self._pending = sitting_out, ask, pending
         self._voter = Voter(stage, record, recovery.doubt, self._acceptable, self.touch)
         self.agreement = self._voter.agreement
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
@@ -267,7 +270,7 @@ class Height:
 
     def _acceptable(self, candidate: Candidate) -> bool:
         stage, block, aggregate_store = self.stage, candidate.block, self._aggregate_store
-        if not stage.model_matches(block):
+        if block.state_hash and not stage.model_matches(block):
             return False
         repeated = candidate.proposal.justification is not None
         if not (repeated or stage.ctx.stopwatch.allows(block.seconds, stage.ctx.now)):
@@ -281,6 +284,8 @@ class Height:
 
     def _awaited(self) -> str | None:
         stage, agreement = self.stage, self.agreement
+        if stage.behind and not stage.view.handing_over:
+            return None
         if agreement.lock and agreement.lock.round == stage.round:
             return COMMIT
         if agreement.candidate and agreement.candidate.block.work:
@@ -296,7 +301,7 @@ class Height:
         if unheard and stage.ctx.round_trip_seconds and not stage.settled:
             return ANNOUNCEMENT
         if not stage.training:
-            return None if stage.settled and not stage.round else "idle proposal"
+            return None if stage.settled and not (stage.round or self._pending()) else "idle proposal"
         return "plan" if self._cell.reported else None
 
     def _round_is_hopeless(self, *, may_vote: bool) -> bool:
@@ -304,8 +309,7 @@ class Height:
         stage, ctx = self.stage, self.stage.ctx
         if stage.leader in ctx.down or stage.round in (self._resigned_round, self.agreement.divided_round):
             return True
-        hurried = stage.training or stage.view.handing_over
-        if hurried and self._departures.outlasted(stage.round, self._round_began):
+        if self._departures.outlasted(stage.round, self._round_began):
             return True
         sitting_out = self._sitting_out(stage.round) | (set() if may_vote else {ctx.me})
         absent = ctx.down | sitting_out
@@ -315,7 +319,11 @@ class Height:
         return bool(absent) and stage.round < ledger.REDRAW_ROUND and stage.lacks_a_column(absent)
 
     def _nudge(self) -> None:
-        self._ask(self.stage.ctx.some_links(2))
+        ctx = self.stage.ctx
+        self._ask(ctx.some_links(2))
+        # The others have no other reason to expect a block, and it takes a quorum to replace a silent leader.
+        for entry in self._pending() if self.stage.settled else ():
+            ctx.send(sorted(ctx.links & self.stage.grid.voters), Submit(entry))
         if self._leader.starved:
             self._leader.resign()
         self._leader.give_up()
@@ -340,6 +348,8 @@ class Height:
     def _doubts_model(self, candidate: Candidate) -> bool:
         """A swarm that needs my vote can publish no hash to correct me, so failing rounds must."""
         stage, matches = self.stage, self.stage.model_matches(candidate.block)
+        if stage.behind or candidate.block.state_hash is None:
+            return False
         self._seconded |= matches and candidate.signed.signer != stage.ctx.me
         return not matches and not self._seconded and stage.round >= ledger.REDRAW_ROUND
 
@@ -368,7 +378,7 @@ class Height:
             self._leader.give_up()
         self._leader.offer(self._departures.notices)
         self._leader.offer(self._cell.checker.confirmed.values() if self._cell.checker else ())
-        if stage.training and self._departures.calls_for_handover(stage.round):
+        if not stage.view.handing_over and self._departures.calls_for_handover(stage.round):
             self._leader.hand_over()
         self._leader.review()
         if commit := self.agreement.commit:

@@ -152,7 +152,8 @@ class Leader:
             if lock.round < stage.round and (block := self._agreement.blocks.get(lock.subject)):
                 self._publish(block, lock)
         elif not stage.training:
-            self._lead_idly()
+            if stage.view.handing_over or not stage.behind:
+                self._lead_idly()
         elif self._planned < stage.round:
             self._plan()
         elif slices := self.planner.slices(self._keys):
@@ -271,7 +272,7 @@ class Leader:
             # Entries are sent anew to each round's leader, and need time to come.
             self._rest = stage.round, stage.ctx.now + idle_seconds(stage)
             stage.scope.after(idle_seconds(stage), self.review)
-        if state.hashed_step == state.step and stage.ctx.now < self._rest[1]:
+        if (state.hashed_step == state.step or stage.view.handing_over) and stage.ctx.now < self._rest[1]:
             return
         entries, _ = ledger.select_entries(stage.view, self._entries)
         if entries or stage.round or not stage.settled:
@@ -310,9 +311,11 @@ class Leader:
         # An earlier proposal may have failed because the voters had measured less time than its leader.
         refused = any(decode_block(block).seconds for block in self._agreement.blocks.values())
         seconds = 0 if refused else stage.ctx.stopwatch.tick(stage.ctx.now)
+        model = None if handover or stage.view.handing_over else stage.model
         block = Block(
             stage.height, stage.round, state.tip, self.parent, beacon, state.step + (work is not None),
-            stage.model.state_hash, stage.model.checkpoint, work, redraw, entries, seconds, handover,
+            model.state_hash if model else None, model.checkpoint if model else None,
+            work, redraw, entries, seconds, handover,
         )  # fmt: skip
         self._publish(encode(block), None)
 

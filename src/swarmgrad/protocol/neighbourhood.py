@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Connect, Disconnect
 from swarmgrad.protocol.net.addresses import Addresses
@@ -13,6 +13,7 @@ from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.net.routing import stand_ins
 from swarmgrad.protocol.rules.fitness import cause_of_halt
 from swarmgrad.protocol.rules.grid import Grid, Layout, quorum
+from swarmgrad.protocol.rules.membership import cause_of_wait
 from swarmgrad.protocol.types.run import PeerId, name_peers
 
 GUEST_LINKS = 12
@@ -29,6 +30,8 @@ class Neighbourhood:
         self.addresses = Addresses(ctx)
         self.stalled = False
         """The ledger has stood still for unusually long."""
+        self.blocked = False
+        """Too few voters answer for me to take part in any block."""
         self.seated: set[PeerId] = set()
         """My neighbours in the current grid, apart from those that only punching can link."""
         self._request = Connect(frozenset(), [], searching=False)
@@ -44,10 +47,6 @@ class Neighbourhood:
     @property
     def wanted(self) -> frozenset[PeerId]:
         return self._request.peers
-
-    @property
-    def paused(self) -> bool:
-        return bool(self._paused)
 
     def _neighbours(self, layout: Layout, grid: Grid) -> tuple[set[PeerId], set[PeerId]]:
         """Those that one of us can dial, and those to which I try to punch a link."""
@@ -122,12 +121,18 @@ class Neighbourhood:
         overdue = quiet > max(STUCK_SECONDS, 1 + 1.5 * ctx.step_seconds)
         stuck = ctx.seated and (overdue or (cut_off and quiet > PAUSE_SECONDS))
         missing = (near - ctx.links) | look_for(set(voters - near - ctx.links) if stuck else set())
-        paused = (complaint if still > PAUSE_SECONDS else "") or cause_of_halt(ctx.view.state)
+        if not ctx.seated and (ctx.me != NOBODY or ctx.membership.applied_at):
+            stuck, missing = still > PAUSE_SECONDS, ctx.down & voters
+        paused = complaint if still > PAUSE_SECONDS else ""
         if stuck and (reached := len(ctx.view.grid.voters) - len(missing)) < needed:
             paused = (
                 f"{reached} of my {len(ctx.view.grid.voters)} voters are reachable, and {needed} are needed"
             )
             paused += f"; missing: {name_peers(missing)}"
+            if not ctx.links & ctx.view.dialable and (relays := stand_ins(ctx, routes_of(ctx.view))):
+                paused += f". Nobody who can be dialled is here to relay, such as {name_peers(relays)}"
+        self.blocked = bool(paused)
+        paused = paused or cause_of_halt(ctx.view.state) or cause_of_wait(ctx.view)
         changed, self._cut_off = cut_off != self._cut_off, cut_off
         if paused != self._paused:
             self._paused, changed = paused, True

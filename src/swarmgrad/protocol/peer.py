@@ -43,7 +43,7 @@ from swarmgrad.protocol.sync.replica import Replica
 from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.sync.sync import Sync
 from swarmgrad.protocol.types import messages as wire
-from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Block, Commit, Phase, Signed, decode_block
+from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Block, Commit, Entry, Phase, Signed, decode_block
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Certified, EntryBatch, NewRound, Presence, Proposal, Vote
 
@@ -86,7 +86,7 @@ class Peer:
         """The last height whose first round I have announced as its leader."""
         self._early = Early()
         self._spare_copies = Early()
-        """Of what a tentative height has been given, in case another takes its place."""
+        """Of what a height gets while it is tentative or behind, in case another takes its place."""
         self._entry_batch_due = False
         self._replies = Quota(REPLIES_PER_BEAT)
         self.fetcher, self._server, self._router = Fetcher(ctx), Server(ctx), Router(ctx)
@@ -100,7 +100,7 @@ class Peer:
         self._aggregate_store = AggregateStore(ctx, self.fetcher)
         self._court = Court(ctx, self.fetcher, self._entry_batch_changed)
         self._mempool = Mempool(ctx, self._entry_batch_changed)
-        self._departures = Departures(ctx, self._router, self._reconsider)
+        self._departures = Departures(ctx, self._router, self._pending, self._reconsider)
         self._contributor = Contributor(ctx)
         self._sync = Sync(ctx, self._status)
         self._status_poll = StatusPoll(ctx, self._router, self._status)
@@ -318,9 +318,13 @@ class Peer:
     ) -> Height | None:
         """The height that takes a message now. Otherwise I keep it if I will soon need it."""
         ctx, height, ahead = self.ctx, self._height, self._ahead
-        if height and number == height.stage.height:
+        if height and number == height.stage.height and not height.stage.behind:
             return height
         agreeing, near = isinstance(content, AGREEING), sender in self._neighbourhood.wanted
+        if height and number == height.stage.height:
+            if sender >= 0 and sender != ctx.me:
+                self._spare_copies.keep(ctx.view, sender, number, message, blob, near=near)
+            return height
         parent = message.parent if isinstance(message, Signed) else None
         taken = ahead and number == ahead.stage.height and not agreeing
         if taken and ahead and parent == ahead.stage.view.state.tip:
@@ -377,11 +381,16 @@ class Peer:
     def _rebuild(self) -> None:
         """Begin this height again with a model computed afresh."""
         if self._height and self.replica.rebuild():
+            self._drop_heights()
+
+    def _drop_heights(self) -> None:
+        """Keep nothing of this height but my votes, so that it can begin again."""
+        if self._height:
             self._record = self._height.agreement.record
             self._height.close()
-            self._height, self._begun = None, 0
-            self._drop_ahead()
-            self._renew_nonce()
+        self._height, self._begun = None, 0
+        self._drop_ahead()
+        self._renew_nonce()
 
     def _renew_nonce(self) -> None:
         """What I sign from now on may differ from what I have signed, as after a restart."""
@@ -421,7 +430,11 @@ class Peer:
             sitting_out=self._status_poll.sitting_out,
             ask=partial(self._sync.say, "ask"),
             carry=self._court.carry,
+            pending=self._pending,
         )
+
+    def _pending(self) -> list[Entry]:
+        return self._mempool.entries(self.ctx.view)
 
     def _replay(self, kept: Early) -> None:
         for sender, message, blob in kept.take():
@@ -471,7 +484,7 @@ class Peer:
             self._router.spread(ctx.me, ctx.sign(NewRound(view.height, 0, opening)))
 
     def _review_departures(self) -> None:
-        self._departures.review(paused=self._neighbourhood.paused)
+        self._departures.review(paused=self._neighbourhood.blocked)
 
     def _end_height(self, block: Block) -> dict[str, float]:
         """Returns the height's marks, which are none if I took no part in it."""
@@ -517,6 +530,10 @@ class Peer:
     def _begin(self) -> None:
         """Take part in the current height, once my ledger, my model and my standing allow it."""
         ctx, model, recovery = self.ctx, self.replica.current, self._recovery
+        if model and self._height and self._height.stage.behind and not ctx.view.handing_over:
+            self._drop_heights()
+        if not model and self._departures.pressing and recovery.done and self.replica.stocked:
+            model = self.replica.model
         if self._begun >= ctx.view.height or not model or not self._chain.durable:
             return None
         self._check_finished()
@@ -533,11 +550,10 @@ class Peer:
             ctx.reach(fx.Milestone.RESUMED, model.step, height=ctx.view.state.height)
             if not was_blank:
                 self._sync.say("tell", sorted(ctx.links))
-        self._begun = ctx.view.height
         if self._ahead and self._ahead.stage.model.state_hash != model.state_hash:
-            # My memory has gone bad at some point.
-            self._drop_ahead()
-            self._renew_nonce()
+            # My model is behind, or my memory has gone bad at some point.
+            self._drop_heights()
+        self._begun = ctx.view.height
         if self._ahead:
             self._spare_copies = Early()
         else:
@@ -585,6 +601,8 @@ class Peer:
 
     def _send_entry_batch(self) -> None:
         self._entry_batch_due = False
+        if self._height and self._height.stage.settled:
+            self._height.touch()
         for stage in (height.stage for height in self._heights):
             entries = self._court.accusations(stage.view)[:2] + self._mempool.entries(stage.view)
             ballots = self._court.juror.ballots()

@@ -53,6 +53,10 @@ class History:
         start = max(1, end - reach)
         return start + bisect_left(range(start, end), step, key=lambda height: self.block(height).step)
 
+    def publisher(self, step: int) -> Block | None:
+        """The first block with the hash of the parameters after `step`, which a handover may put off."""
+        return next((b for b in self.blocks(self.height_of(step) + 1, page=1) if b.state_hash), None)
+
     def blocks(self, start: int, page: int = PAGE) -> Iterator[Block]:
         return (decode_block(commit.block) for commit in commits(self._store, start, page))
 
@@ -71,7 +75,7 @@ class History:
     def published(self, step: int) -> Checkpoint | None:
         manifest: bytes | None = self._run.checkpoint
         if step > self._run.start:
-            block = next(self.blocks(self.height_of(step) + 1, page=1), None)
+            block = self.publisher(step)
             manifest = block.checkpoint if block else None
         return Checkpoint(self._store, self._run, step, manifest) if manifest else None
 

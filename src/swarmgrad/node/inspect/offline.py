@@ -54,9 +54,10 @@ class Reader:
         return model
 
     def check_published(self, model: Model) -> None:
-        published = self.run.calibration.initial_digest
+        published: bytes | None = self.run.calibration.initial_digest
         if model.step > self.run.start:
-            published = self.history.block(self.history.height_of(model.step) + 1).state_hash
+            block = self.history.publisher(model.step)
+            published = block.state_hash if block else None
         require(model.state_hash() == published, f"step {model.step} does not have its published state hash")
 
     def close(self) -> None:

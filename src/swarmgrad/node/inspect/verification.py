@@ -79,8 +79,9 @@ class _Verification:
                 block, view = ledger.accept(view, commit)
             except Invalid as error:
                 raise Invalid(f"block {view.height} is not valid: {error}") from error
-            agreed = self._hashes.setdefault(block.hashed_step, block.state_hash) == block.state_hash
-            require(agreed, f"block {block.height} publishes a second hash for step {block.hashed_step}")
+            if block.state_hash:
+                agreed = self._hashes.setdefault(block.hashed_step, block.state_hash) == block.state_hash
+                require(agreed, f"block {block.height} publishes a second hash for step {block.hashed_step}")
             if block.checkpoint:
                 self._manifests[block.hashed_step] = block.checkpoint
             if snapshot and snapshot.height == block.height:

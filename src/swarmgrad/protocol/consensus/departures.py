@@ -2,7 +2,8 @@
 
 A leaver tells every voter. While few have gone, it need not wait for a block: the others hold its notice for
 the next one. Once the quorum is at stake, they interrupt the step for a *handover*: blocks without a step,
-until a layout without the leavers has begun. The leavers vote in those.
+until a layout without the leavers has begun. The leavers vote in those. They publish no state hash, so a
+voter can take part while a long gradient keeps it from applying the last step.
 """
 
 from collections.abc import Callable
@@ -15,7 +16,7 @@ from swarmgrad.protocol.rules import ledger, membership
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.grid import quorum
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.blocks import Entry, Signed
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Presence
 
@@ -32,8 +33,11 @@ CALL_ROUNDS = 8
 
 
 class Departures:
-    def __init__(self, ctx: Context, router: Router, on_change: Callable[[], None]) -> None:
-        self._ctx, self._router, self._on_change = ctx, router, on_change
+    def __init__(
+        self, ctx: Context, router: Router, pending: Callable[[], list[Entry]], on_change: Callable[[], None]
+    ) -> None:
+        """`pending` gives the entries that I hold, which may be of successors that wait for a block."""
+        self._ctx, self._router, self._pending, self._on_change = ctx, router, pending, on_change
         self._notices: dict[PeerId, tuple[Signed, Presence]] = {}
         self._due_since: float | None = None
         self._first_call = (0, 0)
@@ -70,8 +74,16 @@ class Departures:
         return max(len(gone.intersection(g)) / max(1, len(g) - quorum(len(g))) for g in groups)
 
     def _frees_seats(self) -> bool:
-        view, leavers = self._ctx.view, {peer: presence for peer, (_, presence) in self._notices.items()}
-        return membership.sheds_seats(view.run.rules, view.state, leavers)
+        view = self._ctx.view
+        state = ledger.foresee(view, [*self.notices, *self._pending()])
+        return membership.needs_handover(view.run.rules, state)
+
+    @property
+    def pressing(self) -> bool:
+        """A handover cannot wait for my model, which has had its moment to catch up."""
+        ctx, since = self._ctx, self._due_since
+        overdue = since is not None and ctx.now >= max(since, ctx.committed_at) + GRACE_SECONDS
+        return overdue or ctx.view.handing_over
 
     def allows_handover(self, after: View) -> bool:
         """At less than I would call for one, since voters do not all know of the same absences."""
@@ -137,6 +149,6 @@ class Departures:
         if paused or not counted:
             return True
         quick = ctx.now < min(ctx.committed_at + NOTICE_SECONDS, self._told_at + QUICK_SECONDS)
-        if quick and membership.sheds_seats(view.run.rules, view.state):
+        if quick and membership.needs_handover(view.run.rules, view.state):
             return False
         return self._due_since is None and not view.handing_over

@@ -9,7 +9,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import expiry
 from swarmgrad.protocol.jobs import ModelState
 from swarmgrad.protocol.net.routing import Router
-from swarmgrad.protocol.rules import gradients
+from swarmgrad.protocol.rules import gradients, membership
 from swarmgrad.protocol.types.blocks import Block, Entry
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 
@@ -50,10 +50,12 @@ class Stage:
         """`setbacks` counts the rounds that have failed although their leaders were there."""
         few = len(self.grid.voters) < view.voters_to_begin or self._has_yet_to_declare_invitations()
         finished = view.state.step >= ctx.options.stop_at
-        self.training = not (few or view.handing_over or view.state.halted_at or finished)
-        alone = few and len(self.grid.voters) == 1 and not (view.state.roster or view.state.next_layout)
-        self.settled = (finished or alone) and view.settled
-        """Only an entry calls for a block: the run is over, or its founder may wait days for the invited."""
+        self.behind = model.step < view.state.step
+        """A computation keeps me from applying the last step, so I am here only for a handover."""
+        self.training = not (few or view.handing_over or view.state.halted_at or finished or self.behind)
+        gathering = few and not membership.awaits_layout(view)
+        self.settled = (finished or gathering) and view.settled and not view.handing_over
+        """Only an entry calls for a block: the run is over, or it may wait days for its first voters."""
         self.outbox = Outbox(ctx, router, view, lambda: self.leader, training=self.training)
         self.signatures = Signatures(view, submit)
         self.owed = gradients.OwedInputs(view, model.state_hash)
@@ -101,7 +103,8 @@ class Stage:
             self._on_confirmation.pop(0)()
 
     def model_matches(self, block: Block) -> bool:
-        return (block.state_hash, block.checkpoint) == (self.model.state_hash, self.model.checkpoint)
+        mine = self.model.state_hash, self.model.checkpoint
+        return not self.behind and (block.state_hash, block.checkpoint) == mine
 
     def mark(self, name: Mark) -> None:
         """Only the first time counts, so a later round does not move a mark."""

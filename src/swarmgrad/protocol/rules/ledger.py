@@ -1,6 +1,7 @@
 """Which blocks are valid, and the view that follows from each."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
@@ -17,6 +18,7 @@ from swarmgrad.protocol.rules import (
     membership,
     radius,
     resting,
+    roll,
 )
 from swarmgrad.protocol.rules.carries import Carries
 from swarmgrad.protocol.rules.debts import LANES, NOTHING_OWED
@@ -176,6 +178,16 @@ def select_entries(view: View, candidates: Iterable[Entry]) -> tuple[tuple[Entry
     return tuple(chosen), news
 
 
+def foresee(view: View, entries: Iterable[Entry]) -> State:
+    """The membership once the ledger has all of these entries that it can take."""
+    state = _draft(view)
+    for entry in entries:
+        with suppress(Invalid):
+            _enter(view, state, entry)
+    roll.enrol(view.run.rules, state)
+    return state
+
+
 def _check_parent(view: View, block: Block, *, vouched: bool) -> None:
     """The parent's certificate tells who was alive. Its quorum is that of its own height."""
     certificate, state = block.parent_certificate, view.state
@@ -190,7 +202,9 @@ def _check_parent(view: View, block: Block, *, vouched: bool) -> None:
 
 
 def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: bool) -> list[LedgerEvent]:
-    grid, calibration = view.grid, view.run.calibration
+    grid, calibration, state_hash = view.grid, view.run.calibration, block.state_hash
+    if state_hash is None:
+        raise Invalid("a step from unknown parameters")
     require(work.radii == view.radii and len(work.slices) == grid.columns, "a step for another grid")
     require(len(grid.voters) >= view.voters_to_begin, "too few peers to begin")
     require(not view.state.halted_at, "a step during a halt")
@@ -209,9 +223,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     )
     targets = {note.target for note in notes}
     if view.lineup:
-        require(
-            confirmations.cover(view, state.rounds, work.slices, block.state_hash), "an unconfirmed round"
-        )
+        require(confirmations.cover(view, state.rounds, work.slices, state_hash), "an unconfirmed round")
         targets = set(view.lineup.trainers)
 
     state.radii = radius.follow(view.gauges, calibration, view.sampled, work.slices, state.beacon)
@@ -220,7 +232,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     turnout = sum(bitmap.count(result.contributors) for result in work.slices) / grid.columns
     usual = view.usual_inputs(round(turnout))
     state.turnout = usual + (turnout - usual) / min(state.step - view.run.start, TURNOUT_STEPS)
-    settled, waived = view.dues.settle(work, block.state_hash, view.effort, state.waivers)
+    settled, waived = view.dues.settle(work, state_hash, view.effort, state.waivers)
     state.lanes, state.draw = (*state.lanes[1:], settled), state.beacon[:DRAW_BYTES]
     forfeits.count(state.waivers, sorted(waived))
     batches.strike_off(state, view.dues, view.picks)
@@ -242,9 +254,10 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
         return known
     block, state = decode_block(data), _draft(view)
     require(block.height == view.height and block.hashed_step == state.step, "a block out of order")
-    require(
-        (block.checkpoint is not None) == checkpoint_is_due(view.run, state.step), "a misplaced checkpoint"
-    )
+    handing_over = block.handover or (view.handing_over and not block.work)
+    require((block.state_hash is None) == handing_over, "a misplaced state hash")
+    due = checkpoint_is_due(view.run, state.step) and not handing_over
+    require((block.checkpoint is not None) == due, "a misplaced checkpoint")
     require(not block.redraw or (block.work is None and block.round >= REDRAW_ROUND), "a premature redraw")
     require(not block.handover or not (block.work or block.redraw), "a handover in a block with another use")
     _check_parent(view, block, vouched=vouched)
@@ -253,12 +266,9 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
             [view.leader(block.round)], view.domain.beacon(block.height, state.beacon), block.beacon
         )
 
-    state.tip, state.beacon, state.hashed_step, state.quorum = (
-        tip,
-        digest(block.beacon),
-        state.step,
-        view.quorum,
-    )
+    state.tip, state.beacon, state.quorum = tip, digest(block.beacon), view.quorum
+    if block.state_hash:
+        state.hashed_step = state.step
     clock.advance(state, block)
     forfeits.count(state.lost_turns, map(view.leader, range(min(block.round, FAVOURED_ROUNDS))))
     if block.checkpoint:
@@ -276,7 +286,7 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
         batches.take_back(state)
         state.lanes, state.draw = NOTHING_OWED, state.beacon[:DRAW_BYTES]
     # A handover's blocks are as quick as can be, so like a redraw they count in no jury's term.
-    hasty = block.redraw or block.handover or (view.handing_over and not block.work)
+    hasty = block.redraw or handing_over
     news += cases.summon(view, state, redraw=hasty, idle=not (block.work or hasty or veto))
     news += membership.reseat(view, state, block)
     if state.halted_at:

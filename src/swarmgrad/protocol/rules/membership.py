@@ -1,6 +1,6 @@
 """Ledger rules for coming, going and seating. Only a ban changes the voters without a new layout."""
 
-from collections.abc import Mapping
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
@@ -18,7 +18,7 @@ from swarmgrad.protocol.rules.state import LedgerEvent, Roster, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Signed, Work, require
-from swarmgrad.protocol.types.run import Member, PeerId, Rules
+from swarmgrad.protocol.types.run import Member, PeerId, Rules, name_peers
 from swarmgrad.protocol.types.statements import Presence
 
 NOTICE_BLOCKS = 2
@@ -135,14 +135,14 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
         state.layout = narrowed(state, _draw(state, _seated(state), state.redraws))
         state.layout_since = state.height
         state.redraws += 1
-    # In a run of rounds, one more place would redraw the trainers and their checkers.
-    if block.work and not view.lineup:
+    # One more place redraws the trainers and their checkers, so a leader may add it only if no draw can harm.
+    if block.work and (view.lineup is None or view.lineup.is_certain):
         _add_contributors(rules, state)
     if state.next_layout is None:
         _prepare_layout(view, state, block)
     if block.handover:
         state.handover_until = state.height + HANDOVER_BLOCKS
-    if state.height < state.handover_until and not sheds_seats(rules, state):
+    if state.height < state.handover_until and not needs_handover(rules, state):
         state.handover_until = state.height
     return [*news, *(LedgerEvent("evicted", peer) for peer in absent)]
 
@@ -176,12 +176,12 @@ def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[Pe
     # A voter that is leaving stays until its seat goes, but nobody else that is away will come.
     gone = {peer for peer in state.away if peer not in voters or peer in state.unanswered}
     # Only voters' answers count at once, so that `coming_voters` knows the others' in advance.
-    ready = _has_quorum(view.state, layout, gone | state.unanswered | (view.state.unanswered - voters))
+    ready = _has_quorum(view.state, layout.seats, gone | state.unanswered | (view.state.unanswered - voters))
     overdue = not ready and state.height >= state.answered_at + ROLL_CALL_BLOCKS
     silent = state.unanswered - state.away - state.banned if overdue else set()
     if due and ready:
         state.layout, state.layout_since = layout, state.height
-    if due and (ready or overdue or not _has_quorum(state, layout, gone)):
+    if due and (ready or overdue or not _has_quorum(state, layout.seats, gone)):
         state.next_layout, state.unanswered = None, set()
     return silent
 
@@ -203,8 +203,8 @@ def _prepare_layout(view: View, state: State, block: Block) -> None:
         state.unanswered = set(layout.seats) - (heard - view.grid.voters)
 
 
-def _has_quorum(state: State, layout: Layout, unanswered: set[PeerId]) -> bool:
-    voters = set(layout.seats) - state.banned
+def _has_quorum(state: State, seats: Collection[PeerId], unanswered: set[PeerId]) -> bool:
+    voters = set(seats) - state.banned
     return len(voters - unanswered) >= quorum(len(voters))
 
 
@@ -214,7 +214,7 @@ def owes_answer(view: View, peer: PeerId) -> bool:
     if not state.next_layout or peer not in state.unanswered:
         return False
     due = peer not in view.grid.voters or view.height >= state.next_layout_at
-    return due and not _has_quorum(state, state.next_layout, state.unanswered)
+    return due and not _has_quorum(state, state.next_layout.seats, state.unanswered)
 
 
 def coming_voters(view: View, *, redraw: bool) -> list[frozenset[PeerId]]:
@@ -224,7 +224,7 @@ def coming_voters(view: View, *, redraw: bool) -> list[frozenset[PeerId]]:
         view.coming[redraw] = []
         if layout and (redraw or view.height >= state.next_layout_at):
             voters = frozenset(layout.seats) - state.banned
-            if voters != view.grid.voters and _has_quorum(state, layout, state.unanswered - view.grid.voters):
+            if voters != view.grid.voters and _has_quorum(state, voters, state.unanswered - view.grid.voters):
                 view.coming[redraw] = [voters]
     return view.coming[redraw]
 
@@ -251,15 +251,33 @@ def seating_is_outdated(rules: Rules, state: State) -> bool:
     return set(voters) != set(layout.seats) or set(probationers) != set(layout.probationers)
 
 
-def sheds_seats(rules: Rules, state: State, leavers: Mapping[PeerId, Presence] = {}) -> bool:
-    """Whether a new layout would have fewer seats of members that are away, once these have left too."""
-    if leavers:
-        state = state.draft()
-        for peer, presence in leavers.items():
-            roll.mark_away(state, peer, for_good=presence.for_good)
-    away, layouts = state.away - state.banned, filter(None, [state.layout, state.next_layout])
-    kept = len(away.intersection(_seating(rules, state)[0]))
-    return any(kept < len(away.intersection(layout.seats)) for layout in layouts)
+def needs_handover(rules: Rules, state: State) -> bool:
+    """Whether a later layout would depend less on members that are away than an earlier one does."""
+
+    def dependence(seats: Collection[PeerId]) -> tuple[bool, int]:
+        return not _has_quorum(state, seats, state.away), len(state.away.intersection(seats) - state.banned)
+
+    now, fresh = dependence(state.layout.seats), dependence(_seating(rules, state)[0])
+    coming = dependence(state.next_layout.seats) if state.next_layout else now
+    return coming < now or fresh < max(now, coming)
+
+
+def awaits_layout(view: View) -> bool:
+    """Whether more blocks would change the seats by themselves."""
+    rules, state = view.run.rules, view.state
+    changing = state.roster or state.next_layout or seating_is_outdated(rules, state)
+    return bool(changing) and _has_quorum(state, _seating(rules, state)[0], state.away)
+
+
+def cause_of_wait(view: View) -> str:
+    """Why the first step cannot be taken although enough have joined, if that is so."""
+    rules, state = view.run.rules, view.state
+    if not len(view.grid.voters) < view.voters_to_begin <= roll.size(state):
+        return ""
+    seats, absent = _seating(rules, state)[0], state.away_since.keys() - state.banned
+    if absent and (len(seats) < view.voters_to_begin or not _has_quorum(state, seats, state.away)):
+        return f"too few members are awake for the first step; missing: {name_peers(absent)}"
+    return ""
 
 
 def _seating(rules: Rules, state: State) -> tuple[list[PeerId], list[PeerId]]:
@@ -270,11 +288,6 @@ def _seating(rules: Rules, state: State) -> tuple[list[PeerId], list[PeerId]]:
     # Those who are off the roll come last. They are needed only while unused invitations swell it.
     reserves = sorted(absent - state.banned, key=lambda p: (-since.get(p, -1), p not in seated, p))
     fewest = fewest_voters(roll.hostile(rules, state))
-    hosts = [peer for peer in reserves if peer in seated and state.members[peer].address]
-    if hosts and not any(state.members[peer].address for peer in voters):
-        # Somebody must stay to take the others' calls.
-        voters.append(hosts[0])
-        reserves.remove(hosts[0])
     voters += reserves[: max(0, fewest - len(voters))]
     return sorted(voters), [peer for peer in active if peer in state.probation]
 

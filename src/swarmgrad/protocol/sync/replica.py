@@ -73,8 +73,15 @@ class Replica:
     def nearly_current(self) -> bool:
         return self.model is not None and self.model.step + STEPS_AHEAD >= self._ctx.view.state.step
 
+    @property
+    def stocked(self) -> bool:
+        """I hold every aggregate that my model lacks, so only my own work keeps it from being current."""
+        return self.model is not None and self._held >= self._ctx.view.state.step
+
     def learn(self, block: Block) -> None:
-        self._published[block.hashed_step] = ModelState(block.hashed_step, block.state_hash, block.checkpoint)
+        if block.state_hash:
+            step = block.hashed_step
+            self._published[step] = ModelState(step, block.state_hash, block.checkpoint)
         if work := block.work:
             self._works[block.step] = work
             self._aggregate_store.forget(lambda step, digests: step == block.step and digests != work.digests)

@@ -199,10 +199,10 @@ class Block(Record, frozen=True):
     beacon: BlsSignature
     step: Count
     """The number of steps that are committed once this block is."""
-    state_hash: Digest
-    """Of the parameters before this block."""
+    state_hash: Digest | None
+    """Of the parameters before this block. A handover's blocks have none, so they wait for nobody's model."""
     checkpoint: Digest | None
-    """Of the whole state before this block, where a checkpoint is due."""
+    """Of the whole state before this block, where a checkpoint is due and there is a `state_hash`."""
     work: Work | None
     redraw: bool
     entries: Annotated[tuple[Entry, ...], Meta(max_length=MAX_ENTRIES)]

@@ -1,0 +1,192 @@
+"""Leaving takes seconds, and stops no run that the others could carry. Where they cannot, they say why."""
+
+import pytest
+
+from swarmgrad.lab.schedules import RoundsSchedule
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.consensus.departures import Departures
+from swarmgrad.protocol.jobs import Queue
+
+SLOW = 1200
+ROUNDS = {"floats": 64, "local_steps": 2}
+
+
+def set_pace(swarm, seconds):
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = seconds
+
+
+def in_a_slow_step(swarm):
+    set_pace(swarm, SLOW)
+    swarm.wait(10)
+    return swarm
+
+
+def stall_models(swarm, hosts):
+    """A step commits, and an endless computation keeps these from applying it. Returns what ends that."""
+    held, work, step = set(), swarm._work, swarm.step
+
+    def hold(host, effect):
+        committed = isinstance(effect, fx.Note) and effect.event == "committed"
+        if host in hosts and committed and effect.fields["step"] > step:
+            held.add(host)
+
+    def release():
+        swarm._work = work
+        for host in hosts:
+            work(host, Queue.MODEL)
+
+    swarm._work = lambda host, queue: None if queue is Queue.MODEL and host in held else work(host, queue)
+    swarm.observers.append(hold)
+    swarm.wait(5)
+    assert all(swarm.step_of(host) < swarm.step for host in hosts)
+    return release
+
+
+def last_pause(swarm, host):
+    return swarm.noted("paused", host)[-1]["reason"]
+
+
+def assert_quiet(swarm):
+    swarm.wait(20)
+    height = swarm.checker.view.height
+    swarm.wait(60)
+    assert swarm.checker.view.height == height
+
+
+@pytest.mark.parametrize("options", [{}, ROUNDS], ids=["gradients", "rounds"])
+@pytest.mark.parametrize(("peers", "leavers", "mesh_peers"), [(2, 1, 100), (6, 4, 100), (13, 6, 4)])
+def test_a_handover_waits_for_nobodys_model(peers, leavers, mesh_peers, options):
+    swarm = WatchedSwarm(peers, rules={"mesh_peers": mesh_peers, "checkpoint_steps": 1}, options=options)
+    swarm.advance(2)
+    release, step = stall_models(swarm, swarm.hosts), swarm.step
+    assert swarm.leave(swarm.hosts[:leavers], 60) < 8
+    assert swarm.checker.view.state.hashed_step == step - 1
+    release()
+    swarm.advance(3, swarm.hosts[leavers:])
+    assert not swarm.noted("rebuilding")
+    assert swarm.hosts[-1].engine.history.published(step)
+
+
+def test_a_voter_who_came_for_a_handover_that_never_begins_takes_part_in_the_step(monkeypatch):
+    swarm = WatchedSwarm(4)
+    swarm.advance(2)
+    release = stall_models(swarm, swarm.hosts[:2])
+    monkeypatch.setattr(Departures, "calls_for_handover", lambda *_: False)
+    swarm.feed(swarm.hosts[3], fx.Leave())
+    swarm.wait(3)
+    assert all(host.peer._height.stage.behind for host in swarm.hosts[:2])
+    height = swarm.checker.view.height
+    release()
+    swarm.advance(1, seconds=10)
+    assert swarm.checker.blocks[height - 1].work
+
+
+@pytest.mark.parametrize("successor", ["applicant", "sleeper"])
+def test_the_last_voter_hands_over_to_a_peer_that_waits_for_the_next_block(successor):
+    swarm = WatchedSwarm(1 if successor == "applicant" else 2)
+    swarm.advance(2)
+    if successor == "sleeper":
+        swarm.leave(swarm.hosts[1:], 15)
+    in_a_slow_step(swarm)
+    swarm.join(Profile()) if successor == "applicant" else swarm.start(swarm.hosts[1])
+    swarm.wait(10)
+    assert swarm.leave(swarm.hosts[:1], 60) < 8
+    set_pace(swarm, 0.05)
+    swarm.advance(3, seconds=3 * SLOW)
+    assert swarm.checker.view.grid.voters == {1}
+
+
+def test_the_last_voter_hands_over_to_a_floor_of_seats_that_holds_more_absentees():
+    swarm = WatchedSwarm(2)
+    swarm.advance(2)
+    swarm.leave(swarm.hosts[1:], 15)
+    in_a_slow_step(swarm)
+    for _ in range(5):
+        swarm.join(Profile())
+    swarm.wait(10)
+    assert swarm.leave(swarm.hosts[:1], 60) < 8
+    swarm.advance(3)
+    assert len(swarm.checker.view.grid.voters) == 7
+
+
+@pytest.mark.parametrize("peers", [2, 3])
+def test_peers_behind_nat_go_on_without_the_only_dialable_one_and_take_it_back(peers):
+    swarm = WatchedSwarm(peers, hidden=range(1, peers))
+    for host in swarm.hosts:
+        host.profile.punch_odds = 1
+    swarm.advance(10)
+    swarm.wait(2)
+    swarm.leave(swarm.hosts[:1], 15)
+    swarm.advance(5)
+    swarm.start(swarm.hosts[0])
+    assert swarm.run_until(lambda: swarm.contributed(swarm.hosts[0]), 60)
+
+
+def test_peers_that_cannot_reach_each_other_name_the_relay_that_has_left():
+    swarm = WatchedSwarm(3, hidden=[1, 2])
+    swarm.advance(3)
+    swarm.leave(swarm.hosts[:1], 15)
+    assert_quiet(swarm)
+    assert last_pause(swarm, swarm.hosts[1]).endswith("to relay, such as peer 0")
+    swarm.start(swarm.hosts[0])
+    swarm.advance(3, swarm.hosts)
+
+
+def test_a_halt_lets_no_leaver_go_before_the_handover():
+    swarm = WatchedSwarm(4)
+    swarm.advance(2)
+    for host in swarm.hosts[:2]:
+        host.peer._court.health.on_unsteady("a test")
+    assert swarm.run_until(lambda: swarm.checker.view.state.halted_at and swarm.noted("paused"), 30)
+    swarm.wait(1)
+    assert swarm.leave(swarm.hosts[:2], 60) < 8
+    assert swarm.checker.view.grid.voters == {2, 3}
+
+
+def test_newcomers_train_beside_a_lone_voter_that_checks_their_rounds():
+    swarm = WatchedSwarm(6, options=ROUNDS)
+    swarm.advance(2)
+    swarm.leave(swarm.hosts[1:], 15)
+    newcomers = [swarm.join(Profile()) for _ in range(3)]
+    assert swarm.run_until(lambda: all(map(swarm.contributed, newcomers)), 60)
+    assert swarm.checker.view.grid.voters == {0}
+    checked = {(note["step"], note["peer"]) for note in swarm.noted("checked", swarm.hosts[0])}
+    for block in (block for block in swarm.checker.blocks if block.work):
+        used = [peer for peer in range(6, 9) if block.work.share_of(peer)]
+        assert all(any(peer == trainer and step <= block.step for step, trainer in checked) for peer in used)
+
+
+@pytest.mark.parametrize("waiter", ["probationer", "member"])
+def test_those_who_may_not_take_over_say_whom_they_wait_for(waiter):
+    swarm = WatchedSwarm(6, rules={"admission": "open"})
+    swarm.advance(2)
+    swarm.leave(swarm.hosts[1:], 15)
+    in_a_slow_step(swarm)
+    newcomer = swarm.join(Profile(), invited=waiter == "member")
+    swarm.wait(10)
+    assert swarm.leave(swarm.hosts[:1], 60) < 8
+    assert_quiet(swarm)
+    assert last_pause(swarm, newcomer).endswith("missing: peer 0")
+    set_pace(swarm, 0.05)
+    swarm.start(swarm.hosts[0])
+    assert swarm.run_until(lambda: swarm.contributed(newcomer), 60)
+
+
+def test_a_run_whose_founders_go_before_its_first_step_pauses_until_they_are_back():
+    schedule = RoundsSchedule(300719)
+    schedule.run()
+    assert any("come back" in line for line in schedule.mishaps.log)
+
+
+@pytest.mark.parametrize("hung_leader", [False, True])
+def test_voters_that_wait_for_more_make_no_blocks_and_still_admit_them(hung_leader):
+    swarm = WatchedSwarm(4, rules={"min_peers": 5})
+    assert_quiet(swarm)
+    leader = swarm.hosts[swarm.checker.view.leader(0)]
+    if hung_leader:
+        leader.peer._height._leader.review = lambda: None
+    swarm.join(Profile())
+    swarm.advance(3, swarm.hosts, seconds=60)
