@@ -129,7 +129,8 @@ class Neighbourhood:
                 f"{reached} of my {len(ctx.view.grid.voters)} voters are reachable, and {needed} are needed"
             )
             paused += f"; missing: {name_peers(missing)}"
-            if not ctx.links & ctx.view.dialable and (relays := stand_ins(ctx, routes_of(ctx.view))):
+            hidden = missing - ctx.view.dialable and not {ctx.me, *ctx.links} & ctx.view.dialable
+            if hidden and (relays := stand_ins(ctx, routes_of(ctx.view))):
                 paused += f". Nobody who can be dialled is here to relay, such as {name_peers(relays)}"
         self.blocked = bool(paused)
         paused = paused or cause_of_halt(ctx.view.state) or cause_of_wait(ctx.view)
