@@ -1,7 +1,7 @@
+import itertools
 import json
 import os
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -9,15 +9,10 @@ import time
 import pytest
 
 from swarmgrad.cli.main import main
+from swarmgrad.lab.local.sites import Loopback
 from swarmgrad.node.events import parse_events
 
 PATIENCE_SECONDS = 180
-
-
-def free_address():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{probe.getsockname()[1]}"
 
 
 class Running:
@@ -68,13 +63,15 @@ class Running:
 class Collective:
     """Runs the commands as people would, with every home under one folder."""
 
-    address = staticmethod(free_address)
-
     def __init__(self, folder):
         self.folder = folder
         modules = os.pathsep.join([str(folder), *filter(None, [os.environ.get("PYTHONPATH")])])
         self.environment = {**os.environ, "PYTHONPATH": modules, "HOME": str(folder)}
-        self._processes = []
+        self._processes, self._site, self._places = [], Loopback(), itertools.count()
+
+    def address(self):
+        """A new one, which no other test or outgoing link can take while its peer is starting or down."""
+        return self._site.address(next(self._places))
 
     def command(self, *words, module="swarmgrad"):
         line = [sys.executable, "-m", module, *map(str, words)]
@@ -94,7 +91,7 @@ class Collective:
             lines += [f"[{title}]", *(f"{key} = {json.dumps(value)}" for key, value in table.items())]
         (self.folder / "run.toml").write_text("\n".join(lines))
         home = self.folder / "organizer"
-        self.succeed("init", self.folder / "run.toml", "--home", home, "--address", address or free_address())
+        self.succeed("init", self.folder / "run.toml", "--home", home, "--address", address or self.address())
 
     def invite(self, count=1, name="organizer"):
         return self.succeed("invite", "--home", self.folder / name, "--count", count).split()
@@ -114,6 +111,7 @@ class Collective:
         for process in self._processes:
             process.kill()
             process.wait()
+        self._site.close()
 
 
 @pytest.fixture
