@@ -1,3 +1,9 @@
+import os
+
+# Before NumPy and PyTorch load. A pool with a thread for each core spins on small arrays, for up to 20 times
+# the processor time, and starves the other tests' swarms. A test of several threads asks for them itself.
+os.environ.update(dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1"))
+
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.lab.simulator import simulation
 
