@@ -1,5 +1,7 @@
 """A quick share of the fault schedules, and proof that their checker notices a broken build."""
 
+from dataclasses import replace
+
 import pytest
 
 from swarmgrad.lab.promises import BrokenPromise
@@ -78,6 +80,9 @@ def ban_on_accusation(patch):
         return news
 
     patch.setattr(cases, "accuse", hasty)
+    # Only a false accusation shows this fault, and under one schedule in a hundred draws one by itself.
+    draw = Schedule._draw
+    patch.setattr(Schedule, "_draw", lambda self: replace(draw(self), attack="cry-wolf"))
 
 
 def no_timeout_votes(patch):
