@@ -13,11 +13,13 @@ from pathlib import Path
 from typing import Any
 
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.tasks.page_cache import PageCache, held_names, read_only_this
 
 PIECE_BYTES = 4 << 20
 """Files are hashed in such pieces. Each check takes about one piece's worth in turn."""
 SMALL_PIECES = 8
-"""A file of up to so many is hashed whenever it has been opened. A larger one may be the whole corpus."""
+"""A file of up to so many is hashed whenever it has been opened. Of a larger one, which may be the whole
+corpus, and of one that is kept open, I hash the pieces that have come from the disk."""
 OPENING_BYTES = 64 << 10
 """Hashing so many bytes costs about as much as opening a file."""
 ALWAYS_STAMPED = 256
@@ -43,10 +45,13 @@ class FilesWatch:
         self._stamps = {path: stamp(path) for path in (*folders, *files)}
         self._sizes = {path: (self._stamps[path] or (0, 0))[1] for path in files}
         self._largest = sorted(files, key=self._sizes.__getitem__)[-ALWAYS_STAMPED:]
-        self.digests = {
-            path: [_digest(path, number) for number in range(-(-size // PIECE_BYTES))]
-            for path, size in self._sizes.items()
-        }
+        self._large = {path for path, size in self._sizes.items() if size > SMALL_PIECES * PIECE_BYTES}
+        self._root, self._cache, self._held = root, PageCache(), set[Path]()
+        self.digests: dict[Path, list[bytes]] = {}
+        for path, size in self._sizes.items():
+            self.digests[path] = [_digest(path, number) for number in range(-(-size // PIECE_BYTES))]
+            if path in self._large:
+                self._cache.arrivals(path, PIECE_BYTES)
         self._patrol = deque((path, n) for path, pieces in self.digests.items() for n in range(len(pieces)))
         self._opened: set[Path] = set()
         self._harm = self._first_changed(self._events.take()[0])
@@ -67,11 +72,26 @@ class FilesWatch:
         opened, self._opened = self._opened.union(self.digests if opened is None else opened), set()
         counts = {path: len(self.digests.get(path, ())) for path in opened}
         small = [(path, n) for path, count in counts.items() if count <= SMALL_PIECES for n in range(count)]
-        for path, number in self._patrol if thorough else (*small, *self._next_in_turn()):
+        due = dict.fromkeys([*small, *self._from_the_disk(), *self._next_in_turn()])
+        for path, number in self._patrol if thorough else due:
             if _digest(path, number) != self.digests[path][number]:
                 return path
         changed, _ = self._events.take()  # My own reading is no reason to read again.
         return self._first_changed(changed) if self._events.are_heard else None
+
+    def _from_the_disk(self) -> list[tuple[Path, int]]:
+        """A file that was held at the last look may have been read before it was closed."""
+        names, before = held_names(self._root), self._held
+        held = self._largest if names is None else (self._root / name for name in names)
+        self._held = {path for path in held if path in self.digests}
+        pieces = [
+            (path, number)
+            for path in self._large | self._held | before
+            for number in self._cache.arrivals(path, PIECE_BYTES)
+            if number < len(self.digests[path])
+        ]
+        self._cache.keep_only(self._large | self._held)
+        return pieces
 
     def _first_changed(self, reported: set[Path] | None) -> Path | None:
         """Without a full report, every stamp is compared."""
@@ -92,9 +112,8 @@ class FilesWatch:
 
 
 def _digest(path: Path, number: int) -> bytes:
-    with suppress(OSError), path.open("rb") as file:
-        file.seek(number * PIECE_BYTES)
-        return digest(file.read(PIECE_BYTES))
+    with suppress(OSError):
+        return digest(read_only_this(path, number * PIECE_BYTES, PIECE_BYTES))
     return b""
 
 

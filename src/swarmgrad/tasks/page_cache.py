@@ -1,0 +1,75 @@
+"""Finds the parts of a file that have come from the disk, which are the only ones that it can have spoilt.
+
+Whoever reads or maps a file gets the pages of the kernel's cache. A page that has stayed there since it was
+hashed is still right (journal/hidden-state.md).
+"""
+
+import ctypes
+import mmap
+import os
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+_mincore = ctypes.CDLL(None).mincore
+_mincore.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p
+
+
+class PageCache:
+    def __init__(self) -> None:
+        self._checked: dict[Path, NDArray[np.uint8]] = {}
+        """For each file, a bit for each page that was cached or hashed at the last look."""
+
+    def arrivals(self, path: Path, piece_bytes: int) -> list[int]:
+        """The pieces with a page that has entered the cache since the last look. The caller must hash them."""
+        cached, width = _cached_pages(path), -(-piece_bytes // mmap.PAGESIZE)
+        checked = np.unpackbits(self._checked.get(path, np.zeros(1, np.uint8)), count=len(cached))
+        pieces: list[int] = np.unique(np.flatnonzero(cached > checked) // width).tolist()
+        for number in pieces:
+            cached[number * width : (number + 1) * width] = 1
+        self._checked[path] = np.packbits(cached)
+        return pieces
+
+    def keep_only(self, paths: Collection[Path]) -> None:
+        """A file that I do not look at may leave the cache and come back unseen."""
+        self._checked = {path: pages for path, pages in self._checked.items() if path in paths}
+
+
+def _cached_pages(path: Path) -> NDArray[np.uint8]:
+    """A one for each. A file that cannot be looked at has no pages, and its stamp will tell why."""
+    with (
+        suppress(OSError, ValueError),
+        path.open("rb", buffering=0) as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapped,
+    ):
+        flags = np.ones(-(-len(mapped) // mmap.PAGESIZE), np.uint8)
+        _mincore(np.frombuffer(mapped, np.uint8).ctypes.data, len(mapped), flags.ctypes.data)
+        return flags & 1
+    return np.zeros(0, np.uint8)
+
+
+def read_only_this(path: Path, start: int, size: int) -> bytes:
+    """The kernel would read ahead, and each check would then bring in more for the next."""
+    with path.open("rb") as file:
+        if hasattr(os, "posix_fadvise"):
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        file.seek(start)
+        return file.read(size)
+
+
+def held_names(root: Path) -> set[str] | None:
+    """The files under a folder that this process has open or mapped, or None if the system does not say."""
+    try:
+        maps, descriptors = os.fsdecode(Path("/proc/self/maps").read_bytes()), os.listdir("/proc/self/fd")
+    except OSError:
+        return None
+    prefix = os.path.join(root.resolve(), "")
+    names = {rest.partition("\n")[0] for rest in maps.split(prefix)[1:]}
+    for number in descriptors:
+        with suppress(OSError):
+            if (target := os.readlink(f"/proc/self/fd/{number}")).startswith(prefix):
+                names.add(target.removeprefix(prefix))
+    return names
