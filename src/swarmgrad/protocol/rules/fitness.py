@@ -1,10 +1,10 @@
-"""Ledger rules that halt training when more members look faulty than can be hostile.
+"""Ledger rules that halt training when more members look faulty than attackers and stray faults explain.
 
-Some of those members are then honest, and whatever has made them look faulty would go on to take the rest.
+Whatever has made the honest among them look faulty would go on to take the rest.
 """
 
 from swarmgrad.protocol.rules import roll
-from swarmgrad.protocol.rules.grid import most_hostile
+from swarmgrad.protocol.rules.grid import most_hostile, tolerated
 from swarmgrad.protocol.rules.state import LedgerEvent, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed, require
@@ -68,12 +68,25 @@ def _most_at_once(state: State, faulty: set[PeerId]) -> set[PeerId]:
     return max(groups, key=len, default=set())
 
 
-def review(rules: Rules, state: State) -> None:
-    """Call on each report and conviction, and on each block of a halt. Leaving alone never starts one."""
+def _faulty_and_hostile(rules: Rules, state: State) -> tuple[int, int]:
+    """How many members look faulty, and how many can be hostile."""
     faulty = _most_at_once(state, _unfit(state) | _convicted(state))
     before_bans = roll.size(state) + len(faulty & state.banned)
-    # One bad machine says nothing of the task, however small the swarm is.
-    if len(faulty) <= max(1, state.layout.hostile, most_hostile(before_bans, rules.hostile_percent)):
+    return len(faulty), max(state.layout.hostile, most_hostile(before_bans, rules.hostile_percent))
+
+
+def task_is_in_doubt(rules: Rules, state: State) -> bool:
+    """An honest member looks faulty. One bad machine says nothing of the task, however small the swarm is."""
+    faulty, hostile = _faulty_and_hostile(rules, state)
+    return faulty > max(1, hostile)
+
+
+def review(rules: Rules, state: State) -> None:
+    """Call on each report and conviction, and on each block of a halt. Leaving alone never starts one."""
+    faulty, hostile = _faulty_and_hostile(rules, state)
+    # Attackers can all look faulty at will, so a halt needs more. A report says less than a conviction.
+    allowed = max(1, tolerated(hostile))
+    if len(_most_at_once(state, _convicted(state))) <= allowed and faulty <= allowed + hostile:
         state.halted_at = 0
     elif not state.halted_at:
         state.halted_at = state.height
