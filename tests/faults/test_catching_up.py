@@ -156,3 +156,47 @@ def test_a_newcomer_with_a_slow_disk_does_not_use_up_its_requests_for_a_page_of_
     swarm.advance(600)
     newcomer = swarm.join(Profile(disk_seconds=1))
     assert swarm.run_until(lambda: newcomer.peer.ctx.view.height > 600, 25)
+
+
+def quick_swarm(peers, gradient_seconds, **options):
+    swarm = WatchedSwarm(peers, delay=0.001, **options)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = gradient_seconds
+    swarm.advance(50)
+    return swarm
+
+
+def votes(swarm, host):
+    return host.peer.ctx.me in swarm.checker.view.grid.voters
+
+
+def test_newcomers_ask_the_only_voter_although_it_is_leaving_and_the_others_talk_more():
+    Schedule(301194).run()
+
+
+@pytest.mark.parametrize(
+    ("peers", "newcomers", "delay"), [(1, 1, 0.3), (1, 3, 0.3), (2, 1, 0.6), (8, 1, 0.3)]
+)
+def test_distant_newcomers_get_seats_in_a_swarm_that_takes_many_steps_in_a_round_trip(
+    peers, newcomers, delay
+):
+    swarm = quick_swarm(peers, 0.005, archive=True)
+    joined = [swarm.join(Profile(delay_seconds=delay)) for _ in range(newcomers)]
+    assert swarm.run_until(lambda: all(votes(swarm, host) for host in joined), 15)
+    assert not swarm.noted("evicted")
+
+
+def test_a_founder_that_wants_to_leave_does_not_outrun_its_successor():
+    """It keeps the least history, which at full speed is gone before a request for it arrives."""
+    swarm = quick_swarm(1, 0.005, rules={"checkpoint_steps": 1})
+    swarm.feed(swarm.hosts[0], fx.Leave())
+    successor = swarm.join(Profile(delay_seconds=0.6))
+    assert swarm.run_until(lambda: votes(swarm, successor), 15)
+
+
+def test_a_newcomer_reads_the_whole_ledger_before_it_chooses_a_checkpoint():
+    swarm = WatchedSwarm(1)
+    swarm.advance(400)
+    newcomer = swarm.join(Profile(delay_seconds=0.05))
+    assert swarm.run_until(lambda: swarm.step_of(newcomer) > 0, 10)
+    assert len({fields["step"] for fields in swarm.noted("downloading")}) == 1

@@ -38,6 +38,7 @@ from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.speculation import Speculation
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
+from swarmgrad.protocol.sync.giving_way import rest_seconds
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.sync.replica import Replica
 from swarmgrad.protocol.sync.status_poll import StatusPoll
@@ -112,7 +113,7 @@ class Peer:
         self._neighbourhood: Neighbourhood = Neighbourhood(ctx, self._court, self._loader, self._puncher)
         self._evidence_backfill = EvidenceBackfill(ctx, self._court.exhibits, self._neighbourhood.update)
         tail = [decode_block(commit.block) for commit in memory.tail]
-        self.replica = Replica(ctx, self.fetcher, self._aggregate_store, tail, self._begin)
+        self.replica = Replica(ctx, self.fetcher, self._aggregate_store, tail, self._begin, self._is_abreast)
         last = memory.tail[-1] if memory.tail else None
         self._chain = Chain(ctx, last, self._end_height, self._saved)
 
@@ -539,6 +540,10 @@ class Peer:
         self._check_finished()
         if not ctx.seated:
             return self._knock()
+        if (
+            rest := ctx.committed_at + rest_seconds(ctx.view) - ctx.now
+        ) > 0 and ctx.me in ctx.view.grid.voters:
+            return ctx.forever.after(rest, self._begin)
         was_blank = recovery.blank
         if not recovery.done:
             if not recovery.try_finish(self._neighbourhood.seated, self._status()):
@@ -582,10 +587,13 @@ class Peer:
             self._finished = True
             ctx.reach(fx.Milestone.FINISHED, model.step)
 
+    def _is_abreast(self) -> bool:
+        return self._sync.is_abreast(self._neighbourhood.wanted)
+
     def _knock(self) -> None:
-        if not self.ctx.seated:
-            abreast = self._sync.is_abreast(self._neighbourhood.wanted)
-            current = self.replica.nearly_current and abreast and self._chain.anchored
+        """A contributor without a vote may be a step behind at every height, and must still be heard."""
+        if self._height is None and self.ctx.me not in self.ctx.view.grid.voters:
+            current = self.replica.nearly_current and self._is_abreast() and self._chain.anchored
             self._mempool.knock(ready=current and not self._reachability.checking)
 
     def _address_changed(self) -> None:

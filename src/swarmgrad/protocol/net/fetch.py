@@ -25,6 +25,8 @@ TELLING_BLOBS = 3
 """The blobs that it takes to know my link. One may be tiny, or come as slowly as a liar likes."""
 HEDGES, HEDGE_SECONDS = 2, 1.0
 """Until then, a lone download turns to another source so many times, after at most so long."""
+REFUSAL_SECONDS = 5.0
+"""For so long, a peer that has lacked one blob of a download is asked last for the others."""
 
 
 @dataclass(eq=False)
@@ -50,6 +52,11 @@ class _Pull:
     timeouts: int = 0
     sweeps: int = 0
 
+    @property
+    def is_history(self) -> bool:
+        """Any peer that is not behind has it, and I do not know which those are."""
+        return self.bulk and not self.preferred
+
 
 class Fetcher:
     """Asks one peer at a time, and turns to another at a refusal or a silence. A late answer still counts."""
@@ -59,6 +66,7 @@ class Fetcher:
         self._pulls: dict[bytes, list[_Pull]] = {}
         self.sources = Sources(ctx)
         self._bulk_bytes = self._bulk_blobs = 0
+        self._refused_at: dict[PeerId, float] = {}
         self.asked: set[PeerId] = set()
         """These may send me blobs even if they are not members."""
 
@@ -130,6 +138,8 @@ class Fetcher:
                 seconds_per_byte = (self._ctx.now - pull.asked_at) / (size + ROUND_TRIP_BYTES)
                 self._ctx.pace.record("bulk" if pull.bulk else "fetch", seconds_per_byte)
                 self._ctx.detector.answered(sender, "fetch", late=pull.timeouts > 0)
+            if pull.is_history:
+                self._refused_at.pop(sender, None)
             if pull.bulk:
                 self._hasten()
             if pull.scope.open and blob.size in pull.size:
@@ -147,12 +157,15 @@ class Fetcher:
         """Without a digest, everything that was asked of the sender: its link is gone."""
         groups = [self._pulls.get(digest, [])] if digest else list(self._pulls.values())
         for pull in (pull for pulls in groups for pull in pulls if pull.source == sender):
+            if pull.is_history:
+                self._refused_at[sender] = self._ctx.now
             self._retry(pull, 0)
 
     def sweep(self) -> None:
         live = {digest: [pull for pull in pulls if pull.scope.open] for digest, pulls in self._pulls.items()}
         self._pulls = {digest: pulls for digest, pulls in live.items() if pulls}
         self.asked &= self._ctx.links
+        self._refused_at = {peer: at for peer, at in self._refused_at.items() if peer in self._ctx.links}
 
     def _hasten(self) -> None:
         """A timeout that was set on a guess gives way to what I know now."""
@@ -187,13 +200,27 @@ class Fetcher:
             choices = [peer for peer in choices if self._is_responsive(peer) or self._is_untried(peer)]
         if not choices and not pull.exclusive and (pull.ranked or len(pull.tried) < len(pull.preferred) + 4):
             choices = sorted((ctx.member_links if picky else ctx.links) - pull.tried)
-            if picky and any(map(self._is_responsive, ctx.links)):
+            if picky and pull.is_history and (likely := self._least_refusing(choices)):
+                choices = [peer for peer in likely if self._is_responsive(peer)] or likely
+            elif picky and any(map(self._is_responsive, ctx.links)):
                 choices = [peer for peer in choices if self._is_responsive(peer)]
         if picky:
             choices = [peer for peer in choices if ctx.has_spoken(peer)] or choices
         choices = [peer for peer in choices if not self._has_failed(peer)] or choices
         busy = Counter(other.source for pulls in self._pulls.values() for other in pulls if other.scope.open)
         return min(ctx.random.sample(choices, min(3, len(choices))), key=busy.__getitem__, default=None)
+
+    def _least_refusing(self, peers: list[PeerId]) -> list[PeerId]:
+        """Others who are behind talk the most and have the least, so being lively comes second to this."""
+        ctx = self._ctx
+        forgiven = ctx.now - REFUSAL_SECONDS
+        refused_at = {
+            peer: max(self._refused_at.get(peer, forgiven), forgiven)
+            for peer in peers
+            if not ctx.detector.silence(peer, "fetch")
+        }
+        earliest = min(refused_at.values(), default=0)
+        return [peer for peer, at in refused_at.items() if at == earliest]
 
     def _choose_distant(self, pull: _Pull) -> PeerId | None:
         """As a last resort, each sweep ends with one holder that only a relay can reach."""

@@ -1,6 +1,6 @@
 """Giving others the blobs and blocks that they ask for, within limits that keep a step from paying for it."""
 
-from collections import Counter
+from collections import Counter, deque
 
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
@@ -16,6 +16,8 @@ REPEATS = 3
 """How often one peer may have the same blob from me within a minute."""
 READS_PER_PEER = 8
 """The reads from disk that one peer may have under way."""
+WAITING_READS = 256
+"""So many more wait their turn, since a refusal would send a downloader to peers that have less."""
 RATION_BATCHES = 4
 """The batches that a voter may fetch in a step: one to refill its hand, and the rounds that it repeats."""
 URGENT_BLOBS = 2
@@ -29,6 +31,7 @@ class Server:
         self._ctx = ctx
         self._served = Quota(REPEATS)
         self._reading: Counter[PeerId] = Counter()
+        self._waiting: dict[PeerId, deque[bytes]] = {}
         self._given: dict[tuple[PeerId, bytes], int] = {}
         """The unhurried blobs that I have sent, each with the height at which its link came up."""
         self._shards = frozenset(ctx.view.run.task.shards)
@@ -80,6 +83,13 @@ class Server:
         return allowed
 
     def want(self, sender: PeerId, digest: bytes) -> None:
+        busy = self._reading[sender] >= READS_PER_PEER and not self._ctx.blobs.held(digest)
+        if busy and len(waiting := self._waiting.setdefault(sender, deque())) < WAITING_READS:
+            waiting.append(digest)
+        else:
+            self._serve(sender, digest)
+
+    def _serve(self, sender: PeerId, digest: bytes) -> None:
         ctx, part = self._ctx, merkle.part_named(digest)
         # A voter with a small disk drops data and wants it again, and a gradient waits for a single batch.
         repeatable = (part is not None or digest in self._shards) and self._is_rationed(sender)
@@ -101,6 +111,11 @@ class Server:
         def read(blobs: list[Blob | None]) -> None:
             self._reading -= Counter([sender])
             answer(blobs[0], fresh=False)
+            while self._reading[sender] < READS_PER_PEER and sender in self._waiting:
+                following = self._waiting[sender].popleft()
+                if not self._waiting[sender]:
+                    del self._waiting[sender]
+                self._serve(sender, following)
 
         if (blob := ctx.blobs.held(digest)) or self._reading[sender] >= READS_PER_PEER:
             answer(blob, fresh=self._is_neighbour(sender) and digest not in ctx.blobs.unhurried)

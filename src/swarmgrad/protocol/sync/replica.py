@@ -17,8 +17,6 @@ from swarmgrad.protocol.sync.download import Download
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Work
 
-STEPS_AHEAD = 4
-"""The aggregates that I fetch at once, and how far behind I may be to count as nearly current."""
 STALLED_SECONDS = 5
 
 
@@ -36,8 +34,10 @@ class Replica:
         aggregate_store: AggregateStore,
         tail: Iterable[Block],
         on_current: Callable[[], None],
+        is_abreast: Callable[[], bool],
     ) -> None:
         """`tail` holds the saved blocks since the first step of the last published checkpoint."""
+        self._is_abreast = is_abreast
         self._ctx, self._fetcher, self._aggregate_store, self._on_current = (
             ctx,
             fetcher,
@@ -45,6 +45,8 @@ class Replica:
             on_current,
         )
         self._backfill = Backfill(ctx, fetcher)
+        self._window = stripes.aggregates_at_once(ctx.view.run)
+        """The aggregates that I fetch at once, and how far behind I may be to count as nearly current."""
         self.model: ModelState | None = None
         self._works: dict[int, Work] = {}
         self._published: dict[int, ModelState] = {}
@@ -57,7 +59,7 @@ class Replica:
         self._held, self._held_at = 0, ctx.now
         """I have every aggregate that I need up to this step, and have waited for the next since then."""
         self._reached = 0
-        """How far `_held` had come when it was last set back."""
+        """How far `_held` had come when it was last set back, or the ledger when I chose my checkpoint."""
         self._rebuilt = -1
         for block in tail:
             self.learn(block)
@@ -71,7 +73,7 @@ class Replica:
 
     @property
     def nearly_current(self) -> bool:
-        return self.model is not None and self.model.step + STEPS_AHEAD >= self._ctx.view.state.step
+        return self.model is not None and self.model.step + self._window >= self._ctx.view.state.step
 
     @property
     def stocked(self) -> bool:
@@ -112,12 +114,13 @@ class Replica:
         self._count_held()
         if not self._busy and (checkpoint := self._better_checkpoint()):
             self._load(checkpoint)
+            self._reached = self._saved.step
         self._collect()
         free = not self._busy and not self._tidying
         if download := self._download:
             if free and download.idle and self._held >= download.step:
                 self._restore(download)
-            elif self._held + STEPS_AHEAD >= self._saved.step:
+            elif self._held + self._window >= self._saved.step:
                 download.pump()
         elif self.model and free and self.model.step < self._held:
             self._apply_held(self.model.step + 1)
@@ -133,7 +136,7 @@ class Replica:
 
     def _collect(self) -> None:
         lacking = (step for step in range(self._held + 1, self._saved.step + 1) if not self._holds(step))
-        for step in list(islice(lacking, STEPS_AHEAD)):
+        for step in list(islice(lacking, self._window)):
             self._aggregate_store.secure(step, self._works[step], self.advance)
 
     def _better_checkpoint(self) -> tuple[int, bytes] | None:
@@ -144,13 +147,19 @@ class Replica:
         patience = max(STALLED_SECONDS, 2 * ctx.step_seconds, 2 * self._fetcher.bulk_patience())
         if stripes.first_step(run, state.checkpoint[0]) > self._held:
             behind = state.step - max(self._held, self._reached)
-            far = behind > max(LIMITATION_BLOCKS, run.rules.checkpoint_steps)
-            if far or ctx.now - self._held_at > patience:
+            # Once I have begun to follow the swarm, a window of its aggregates may always be on the way.
+            on_the_way = self._window if self._reached else 0
+            far = behind - on_the_way > max(LIMITATION_BLOCKS, run.rules.checkpoint_steps)
+            if (far and self._has_the_ledger()) or ctx.now - self._held_at > patience:
                 return state.checkpoint
         if download and download.stuck_for(patience):
             steps = range(min(self._held, state.checkpoint[0]), download.step, -1)
             return next(((step, name) for step in steps if (name := self._published[step].checkpoint)), None)
         return None
+
+    def _has_the_ledger(self) -> bool:
+        """Until then, each page of blocks names another checkpoint, which others may have pruned long ago."""
+        return self._saved.step + self._window >= self._ctx.view.state.step and self._is_abreast()
 
     def _load(self, checkpoint: tuple[int, bytes]) -> None:
         ctx, first = self._ctx, stripes.first_step(self._ctx.view.run, checkpoint[0])

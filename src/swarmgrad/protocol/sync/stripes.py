@@ -21,11 +21,19 @@ def cut(floats: int) -> list[slice]:
     return [slice(start, start + width) for start in range(0, floats, width)]
 
 
+def _aggregate_bytes(run: Run) -> int:
+    return ceil(run.calibration.floats * run.precision.slice_bits / 8)
+
+
 def pieces_at_once(run: Run) -> int:
     """How many to ask for together. Aggregates queue behind them, and must not fall far behind."""
-    floats = run.calibration.floats
-    aggregate_bytes = floats * run.precision.slice_bits // 8
-    return max(2, min(8, DELAY_STEPS * aggregate_bytes // min(CHUNK_BYTES, 4 * floats)))
+    piece_bytes = min(CHUNK_BYTES, 4 * run.calibration.floats)
+    return max(2, min(8, DELAY_STEPS * _aggregate_bytes(run) // piece_bytes))
+
+
+def aggregates_at_once(run: Run) -> int:
+    """A piece's worth. A small model may take many steps while one request travels."""
+    return max(4, min(64, CHUNK_BYTES // _aggregate_bytes(run)))
 
 
 def _count(run: Run) -> int:
