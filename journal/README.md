@@ -77,6 +77,7 @@ scripts are too.
 | [Message path](message-path.md) | What does a step cost at 1,000 peers, whatever the model? |
 | [Memory](memory.md) | How does a peer with 1.3B parameters fit a gaming PC? |
 | [Checkpoints](checkpoints.md) | When to write one, and how does a slow newcomer get it? |
+| [Outrun](outrun.md) | How does a newcomer catch a swarm that steps faster than messages travel? |
 | [Download timeouts](download-timeouts.md) | Is that source silent, or is my link slow? |
 | [Ledger growth](ledger-growth.md) | Why is the ledger not pruned? |
 | [Pack files](pack-files.md) | How are tensors saved? |

@@ -66,5 +66,19 @@ one whose files were spoilt under such a reader was banned at step 12. The hook 
 A file is no longer mended in place, since the task may have mapped or cached it. The peer builds the task anew from checked shards. It hashes
 everything when it builds the task, and before it accuses or convicts.
 
-What remains: a disk that silently returns other bytes from a larger file, or from one that the task keeps open, is like a faulty chip until that
-piece's turn comes. Only a file system of our own would see each read. Nor does anything notice a native reader that opens a file outside the run.
+### Rot in large and open files
+
+That left a disk that silently returns other bytes from a larger file, or from one that the task keeps open. We had thought that only a file system of our own could see each read.
+But every read and map goes through the kernel's cache, and `mincore` says which pages are in it. So each check also hashes the pieces with a page that has come in since the last one.
+Shards that a custom task maps get the same.
+
+| Check, with a mapped file of 1 GB in the cache | Processor time | Finds rot before the result is used |
+|---|---|---|
+| one piece in turn | 1 ms | by luck |
+| hash all that is open | 220 to 330 ms | yes |
+| **hash what has entered the cache** | 4 ms | yes |
+
+A corpus that does not fit in memory costs a piece of 4 MB for each place that a batch reads from the disk. We did not time that. Loading each batch from a second copy would
+take half as much disk again, and suspending instead of banning would give every liar in a script's run three tries. Neither was built.
+
+What remains: a page that both leaves the cache and enters it within one call, and a reader or file system that bypasses the cache. Nor does anything notice a native reader that opens a file outside the run.

@@ -64,7 +64,5 @@ a second try with the old code, so that it had this cause is an inference.
 
 ## Still open
 
-- A peer far behind begins a checkpoint's download at nearly every page of the ledger.
-- For 1,024 steps after a full 15% have been banned, one honest machine that reports itself unfit would halt the run. This was read from the rule, and not run.
 - `init` plans for GPUs, and `join` uses the CPU. For Pythia-14M it chose rounds of 64 and foretold 7.6 s, and they took 83 to 144 s on one busy core. The founder took the first
   three of 32 alone, while two newcomers waited for seats.
