@@ -21,6 +21,8 @@ All figures are from the simulator. The changes were made in this order, and eac
 | A server refused a ninth read, which looks like a lack | Up to 256 more wait | Three newcomers drew no refusal from the founder, and 148 before |
 | A contributor without a vote that was always a step behind never answered the roll call | It knocks, as a member without a seat does | It is no longer evicted after 12 blocks |
 
+300797 also needed its newcomers to contribute without a vote in a run of rounds, as [the roll](roll.md) now allows.
+
 ## What lost
 
 - Counting the whole window into "too far behind" from the start. A peer 33 to 64 steps behind then waited 5 s for aggregates that were pruned.

@@ -107,11 +107,11 @@ A run of local rounds still has them wait, since a lone voter's rounds are not c
 
 The test of that found an older stall. One voter is no jury, and once it had audited a liar no round could get a note. It now picks another target, and leaves out the inputs of whoever it has caught.
 
-Three of 4,800 later schedules still fail, each after every founder has asked to leave. None has a fork or a ban.
+Three of 4,800 later schedules failed, each after every founder has asked to leave. None has a fork or a ban.
 
 | Schedule | What its log shows |
 |---|---|
-| 301194, and 300797 with `--rounds` | One voter is left, and with nobody to wait for it steps quickly. Checkpoints come every 1 or 3 steps, and the newcomers, 0.3 s away, begin one download after another and finish none |
+| 301194, and 300797 with `--rounds` | One voter is left, and with nobody to wait for it steps quickly. Checkpoints come every 1 or 3 steps, and the newcomers, 0.3 s away, begin one download after another and finish none. [Causes and cures](outrun.md) |
 | 300719 with `--rounds` | All six founders of an open run go before its first step. The newcomers are on probation, and empty blocks follow without end |
 
 ## Windows that stay in blocks

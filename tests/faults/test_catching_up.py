@@ -5,7 +5,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from swarmgrad.lab.schedules import Schedule
+from swarmgrad.lab.schedules import RoundsSchedule, Schedule
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
@@ -172,6 +172,10 @@ def votes(swarm, host):
 
 def test_newcomers_ask_the_only_voter_although_it_is_leaving_and_the_others_talk_more():
     Schedule(301194).run()
+
+
+def test_newcomers_reach_a_lone_voter_that_keeps_only_its_last_rounds():
+    RoundsSchedule(300797).run()
 
 
 @pytest.mark.parametrize(

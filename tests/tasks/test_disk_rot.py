@@ -25,7 +25,7 @@ def evict(path):
 
 @pytest.fixture
 def rot(monkeypatch):
-    """Changes a file's last byte on the disk. A map's write raises no event, and the stamps are held still."""
+    """Changes a file's last byte on the disk. A map's write raises no event, and its stamp is held still."""
     stamps = {}
 
     def stamp(path, real=files_watch.stamp):

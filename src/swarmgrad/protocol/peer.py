@@ -540,9 +540,8 @@ class Peer:
         self._check_finished()
         if not ctx.seated:
             return self._knock()
-        if (
-            rest := ctx.committed_at + rest_seconds(ctx.view) - ctx.now
-        ) > 0 and ctx.me in ctx.view.grid.voters:
+        rest = ctx.committed_at + rest_seconds(ctx.view) - ctx.now
+        if rest > 0 and ctx.me in ctx.view.grid.voters:
             return ctx.forever.after(rest, self._begin)
         was_blank = recovery.blank
         if not recovery.done:

@@ -24,7 +24,7 @@ class PageCache:
         """For each file, a bit for each page that was cached or hashed at the last look."""
 
     def arrivals(self, path: Path, piece_bytes: int) -> list[int]:
-        """The pieces with a page that has entered the cache since the last look. The caller must hash them."""
+        """The pieces with a page that has entered the cache since the last look. The caller hashes them."""
         cached, width = _cached_pages(path), -(-piece_bytes // mmap.PAGESIZE)
         checked = np.unpackbits(self._checked.get(path, np.zeros(1, np.uint8)), count=len(cached))
         pieces: list[int] = np.unique(np.flatnonzero(cached > checked) // width).tolist()
@@ -47,7 +47,8 @@ def _cached_pages(path: Path) -> NDArray[np.uint8]:
     ):
         flags = np.ones(-(-len(mapped) // mmap.PAGESIZE), np.uint8)
         _mincore(np.frombuffer(mapped, np.uint8).ctypes.data, len(mapped), flags.ctypes.data)
-        return flags & 1
+        flags &= 1
+        return flags
     return np.zeros(0, np.uint8)
 
 
