@@ -81,7 +81,7 @@ def main() -> None:
         save(swarm, *arguments)
 
     scenario = f"[task]\nlocal_steps = 2\n[rules]\ncheckpoint_steps = {args.interval}\n"
-    scenario += table("peer", gradient_seconds=args.round_seconds)
+    scenario += table("peer", gradient_seconds=args.round_seconds, mapped=args.mapped)
     scenario += table("event", action="restart", number=1, step=min(args.steps - 1, 2 * args.interval + 1))
     if args.faults:
         scenario += table("attack", name="sign-flip", first_step=args.interval + 4)

@@ -21,12 +21,20 @@ class Attesters:
         """In the order in which they count."""
         if view.lineup:
             # It lasts as long as the layout, so that its first members have the tile's last residue.
-            seed = derive("attesters", encode(view.state.layout.seats), row, column)
-            seated = view.state.layout.seats[column % len(grid.committees) :: len(grid.committees)]
-            drawn = (peer for peer in draws.shuffled(seated, seed) if peer in grid.voters)
+            seats, count = view.state.layout.seats, len(grid.committees)
+            served, committee = divmod(column, count)
+            ring = draws.shuffled(seats[committee::count], derive("attesters", encode(seats), committee))
+            # Each tile starts at another place of one ring, so that no member attests far more than another.
+            start = (served * grid.rows + row) % len(ring)
+            drawn = (peer for peer in ring[start:] + ring[:start] if peer in grid.voters)
             self.line = [peer for peer in drawn if peer != self._owner] or [self._owner]
         else:
             self.line = grid.tile_auditors(row, column, beacon)
+
+    @property
+    def keepers(self) -> list[PeerId]:
+        """Those who hold the bundle for auditors, if they have attested it. Nobody audits a certain line."""
+        return self.line[: not self._lineup.is_certain] if self._lineup else self.line
 
     def suffice(self, signers: Collection[PeerId]) -> bool:
         """`signers` are of the line. The slice rests on a majority of the committee, so a tile may too."""

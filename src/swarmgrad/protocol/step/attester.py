@@ -105,16 +105,23 @@ class Attester:
 
     def _attest(self, signed: Signed, tile: Tile, bundle: Blob) -> None:
         stage, ctx = self._stage, self._stage.ctx
-        # Auditors ask me as well, so an owner can neither hide these inputs nor lose them in a crash.
-        # Their audits go on for a block after the tile's.
+        if ctx.me in Attesters(stage.view, tile.row, tile.column).keepers:
+            self._keep(tile, bundle)
+        attestation = Attestation(stage.height, tile.row, tile.column, signed.digest)
+        stage.outbox.post([signed.signer], ctx.sign(attestation), relay=True)
+
+    def _keep(self, tile: Tile, bundle: Blob) -> None:
+        """Auditors ask me as well, so an owner can neither hide these inputs nor lose them in a crash.
+
+        Their audits go on for a block after the tile's.
+        """
+        stage, ctx = self._stage, self._stage.ctx
         parts, carry = split(stage.codec, bundle.data, len(tile.inputs))
         for given, part in zip(tile.inputs, parts, strict=True):
             ctx.blobs.hold(Blob(read_as(given, Input).digest, part), stage.height + 1)
         if len(parts) > 1 or carry:
             ctx.blobs.hold(bundle, stage.height + 1)
             ctx.blobs.unhurried.add(bundle.digest)
-        attestation = Attestation(stage.height, tile.row, tile.column, signed.digest)
-        stage.outbox.post([signed.signer], ctx.sign(attestation), relay=True)
 
     def close(self) -> None:
         self._parts.clear()

@@ -84,8 +84,9 @@ class Audit:
         index = [given.signer for given in tile.inputs].index(self.target)
         self.inspected.add(tile.column)
 
-        attesters = [attestation.signer] if attestation else Attesters(stage.view, tile.row, tile.column).line
-        holders = [held.signed.signer, *attesters[:2]]
+        keepers = Attesters(stage.view, tile.row, tile.column).keepers
+        known = [attestation.signer] if attestation and attestation.signer in keepers else []
+        holders = [held.signed.signer, *(known or keepers)]
 
         def demand(name: bytes, size: int, then: Callable[[Blob], None], patience: float = 0) -> None:
             def obtained(blob: Blob) -> None:
@@ -99,7 +100,7 @@ class Audit:
             # Where I can only guess the attester, the owner goes first, since I would blame that one.
             self._fetcher.get(
                 name, size, self._scope, obtained, holders,
-                exclusive=True, ranked=attestation is None, patience=patience,
+                exclusive=True, ranked=not known, patience=patience,
             )  # fmt: skip
 
         def second_audit() -> None:
