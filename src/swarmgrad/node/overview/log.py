@@ -24,6 +24,8 @@ DETAILED_BYTES = 1 << 20
 CHUNK_BYTES = 4 << 20
 STALL_SECONDS, STALL_STEPS = 10, 3
 """A wait is a stall once it is this long, and this many times the slowest recent step."""
+MISSED_BLOCKS = 4
+"""A slow peer is often too late for a block. Only after more in a row is it said to be catching up."""
 
 _ROUTINE = ("applied", "replayed", "committed", "computed", "checked", "abstained", "round")
 _NOT_ROUTINE = re.compile(rb'\n(\{"event":"(?!%b).*)' % "|".join(_ROUTINE).encode())
@@ -66,6 +68,7 @@ class Log:
         self._paused = ""
         self._progress_time = 0.0
         self._catching_up = False
+        self._missed = 0
         self.own_work = OwnWork()
         self.pid: int | None = None
         """The process that wrote the latest lines."""
@@ -150,7 +153,11 @@ class Log:
         if name == "committed":
             self.last_commit_time = float(event["time"])
             self._catching_up = not event["marks"]
-            self._condition = ("starting", "catching up") if self._catching_up else ("training", "")
+            self._missed = self._missed + 1 if self._catching_up else 0
+            if self._catching_up and self._condition[0] != "training":
+                self._condition = "starting", "catching up"
+            else:
+                self._condition = "training", "catching up" if self._missed > MISSED_BLOCKS else ""
         if step := self._stopwatch.observe(event):
             self.steps.append(step)
         if name == "applied":
