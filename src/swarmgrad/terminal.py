@@ -1,11 +1,17 @@
 """Printing for people. Names, addresses and reasons come from strangers, so they lose their control codes."""
 
 import sys
+import threading
+import time
 import traceback
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from datetime import timedelta
 from typing import TextIO
 
 from swarmgrad.errors import Invalid, UserError, describe
+
+GLANCE_SECONDS, SILENCE_SECONDS = 2.0, 30.0
 
 
 def inert(text: object) -> str:
@@ -20,6 +26,27 @@ def duration(seconds: float) -> str:
     if seconds < 1:
         return f"{seconds * 1000:.0f} ms"
     return f"{seconds:.2f} s" if seconds < 60 else str(timedelta(seconds=round(seconds)))
+
+
+@contextmanager
+def stages() -> Iterator[Callable[[str], None]]:
+    """Gives a call that names the stage of some long work. A slow one is shown, and again while it lasts."""
+    began, done, names = time.monotonic(), threading.Event(), [""]
+
+    def show() -> None:
+        shown, shown_at = "", began
+        while not done.wait(GLANCE_SECONDS):
+            name, now = names[-1], time.monotonic()
+            if name != shown or now >= shown_at + SILENCE_SECONDS:
+                say(f"  {timedelta(seconds=round(now - began))}  {name}")
+                shown, shown_at = name, now
+
+    (thread := threading.Thread(target=show, daemon=True)).start()
+    try:
+        yield names.append
+    finally:
+        done.set()
+        thread.join()
 
 
 def complain(error: Exception, *, verbose: bool) -> int:

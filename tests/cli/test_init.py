@@ -1,5 +1,7 @@
 import asyncio
 import os
+import queue
+import re
 import textwrap
 from pathlib import Path
 from types import SimpleNamespace
@@ -7,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from swarmgrad import terminal
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
@@ -205,3 +208,14 @@ def test_a_name_that_the_terminal_cannot_show_is_no_fault(collective):
     collective.found(name="Zoë")
     for command in ("status", "verify"):
         assert "Zo\\xeb" in collective.succeed(command, collective.folder / "organizer")
+
+
+def test_a_slow_stage_of_founding_is_named_again_while_it_lasts(monkeypatch):
+    lines = queue.SimpleQueue()
+    monkeypatch.setattr(terminal, "say", lines.put)
+    monkeypatch.setattr(terminal, "GLANCE_SECONDS", 0.01)
+    monkeypatch.setattr(terminal, "SILENCE_SECONDS", 0.05)
+    with terminal.stages() as tell:
+        tell("gradient 1 of 4")
+        named = (line for line in iter(lambda: lines.get(timeout=60), None) if "gradient" in line)
+        assert re.fullmatch(r"  0:\d\d:\d\d  gradient 1 of 4", next(named)) and next(named)

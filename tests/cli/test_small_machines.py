@@ -1,8 +1,10 @@
 """A peer that is short of memory keeps its model in files, and one short of disk keeps less history."""
 
 import gc
+import re
 import sys
 import tomllib
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
@@ -10,11 +12,14 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.node.storage.store import file_bytes
+from swarmgrad.node.succession.continuation import follow
 from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.types.run import Origin
 
 SHORT = """
 from swarmgrad.node.setup import capacity
@@ -61,7 +66,7 @@ def test_a_small_machine_gets_the_same_model_within_its_disk_and_restarts(collec
     assert mapped and mapped + file_bytes(small.home, "packs/*.pack") <= limit
     assert "No fault found" in collective.succeed("verify", small.home)
     small = collective.join("small", PYTHONPATH=str(short)).takes_part()
-    small.advances(8)
+    small.until(lambda: len(small.events("applied")) >= 8)
     organizer.until(lambda: organizer.step >= small.step - 1)
     ours, theirs = ({e["step"]: e["state_hash"] for e in p.events("applied")} for p in (small, organizer))
     shared = ours.keys() & theirs.keys()
@@ -79,3 +84,37 @@ def test_the_pretraining_example_fits_a_gaming_pc(collective, monkeypatch):
     monkeypatch.setattr(capacity, "free_memory", lambda: 16 * 10**9 - libraries)
     settings = capacity.fit_memory(run, Settings(device="cuda"))
     assert settings.mapped and capacity.history_needed(run, settings) + first_weights < 39.5e9
+    successor = replace(run, origin=Origin(bytes(32), 100, (), ()), steps=7000)
+    assert capacity.history_needed(successor, settings) == capacity.history_needed(run, settings)
+
+
+def test_a_successor_stays_within_the_disk_of_the_run_before(collective):
+    folder, task = collective.folder, {"name": "synthetic", "floats": 500_000, "local_steps": 2}
+    collective.found(steps=10, task=task, min_peers=2, checkpoint_steps=4)
+    home = Home(folder / "small")
+    limit = capacity.history_needed(Home(folder / "organizer").run(), Settings()) + 2_000_000
+    words = collective.invite()[0], "--disk-gb", limit / 1e9
+    peers = collective.join("organizer"), collective.join("small", *words)
+    assert [peer.wait() for peer in peers] == [0, 0]
+
+    def history():
+        return file_bytes(home.path, "**/packs/*.pack")
+
+    (folder / "more.toml").write_text('name = "test"\nsteps = 23\n[rules]\ncheckpoint_steps = 4\n')
+    told = collective.succeed("init", folder / "more.toml", "--from", folder / "organizer")
+    link = re.search(r"swarmgrad join (swarmgrad1-\S+)", told)[1]
+    follow(home, Home(folder / "organizer").run_file.read_bytes(), print)
+    assert history() <= limit
+    collective.succeed("init", "--undo", "--home", home.path)
+    assert "No fault found" in collective.succeed("verify", home.path)
+    with closing(Reader(home)) as reader:
+        assert reader.latest_model(reader.view()).step == 10
+
+    organizer = collective.join("organizer")
+    organizer.until(lambda: organizer.events("started"))
+    assert [peer.wait() for peer in (collective.join("small", link), organizer)] == [0, 0]
+    assert history() <= limit and not file_bytes(home.packs, "checkpoint.10.*")
+    assert "No fault found" in collective.succeed("verify", home.path)
+    again = collective.join("small", "--stay")
+    again.until(lambda: again.events("loaded"))
+    assert not again.events("downloading")

@@ -70,7 +70,7 @@ def _prepare(home: Home, arguments: Namespace) -> None:
         # A member that resumes on a full disk waits for room instead.
         capacity.check_disk(run, settings, home.path)
     if new or following or arguments.disk_gb is not None or settings.mapped != was_mapped:
-        limit = settings.disk_bytes + settings.data_bytes if settings.data_bytes and not new else None
+        limit = None if new or settings.data_bytes is None else settings.disk_bytes + settings.data_bytes
         limit = limit if arguments.disk_gb is None else int(arguments.disk_gb * 1e9)
         settings = capacity.with_disk_limit(settings, run, limit, capacity.disk_room(home.path))
     if new or following:

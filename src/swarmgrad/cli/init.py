@@ -23,7 +23,7 @@ from swarmgrad.node.succession.swap import exclusive
 from swarmgrad.node.succession.undoing import undo
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import member_of
-from swarmgrad.terminal import duration, say
+from swarmgrad.terminal import duration, say, stages
 
 
 def configure(parser: ArgumentParser) -> None:
@@ -61,7 +61,9 @@ def run(arguments: Namespace) -> None:
     settings = _with_address(old.settings() if old else Settings(), arguments)
     if old is None:
         charter = _charter(arguments.file, home, settings)
-        founded, initial = found(charter, home.shards, [member_of(home.create_identity(), settings.address)])
+        founders = [member_of(home.create_identity(), settings.address)]
+        with stages() as tell:
+            founded, initial = found(charter, home.shards, founders, tell=tell)
         home.save_settings(capacity.with_disk_limit(settings, founded))
         settle(home, founded.encode(), initial)
         return _describe(founded, home, settings, charter.expected)
@@ -72,7 +74,8 @@ def run(arguments: Namespace) -> None:
         # They belong to the earlier run, and the successor's peer would be held to them.
         settings = replace(settings, contacts=(), invitation=None, anchor=None)
         home.save_settings(settings)
-        founded = found_successor(old, home, charter, settings.address, arguments.without)
+        with stages() as tell:
+            founded = found_successor(old, home, charter, settings.address, arguments.without, tell)
     return _describe(founded, home, settings, charter.expected)
 
 

@@ -7,7 +7,7 @@ from swarmgrad.cli.options import add_folder
 from swarmgrad.lab.local.swarm import homes_in
 from swarmgrad.node.home import Home
 from swarmgrad.node.migration.procedure import migrate, migrate_together
-from swarmgrad.node.succession.swap import EARLIER
+from swarmgrad.node.storage.store import EARLIER
 from swarmgrad.terminal import say
 
 

@@ -2,6 +2,7 @@
 
 import math
 import statistics
+from collections.abc import Callable
 
 import numpy as np
 
@@ -42,12 +43,21 @@ CONTROL_BATCHES = 3
 
 
 def calibrate(
-    task: Task, seed: int, *, initial: Vector | None = None, twin: Twin | None = None
+    task: Task,
+    seed: int,
+    *,
+    initial: Vector | None = None,
+    twin: Twin | None = None,
+    trained: bool = False,
+    tell: Callable[[str], None] = lambda _: None,
 ) -> Calibration:
     """Measure the first radius and the references, or refuse a task that auditors could not repeat.
 
     `initial` saves a call of `task.initial()`. `twin` repeats one gradient as another machine would, which
     exposes randomness in the factory and rounding errors that no test within one process can.
+
+    If `initial` is `trained`, the references are at the task's own first parameters, provided that every
+    machine can compute those. So no peer has to keep `initial`. `tell` learns of each stage as it begins.
     """
     initial = _checked(task.initial() if initial is None else initial, "initial()")
     trainable = len(initial) - task.buffer_floats
@@ -59,18 +69,28 @@ def calibrate(
     task.test_device()
 
     batches = BATCHES if len(initial) > FEW_FLOATS else BATCHES_FOR_FEW_FLOATS
-    gradients = [_finite_gradient(task, initial, _batch(seed, number)) for number in range(batches)]
+    gradients = []
+    for number in range(batches):
+        tell(f"gradient {number + 1} of {batches}")
+        gradients.append(_finite_gradient(task, initial, _batch(seed, number)))
+    tell("the smallest batch, and the held-out loss")
     _finite_gradient(task, initial, _batch(seed, batches), 1 / FULL_EFFORT)
     if not math.isfinite(task.loss(initial)):
         raise UserError("the task's held-out loss is not finite at the start: check its data and loss")
     if vector_digest(initial) != initial_digest:
         raise UserError("the task writes to the parameters that it is given: make it work on a copy")
+    tell("repeating a gradient, here and as an old processor would")
     seen = _check_repeats(task, initial, _batch(seed, 0), gradients[0], twin)
 
     radius = first_radius([gradient.sketch for gradient in gradients])
     if not task.bit_reproducible:
+        tell("measuring the effect of rounding")
         _check_rounding(task, initial, trainable, _batch(seed, 0), seen)
-    probes = gradients[0], _gradient(task, _weathered(initial, trainable), _batch(seed, 0))
+    tell("the references that will test each machine")
+    point = task.initial() if trained and task.portable_initial else initial
+    plain = gradients[0] if point is initial else _gradient(task, point, _batch(seed, 0))
+    point = _weathered(point, trainable)
+    probes = plain, _gradient(task, point, _batch(seed, 0))
     return Calibration(
         floats=len(initial),
         trainable=trainable,
@@ -83,13 +103,17 @@ def calibrate(
     )
 
 
-def self_test(task: Task, initial_parameters: Vector, calibration: Calibration, seed: int) -> None:
-    """Refuse to take part from a machine whose honest gradients would fail an audit."""
+def self_test(task: Task, initial: Vector | None, calibration: Calibration, seed: int) -> None:
+    """Refuse to take part from a machine whose honest gradients would fail an audit.
+
+    Without `initial`, the test is at the task's own first parameters.
+    """
     remedy = "use the founder's library versions, and the cpu device if another one fails"
     task.test_device()
     trainable, batch = calibration.trainable, _batch(seed, 0)
+    point = task.initial() if initial is None else initial
     for weathered, reference in enumerate(calibration.references):
-        point = _weathered(initial_parameters, trainable) if weathered else initial_parameters
+        point = _weathered(point, trainable) if weathered else point
         own = _reference(_gradient(task, point, batch))
         if own == reference:
             continue

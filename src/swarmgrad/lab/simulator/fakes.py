@@ -145,6 +145,9 @@ class MemoryStore(Store):
             name: pack for name, pack in self._blobs.items() if name[0] != kind or name[1] >= below
         }
 
+    def delete_earlier_history(self) -> None:
+        pass
+
     def size(self) -> int:
         return sum(blob.size for pack in self._blobs.values() for blob in pack.values())
 

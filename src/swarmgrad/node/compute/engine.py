@@ -217,7 +217,7 @@ class Engine:
         bundle = Blob.of(self.store.bundles.joined([*(blob.data for blob in job.inputs), *carried]))
         parts, _ = evidence.split(view.codec(), bundle.data, len(job.inputs))
         place = view.height, job.row, job.column
-        clipped = evidence.clip(view.codec(), place, parts, view.reaches[job.column], job.carry)
+        clipped = self._stowed(evidence.clip(view.codec(), place, parts, view.reaches[job.column], job.carry))
         outcome = evidence.outcome_of(clipped)
         inputs = [Blob(blob.digest, part) for blob, part in zip(job.inputs, parts, strict=True)]
         tile = Blob(outcome.digest, clipped.data)
@@ -225,7 +225,14 @@ class Engine:
 
     @perform.register
     def _remake_tile(self, job: jobs.RemakeTile) -> Clipped | None:
-        return evidence.remake(job.view, job.tile, job.bundle)
+        clipped = evidence.remake(job.view, job.tile, job.bundle)
+        return clipped and self._stowed(clipped)
+
+    def _stowed(self, clipped: Clipped) -> Clipped:
+        """A residue is next read in a step's time, so a peer that is short of memory keeps it in a file."""
+        if not (clipped.residue and self.store.bundles.limit):
+            return clipped
+        return replace(clipped, residue=self.store.bundles.joined([clipped.residue]))
 
     @perform.register
     def _join(self, job: jobs.Join) -> Blob:
@@ -233,7 +240,7 @@ class Engine:
 
     @perform.register
     def _clip_slice(self, job: jobs.ClipSlice) -> jobs.Clipping:
-        clipped = evidence.combine_tiles(job.view, job.recipe, job.tiles)
+        clipped = self._stowed(evidence.combine_tiles(job.view, job.recipe, job.tiles))
         outcome = evidence.outcome_of(clipped)
         return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [], clipped.residue)
 
@@ -262,7 +269,9 @@ class Engine:
     def _restore(self, job: jobs.Restore) -> jobs.ModelState | list[bytes]:
         self._versions = self._last = None
         later = job.step > self.run.start
-        if later and not self._tested:
+        if self.run.start_is_prunable:
+            self._test(None)
+        elif later and not self._tested:
             if not isinstance(first := self._initial(), Model):
                 return first
             del first
@@ -280,14 +289,17 @@ class Engine:
 
     def _admit(self, first: Model) -> None:
         """Test this machine, and keep the initial parameters for newcomers who cannot compute them."""
-        if not self._tested:
-            run = self.run
-            self._on_sound_data(lambda task: self_test(task, first.parameters, run.calibration, run.seed))
-            self._tested = True
-        if (first.step or not self.run.task.portable_initial) and not self.store.packs("initial"):
+        self._test(first.parameters)
+        if not (self.run.task.portable_initial or self.store.packs("initial")):
             self.store.write_pack(
                 "initial", 0, checkpoints.initial(first.parameters, first.step, first.arrays[1:])
             )
+
+    def _test(self, parameters: Vector | None) -> None:
+        if not self._tested:
+            run = self.run
+            self._on_sound_data(lambda task: self_test(task, parameters, run.calibration, run.seed))
+            self._tested = True
 
     @perform.register
     def _save_record(self, job: jobs.SaveRecord) -> None:

@@ -53,6 +53,8 @@ class Keeper:
             steps += stripes.first_step(run, self._latest + run.rules.checkpoint_steps) - self._latest
         coming = sum(len(blob.data) for blob in unsaved)
         coming += steps * sum(size for _, size in store.packs("aggregate")[-1:])
+        if self._latest > run.start and store.size() + coming > self._disk_bytes:
+            store.delete_earlier_history()
         for step, _ in store.packs("checkpoint"):
             if step > keep_from or store.size() + coming <= self._disk_bytes:
                 return
@@ -77,10 +79,7 @@ class Keeper:
             if most == len(lacking) or not self._history.holds(first + 1, reach):
                 break
             reach, source = first, self._history.published(step)
-            if (
-                source
-                and (gain := len(lacking & source.held() if step > self._run.start else lacking)) > most
-            ):
+            if source and (gain := len(lacking & source.held() if step else lacking)) > most:
                 best, most = source, gain
         return best
 
@@ -89,7 +88,7 @@ class Keeper:
         history, cutter = self._history, Cutter(self._run)
         model, right = (
             source.assemble(history.replay)
-            if source.step > self._run.start
+            if source.step
             else (history.checkpoint(self._run.start), set(stripes.due(self._run, self._run.start)))
         )
         wanted = right - target.held()

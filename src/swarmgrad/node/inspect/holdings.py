@@ -19,7 +19,8 @@ from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.blocks import require
 from swarmgrad.protocol.types.run import Run
 
-_MILESTONES = ("started", "resumed", "loaded", "applied", "replayed", "diverged", "finished", "repaired")
+_GAPS = ("repaired", "pruned")
+_MILESTONES = ("started", "resumed", "loaded", "applied", "replayed", "diverged", "finished", *_GAPS)
 
 
 class Milestone(msgspec.Struct, gc=False):
@@ -71,7 +72,7 @@ def duty_of(log: list[Milestone], step_at: Callable[[int], int]) -> Duty:
             duty.checkpoints.add(entry.step)
         elif entry.event == "diverged":
             duty.hashes.clear()
-        elif entry.event == "repaired" or (entry.event == "started" and step_at(entry.height) < reached):
+        elif entry.event in _GAPS or (entry.event == "started" and step_at(entry.height) < reached):
             # After a repair, or with an old or empty disk, a peer does not fetch again what it can skip.
             duty, reached = Duty(hashes=duty.hashes), 0
     return duty

@@ -77,7 +77,9 @@ def retry(ban: Ban, reader: Reader, view: View, model: Model | None) -> None:
 def _judge_gradient(claim: Claim, given: Input, reader: Reader, model: Model) -> Finding:
     """As a juror does. Raises `UserError` if this machine cannot be trusted to."""
     run, task = reader.run, reader.task
-    if first := reader.history.checkpoint(run.start):
+    if run.start_is_prunable:
+        self_test(task, None, run.calibration, run.seed)
+    elif first := reader.history.checkpoint(run.start):
         self_test(task, first.parameters, run.calibration, run.seed)
     calculator = Calculator(
         run,

@@ -9,8 +9,9 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.migration import successor
 from swarmgrad.node.migration.format3 import records
 from swarmgrad.node.migration.format3.folder import Folder
+from swarmgrad.node.storage.store import EARLIER
 from swarmgrad.node.succession.checks import Knowledge, check_successor, predecessor
-from swarmgrad.node.succession.swap import EARLIER, exclusive, is_pending, swap
+from swarmgrad.node.succession.swap import exclusive, is_pending, swap
 from swarmgrad.protocol.types.run import decode_run, format_of
 
 

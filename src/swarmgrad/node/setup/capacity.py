@@ -73,9 +73,10 @@ def history_needed(run: Run, settings: Settings, *, whole: bool = False) -> int:
     """
     floats, interval, length = run.calibration.floats, run.rules.checkpoint_steps, run.steps - run.start
     reach = 0 if run.task.has_rounds and not whole else LIMITATION_BLOCKS
-    checkpoints = min(length // interval, ceil(reach / interval) + 2)
+    # Until its first checkpoint a successor holds its start, and the last checkpoint of the run before.
+    checkpoints = min(length // interval + 2 * run.start_is_prunable, ceil(reach / interval) + 2)
     aggregates = min(length, reach + 2 * interval + 1) * Codec(floats, 1, run.precision).size("slice")
-    initial = _state_bytes(run) if run.start else 4 * floats * (not run.task.portable_initial)
+    initial = 0 if run.task.portable_initial else _state_bytes(run) if run.start else 4 * floats
     return initial + sum(mapped_bytes(run, settings)) + checkpoints * _state_bytes(run) + aggregates
 
 

@@ -1,6 +1,6 @@
 """Making a run: measure the task, and write the file that every peer will hold."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -21,7 +21,7 @@ from swarmgrad.numeric.aggregation import prove_rule
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision, TensorSpec
-from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Rules, Run, TaskSpec
+from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Rules, Run, TaskSpec, decode_run
 from swarmgrad.tasks.arithmetic import choose_arithmetic
 from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.calibrate import calibrate
@@ -86,15 +86,24 @@ def check_choices(optimizer: Mapping[str, object], precision: Precision, rules: 
 
 
 def found(
-    charter: Charter, shards: Path, founders: Sequence[Member], inherited: Inheritance | None = None
+    charter: Charter,
+    shards: Path,
+    founders: Sequence[Member],
+    inherited: Inheritance | None = None,
+    tell: Callable[[str], None] = lambda _: None,
 ) -> tuple[Run, list[Blob]]:
-    """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored."""
+    """The run, whose first founder signs invitations, and its initial checkpoint if that must be stored.
+
+    `tell` learns of each stage as it begins.
+    """
     capacity.check_founders_memory(least_floats(charter.task))
     rules = replace(charter.rules, aggregation_digest=prove_rule(charter.rules.aggregation))
     spec = replace(charter.task, local_optimizer=charter.optimizer if charter.task.has_rounds else None)
+    tell("building the model")
     task = load_task(spec, Machine(Shelf(shards).path))
     initial = inherited.parameters if inherited else task.initial()
     capacity.check_founders_memory(len(initial))
+    tell("finding which tensors change")
     spec = with_table(spec, task, shards)
     if inherited and inherited.tensors and inherited.tensors != spec.tensors:
         raise UserError("this task has another model than the run that it is to continue: keep the model")
@@ -105,8 +114,10 @@ def found(
 
     def measure(settled: TaskSpec) -> Calibration:
         twin = None if settled.name == "synthetic" else Twin(settled, shards)
-        measured = calibrate(task, charter.seed, initial=initial, twin=twin)
+        trained = bool(inherited and inherited.origin.step)
+        measured = calibrate(task, charter.seed, initial=initial, twin=twin, trained=trained, tell=tell)
         if custom and not settled.lenient:
+            tell("rehearsing a few steps")
             rehearse(task, initial)
         return measured
 
@@ -115,7 +126,9 @@ def found(
         spec = replace(spec, arithmetic="plain")
     spec, calibration = choose_arithmetic(spec, task, measure)
     if not by_each_member:
+        tell("measuring the first loss")
         calibration = replace(calibration, initial_loss=float(f"{task.loss(initial):.3g}"))
+    tell("saving the data")
     if files := {shards / name.hex() for name in (() if by_each_member else spec.shard_names)}:
         # Until others have fetched them these are the only copies, and the run can never take other ones.
         sync_directory(shards, files)
@@ -151,6 +164,8 @@ def settle(home: Home, run: bytes, initial: Sequence[Blob] = ()) -> None:
     """Give a new peer its run file and an empty ledger. A ledger that is missing later was therefore lost."""
     store = Store(home.path)
     if initial:
-        store.write_pack("initial", 0, initial)
+        founded = decode_run(run)
+        kind, number = ("checkpoint", founded.start) if founded.start_is_prunable else ("initial", 0)
+        store.write_pack(kind, number, initial)
     store.close()
     home.save_run(run)

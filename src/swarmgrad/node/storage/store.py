@@ -12,6 +12,8 @@ from swarmgrad.node.storage.packs import Packs
 from swarmgrad.node.storage.records import Records, move_aside
 
 DATABASE = "ledger.sqlite"
+EARLIER = "earlier"
+"""The folder that keeps the runs which a peer's run has succeeded."""
 
 
 class Store:
@@ -28,7 +30,7 @@ class Store:
     def __init__(
         self, directory: Path, readonly: bool = False, mapped_bytes: tuple[int, int] = (0, 0)
     ) -> None:
-        """`mapped_bytes` of the disk are set aside for the model's arrays, and for the bundles of tiles."""
+        """`mapped_bytes` of the disk are set aside for the model's arrays, and for bundles and residues."""
         self._directory = directory
         self.mapper, self.bundles = (Mapper(directory, limit) for limit in mapped_bytes)
         self._readonly = readonly
@@ -118,8 +120,14 @@ class Store:
         return [(size, disk_errors()(mend)) for size, mend in self._packs.menders()]
 
     def size(self) -> int:
-        """Bytes on disk, with the log beside the store and the room for mapped arrays."""
-        return self._packs.size() + self.mapper.limit + self.bundles.limit + file_bytes(self._directory, "*")
+        """Bytes on disk, with the log beside the store, earlier runs, and the room for mapped arrays."""
+        others = file_bytes(self._directory, "*") + file_bytes(self._directory, f"{EARLIER}/*/packs/*")
+        return self._packs.size() + self.mapper.limit + self.bundles.limit + others
+
+    @disk_errors()
+    def delete_earlier_history(self) -> None:
+        self._require_writable()
+        delete_earlier_history(self._directory)
 
     def close(self) -> None:
         self._opened.close()
@@ -135,6 +143,13 @@ def file_bytes(directory: Path, pattern: str) -> int:
         with suppress(FileNotFoundError):
             total += path.stat().st_size * path.is_file()
     return total
+
+
+def delete_earlier_history(directory: Path) -> None:
+    """Earlier runs keep their ledgers and their evidence."""
+    for kind in "aggregate", "checkpoint", "initial":
+        for path in directory.glob(f"{EARLIER}/*/packs/{kind}.*"):
+            path.unlink(missing_ok=True)
 
 
 def _make_directory(directory: Path) -> None:

@@ -16,6 +16,7 @@ from swarmgrad.node.inspect.salvage import last_good_model
 from swarmgrad.node.setup.founding import Charter, Inheritance, found, settle
 from swarmgrad.node.succession.changes import changes
 from swarmgrad.node.succession.checks import Knowledge, check_successor, predecessor
+from swarmgrad.node.succession.room import make_room
 from swarmgrad.node.succession.swap import swap
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.run import Origin, PeerId, Run, decode_run
@@ -35,9 +36,17 @@ def copy_peer(old: Home, new: Home) -> None:
             shutil.copy(path, new.shards)
 
 
-def found_successor(old: Home, home: Home, charter: Charter, address: str, without: Collection[int]) -> Run:
+def found_successor(
+    old: Home,
+    home: Home,
+    charter: Charter,
+    address: str,
+    without: Collection[int],
+    tell: Callable[[str], None] = lambda _: None,
+) -> Run:
     """`home` may be `old`. Its peer becomes the organizer, and `without` are taken off the roll."""
     key = old.identity().key
+    tell("loading the last step")
     with closing(Reader(old)) as reader:
         view = reader.view()
         model = last_good_model(reader, reader.latest_model(view), reader.task)
@@ -72,7 +81,10 @@ def found_successor(old: Home, home: Home, charter: Charter, address: str, witho
     charter = dataclasses.replace(charter, rules=replace(charter.rules, sources=(me,)), outer=outer)
     parameters, *moments = model.arrays
     inheritance = Inheritance(origin, parameters, moments, key, run.task.tensors)
-    successor, first_checkpoint = found(charter, home.shards, members, inheritance)
+    successor, first_checkpoint = found(charter, home.shards, members, inheritance, tell)
+    tell("saving the first state")
+    if home == old:
+        make_room(home, successor)
     (swap if home == old else settle)(home, successor.encode(), first_checkpoint)
     return successor
 
@@ -94,9 +106,11 @@ def follow(home: Home, data: bytes, consent: Callable[[list[str]], None]) -> Non
             # Only the steps after a run has diverged may be given up.
             latest = reader.latest_model(view)
             kept = kept if last_good_model(reader, latest, reader.task) is latest else run.start
+            del latest
         model = reader.history.model_at(run.start) if run.start <= state.step else None
     held = checkpoints.initial(model.parameters, model.step, model.arrays[1:]) if model else ()
     check_successor(run, Knowledge(kept, [member.key for member in state.members], state.banned, held))
     start = f"it starts from step {run.start:,}" + ("" if model else ", which this peer cannot check")
     consent([start, *changes(reader.run, run, len(state.members), len(state.banned))])
+    make_room(home, run)
     swap(home, data, held)

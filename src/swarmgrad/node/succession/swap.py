@@ -14,9 +14,9 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.setup import register
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
-from swarmgrad.node.storage.store import DATABASE
+from swarmgrad.node.storage.store import DATABASE, EARLIER
 
-EARLIER, DRAFT, READY, CLEARED = "earlier", ".drafting", ".successor", "cleared"
+DRAFT, READY, CLEARED = ".drafting", ".successor", "cleared"
 
 
 def earlier(home: Home, run_id: bytes) -> Home:

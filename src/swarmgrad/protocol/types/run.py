@@ -230,6 +230,11 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
         """The number of steps that were taken before the ledger's first block."""
         return self.origin.step if self.origin else 0
 
+    @property
+    def start_is_prunable(self) -> bool:
+        """A successor's first state is a checkpoint like any other, if machines can be tested without it."""
+        return self.start > 0 and self.task.portable_initial
+
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
 

@@ -1,0 +1,37 @@
+"""Making room for a successor within the volunteer's disk limit."""
+
+from contextlib import closing
+
+from swarmgrad.node.events import EventLog
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.setup.capacity import history_needed
+from swarmgrad.node.storage.packs import Packs
+from swarmgrad.node.storage.store import delete_earlier_history
+from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.types.run import Run
+
+
+def make_room(home: Home, successor: Run) -> None:
+    """Prune the folder's run to the checkpoint behind the successor's start, which `init --undo` needs.
+
+    The peer prunes the rest once the successor has taken a step. The caller holds the folder's locks.
+    """
+    settings = home.settings()
+    with closing(Reader(home)) as reader:
+        needed = reader.store.size() + history_needed(successor, settings)
+        if settings.archive or needed <= settings.disk_bytes:
+            return
+        run, history = reader.run, reader.history
+        steps = [step for step in history.checkpoint_steps() if run.start < step <= successor.start]
+        whole = [step for step in steps if (held := history.published(step)) and not held.missing()]
+        trained = reader.view().state.step > run.start
+    if trained:
+        delete_earlier_history(home.path)
+    if whole:
+        with closing(EventLog(home.events_file)) as log:
+            log.write("pruned", {"step": whole[-1]})
+        packs = Packs(home.packs, readonly=False)
+        packs.delete("checkpoint", whole[-1])
+        packs.delete("aggregate", stripes.first_step(run, whole[-1]) + 1)
+        packs.delete_spares()
