@@ -119,7 +119,8 @@ def _describe(founded: Run, home: Home, settings: Settings, expected: Expectatio
     if local := founded.task.local_optimizer:
         inner = "Muon and AdamW" if local.name == "muon" and measured.exact else "AdamW"
         inner = "SGD" if local.name == "sgd" else inner
-        say(f"Each is a round of {founded.task.local_steps} local steps of {inner}, which others recompute.")
+        checks = "which others recompute" if measured.exact else "and audits check only a sample of them"
+        say(f"Each is a round of {founded.task.local_steps} local steps of {inner}, {checks}.")
     _foretell(founded, Forecast(expected, network, founded.rules, founded.task, founded.task.tensors))
     if measured.exact:
         say("Its gradients are exact, so an audit finds a lie of any size.")
