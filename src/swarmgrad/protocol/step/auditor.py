@@ -61,7 +61,7 @@ class Auditor:
             contributor.dominant,
             fetches_batches=ctx.data_share < 1,
             timed=ctx.gradient_seconds > 0,
-            overran=ctx.checked_at > ctx.committed_at + OVERRUN_SHARE * ctx.gradient_seconds,
+            overran=ctx.checked_at > ctx.height_began + OVERRUN_SHARE * ctx.gradient_seconds,
         )
         self._plan = audit_plan(view, self._me)
 

@@ -108,7 +108,7 @@ class Cell:
         self.auditor.judging = one_gradient_fits and juror.busy and not auditing
 
     def _judge(self, *, one_gradient_fits: bool) -> None:
-        self._juror.plan(one_gradient_fits=one_gradient_fits, auditing=True)
+        self._juror.plan(one_gradient_fits=one_gradient_fits, auditing=False, begun=True)
         self._juror.work()
 
     def _contributed(self) -> None:
