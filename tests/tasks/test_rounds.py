@@ -134,7 +134,7 @@ def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, device, how):
         for step in 1, 2:
             point = point - travel(task, step=step, start=point)
     assert task.loss(point) < task.loss(task.initial())
-    assert digest(point.tobytes()).hex()[:16] == "982513624233a2ad"
+    assert digest(point.tobytes()).hex()[:16] == "c1606e9fca6a3828"
 
 
 def test_muon_takes_the_hidden_matrices_alone(founder):

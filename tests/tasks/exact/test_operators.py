@@ -228,6 +228,20 @@ def test_a_value_that_is_not_finite_is_never_rounded_into_a_finite_one(kernels, 
     assert not any(y.isfinite().all() for y in results)
 
 
+@pytest.mark.parametrize("bias", [(), ((70, 70),)], ids=["fused", "learned bias"])
+def test_attention_is_accurate_where_keys_share_a_large_part_that_queries_magnify(bias):
+    """As in the last layers of Pythia."""
+    torch.manual_seed(0)
+    query, key, *rest = (torch.randn(shape) for shape in (HEADS, HEADS, HEADS, *bias))
+    query[..., :4] *= 1000
+    key[..., :4] = key[..., :4] / 1000 + 100
+    inputs = [x.requires_grad_() for x in (query, key, *rest)]
+    truth = with_gradients(attend, [x.double() for x in inputs])
+    with ExactMode():
+        results = with_gradients(attend, inputs)
+    assert_close(results, [x.float() for x in truth], ATTENTION)
+
+
 def test_attention_drops_the_same_weights_forward_and_backward():
     query, value = torch.zeros(1, 1, 100, 100), torch.eye(100)[None, None].requires_grad_()
     with ExactMode():

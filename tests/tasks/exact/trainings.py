@@ -81,13 +81,13 @@ MODELS = {
 }
 PINNED_STEPS = 3
 PINNED = {
-    "text": "e14af8af18bfc392",
-    "text-relu": "ccf6aca7ed9e9437",
-    "gpt2": "b22b11f46af75b91",
-    "llama": "ec7add3aacaeafbf",
-    "qwen2": "fc21662b280e2a34",
-    "qwen3": "0566026c3c8b4920",
-    "qwen3-moe": "54fa56b52e6a847c",
+    "text": "95d6b2630e384c4d",
+    "text-relu": "6bf8ad14dd90d9ae",
+    "gpt2": "59ecb64b0ee6194c",
+    "llama": "0a3e9d13dfec16e7",
+    "qwen2": "1b5845dedd6f8c39",
+    "qwen3": "46dc16de114b16c4",
+    "qwen3-moe": "824239ca7a2b12dc",
     "shapes": "510867e262906ffa",
 }
 

@@ -76,6 +76,7 @@ def _attention(device: torch.device) -> Iterable[Tensor]:
     causal = functools.partial(attend, is_causal=True, dropout_p=0.1, enable_gqa=True)
     yield from _with_gradients(causal, query, key[:, :1], value[:, :1])
     query, key, value = torch.rand(3, 2, 1, 70, 24, device=device) + 30  # Sums just under 2^24.
+    key = torch.cat([key[:, :, :35], -key[:, :, 35:]], 2)  # Or centring would make them small.
     bias = _wild(device, 50, 70).masked_fill(torch.rand(50, 1, device=device) < 0.1, -torch.inf)
     yield from _with_gradients(
         functools.partial(attend, attn_mask=bias, scale=0.01), query[:, :, :50], key, value
@@ -117,7 +118,7 @@ CASES: dict[str, tuple[Case, str]] = {
     "elementary functions": (_functions, "f84e2985f52dc517"),
     "sums": (_sums, "1ea1e25dad3f5d73"),
     "matrix products": (_products, "5d61dd6baf089e9b"),
-    "attention": (_attention, "1910c46d148b9713"),
+    "attention": (_attention, "0fc527865b35a320"),
     "losses": (_losses, "60a598f6ed9e7453"),
     "norms and convolutions": (_layers, "9da392239fc2e13a"),
 }

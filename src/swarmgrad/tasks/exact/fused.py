@@ -17,7 +17,7 @@ from swarmgrad.tasks.exact import functions
 from swarmgrad.tasks.exact.attention import Attention
 from swarmgrad.tasks.exact.compute import kernels_for, total
 from swarmgrad.tasks.exact.noise import Dropout
-from swarmgrad.tasks.exact.products import LONGEST_SNAP
+from swarmgrad.tasks.exact.products import LONGEST_SNAP, evener
 
 NO_REDUCTION, MEAN = 0, 1
 
@@ -98,6 +98,22 @@ class _Attend(_Fused):
         return *out, None, None, None, None
 
 
+def _conditioned(query: Tensor, key: Tensor) -> tuple[Tensor, Tensor]:
+    """A pair with the same softmax, whose scores survive rounding.
+
+    In some trained models all keys share a large part, and queries are huge in features where keys hardly
+    differ. Twelve bits then leave nothing of the scores' differences (journal/exact-arithmetic.md).
+    """
+    if not all(x.dtype == torch.float32 and x.numel() for x in (query, key)):
+        return query, key
+    with below_mode(), torch.no_grad():
+        high, low = key.amax(-2, keepdim=True) * 0.5, key.amin(-2, keepdim=True) * 0.5
+        centre = high + low + 0.0  # Devices choose differently between zeros of two signs.
+        factor = evener(functions.peak(query, -2), (high - low).clamp(min=functions.TINY))
+        inverse = factor.reciprocal()
+    return query * factor, (key - centre) * inverse
+
+
 def attention(
     query: Tensor,
     key: Tensor,
@@ -112,6 +128,7 @@ def attention(
     scale, bias = 1 / math.sqrt(query.shape[-1]) if scale is None else scale, attn_mask
     if enable_gqa and key.shape[-3] != query.shape[-3]:
         key, value = (x.repeat_interleave(query.shape[-3] // x.shape[-3], -3) for x in (key, value))
+    query, key = _conditioned(query, key)
     if bias is not None and bias.dtype == torch.bool:
         bias = query.new_zeros(bias.shape).masked_fill_(~bias, -math.inf)
     fits = (

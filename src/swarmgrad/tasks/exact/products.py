@@ -29,14 +29,18 @@ def signs(device: torch.device) -> Tensor:
     return torch.tensor([1.0 - 2 * (byte & 1) for byte in draws], dtype=torch.float32, device=device)
 
 
+def evener(left_peaks: Tensor, right_peaks: Tensor) -> Tensor:
+    """About the square root of right over left, from half the difference of their bit patterns."""
+    left, right = (bits(top.nan_to_num(1 / TINY).clamp(max=1 / TINY)) for top in (left_peaks, right_peaks))
+    return from_bits(((right - left) >> 1) + (127 << 23))
+
+
 def balance(left_peaks: Tensor, right_peaks: Tensor) -> tuple[Tensor, Tensor]:
     """Factors for the inner columns of two operands, which share out each column's outliers between them.
 
-    Halving the difference of two bit patterns gives about the square root of the ratio. The eighths undo the
-    growth of the rotation.
+    The eighths undo the growth of the rotation.
     """
-    left, right = (bits(top.nan_to_num(1 / TINY).clamp(max=1 / TINY)) for top in (left_peaks, right_peaks))
-    scale = from_bits(((right - left) >> 1) + (127 << 23)) * signs(left.device)[: len(left)]
+    scale = evener(left_peaks, right_peaks) * signs(left_peaks.device)[: len(left_peaks)]
     return scale * 0.125, scale.reciprocal() * 0.125
 
 
