@@ -7,7 +7,8 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.departures import Departures
-from swarmgrad.protocol.jobs import Queue
+from swarmgrad.protocol.jobs import ClipSlice, Queue
+from swarmgrad.protocol.step.slices import Slices
 
 SLOW = 1200
 ROUNDS = {"floats": 64, "local_steps": 2}
@@ -70,6 +71,21 @@ def test_a_handover_waits_for_nobodys_model(peers, leavers, mesh_peers, options)
     assert swarm.hosts[-1].engine.history.published(step)
 
 
+def test_voters_that_lack_the_last_slices_fetch_them_at_once_for_a_handover(monkeypatch):
+    swarm = WatchedSwarm(4)
+    swarm.advance(2)
+    late = swarm.hosts[0].peer
+    monkeypatch.setattr(Slices, "hint", lambda *_: ([], SLOW))
+    submit = late.ctx.submit
+    late.ctx.submit = lambda request: isinstance(request.job, ClipSlice) or submit(request)
+    swarm.advance(2)
+    set_pace(swarm, SLOW)
+    swarm.wait(2)
+    assert not late.replica.stocked
+    assert swarm.leave(swarm.hosts[1:], 60) < 8
+    assert swarm.checker.view.grid.voters == {0} and late.replica.stocked
+
+
 def test_a_voter_who_came_for_a_handover_that_never_begins_takes_part_in_the_step(monkeypatch):
     swarm = WatchedSwarm(4)
     swarm.advance(2)
@@ -97,6 +113,37 @@ def test_the_last_voter_hands_over_to_a_peer_that_waits_for_the_next_block(succe
     set_pace(swarm, 0.05)
     swarm.advance(3, seconds=3 * SLOW)
     assert swarm.checker.view.grid.voters == {1}
+
+
+@pytest.mark.parametrize("waited", [3, 60])
+@pytest.mark.parametrize("ghost", ["applicant", "sleeper"])
+def test_no_handover_counts_on_a_peer_that_asked_for_a_seat_and_has_gone_again(ghost, waited):
+    swarm = WatchedSwarm(2 if ghost == "applicant" else 3)
+    swarm.advance(2)
+    if ghost == "sleeper":
+        swarm.leave(swarm.hosts[2:], 15)
+    in_a_slow_step(swarm)
+    swarm.join(Profile()) if ghost == "applicant" else swarm.start(swarm.hosts[2])
+    swarm.wait(waited)
+    assert swarm.leave(swarm.hosts[2:], 60) < max(2, 32 - waited)
+    assert swarm.leave(swarm.hosts[1:2], 60) < 8
+    assert swarm.checker.view.grid.voters == {0}
+
+
+def test_a_voter_that_has_not_heard_of_a_successor_learns_of_it_before_it_goes():
+    swarm = WatchedSwarm(7, hidden=range(2, 7))
+    swarm.advance(2)
+    swarm.leave(swarm.hosts[2:4], 15)
+    swarm.advance(2)
+    extra = swarm.join(Profile(dialable=False))
+    assert swarm.run_until(lambda: extra.peer.ctx.me in swarm.checker.view.grid.voters, 30)
+    swarm.leave([extra], 15)
+    swarm.advance(5)
+    sleeper = next(host for host in swarm.hosts if host.number not in swarm.checker.view.grid.voters)
+    in_a_slow_step(swarm).start(sleeper)
+    swarm.wait(5)
+    assert swarm.leave(swarm.hosts[6:7], 60) < 8
+    assert sleeper.number in swarm.checker.view.grid.voters
 
 
 def test_the_last_voter_hands_over_to_a_floor_of_seats_that_holds_more_absentees():
@@ -144,6 +191,19 @@ def test_a_halt_lets_no_leaver_go_before_the_handover():
     swarm.wait(1)
     assert swarm.leave(swarm.hosts[:2], 60) < 8
     assert swarm.checker.view.grid.voters == {2, 3}
+
+
+def test_a_lone_voter_goes_on_when_a_crowd_of_contributors_has_gone():
+    swarm = in_a_slow_step(WatchedSwarm(1))
+    crowd = [swarm.join(Profile()) for _ in range(5)]
+    swarm.wait(10)
+    for host in crowd:
+        swarm.crash(host)
+    set_pace(swarm, 1)
+    assert swarm.run_until(lambda: len(swarm.checker.view.state.members) == 6, 2 * SLOW)
+    height = swarm.checker.view.height
+    swarm.advance(2, seconds=10 * SLOW)
+    assert swarm.checker.view.height <= height + 3
 
 
 def test_newcomers_train_beside_a_lone_voter_that_checks_their_rounds():

@@ -18,7 +18,7 @@ class OwnMembership:
         self.leaving = self.for_good = False
         self.issued = Issued()
         self.applied_at: float | None = None
-        """When I last handed my application to a voter."""
+        """When I last asked a voter for a seat, unless the ledger has that request."""
         self.reached: bool | None = None
         """Whether others can dial the address in my options, once I know."""
         self.punches: bool | None = None

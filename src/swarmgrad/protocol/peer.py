@@ -533,8 +533,10 @@ class Peer:
         ctx, model, recovery = self.ctx, self.replica.current, self._recovery
         if model and self._height and self._height.stage.behind and not ctx.view.handing_over:
             self._drop_heights()
-        if not model and self._departures.pressing and recovery.done and self.replica.stocked:
-            model = self.replica.model
+        if not model and self._departures.pressing and recovery.done:
+            # The patience for a slice is a share of the step.
+            self.fetcher.hurry_all()
+            model = self.replica.model if self.replica.stocked else None
         if self._begun >= ctx.view.height or not model or not self._chain.durable:
             return None
         self._check_finished()
@@ -592,7 +594,9 @@ class Peer:
     def _knock(self) -> None:
         """A contributor without a vote may be a step behind at every height, and must still be heard."""
         if self._height is None and self.ctx.me not in self.ctx.view.grid.voters:
-            current = self.replica.nearly_current and self._is_abreast() and self._chain.anchored
+            # Those who hand over may be about to take the last copy of what I lack with them.
+            supplied = self.replica.stocked if self.ctx.view.handing_over else self.replica.nearly_current
+            current = supplied and self._is_abreast() and self._chain.anchored
             self._mempool.knock(ready=current and not self._reachability.checking)
 
     def _address_changed(self) -> None:

@@ -6,7 +6,7 @@ until a layout without the leavers has begun. The leavers vote in those. They pu
 voter can take part while a long gradient keeps it from applying the last step.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
@@ -17,6 +17,7 @@ from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.grid import quorum
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Entry, Signed
+from swarmgrad.protocol.types.messages import Submit
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Presence
 
@@ -73,10 +74,24 @@ class Departures:
         groups = view.grid.voters, coming.seats if coming else ()
         return max(len(gone.intersection(g)) / max(1, len(g) - quorum(len(g))) for g in groups)
 
-    def _frees_seats(self) -> bool:
+    def _frees_seats(self, entries: Iterable[Entry]) -> bool:
         view = self._ctx.view
-        state = ledger.foresee(view, [*self.notices, *self._pending()])
-        return membership.needs_handover(view.run.rules, state)
+        return membership.needs_handover(view.run.rules, ledger.foresee(view, [*self.notices, *entries]))
+
+    def _is_due(self) -> bool:
+        # Half of the spare votes is a sixth of the voters, which the hostile cannot reach alone.
+        if self._spare_votes_gone() <= 1 / 2:
+            return False
+        if self._frees_seats(()):
+            return True
+        if not self._frees_seats(pending := self._pending()):
+            return False
+        # The successors have told only a few voters that they are here.
+        ctx = self._ctx
+        if self._due_since is None or ctx.now < self._due_since + QUICK_SECONDS:
+            for entry in pending:
+                ctx.send(sorted(ctx.links & ctx.view.grid.voters), Submit(entry))
+        return True
 
     @property
     def pressing(self) -> bool:
@@ -87,7 +102,7 @@ class Departures:
 
     def allows_handover(self, after: View) -> bool:
         """At less than I would call for one, since voters do not all know of the same absences."""
-        return self._spare_votes_gone() > 1 / 3 and (after.handing_over or self._frees_seats())
+        return self._spare_votes_gone() > 1 / 3 and (after.handing_over or self._frees_seats(()))
 
     def calls_for_handover(self, round: int) -> bool:
         ctx = self._ctx
@@ -107,9 +122,10 @@ class Departures:
     def review(self, *, paused: bool) -> None:
         """Call after each block and on each heartbeat."""
         ctx = self._ctx
+        if ctx.me != NOBODY and ctx.me not in ctx.view.state.away:
+            ctx.membership.applied_at = None
         self._notices = {peer: notice for peer, notice in self._notices.items() if self._is_news(*notice)}
-        # Half of the spare votes is a sixth of the voters, which the hostile cannot reach alone.
-        if self._spare_votes_gone() <= 1 / 2 or not self._frees_seats():
+        if not self._is_due():
             self._due_since = None
         elif self._due_since is None:
             self._due_since = ctx.now
@@ -133,12 +149,11 @@ class Departures:
     def _is_free(self, *, paused: bool) -> bool:
         """The ledger has my notice or will get it, and either nobody needs my vote or it cannot help."""
         ctx, view = self._ctx, self._ctx.view
-        if ctx.me == NOBODY:
-            # A block that admits me any sooner takes my application as a sign that I am there.
-            return (
-                ctx.membership.applied_at is None or ctx.now >= ctx.membership.applied_at + MIN_TICK_SECONDS
-            )
-        if ctx.me in view.state.banned:
+        asked_at = ctx.membership.applied_at
+        if asked_at is not None and ctx.now < asked_at + MIN_TICK_SECONDS and not ctx.stopwatch.tick(ctx.now):
+            # A block that does not advance the clock takes my request for a seat as a sign that I am there.
+            return False
+        if ctx.me == NOBODY or ctx.me in view.state.banned:
             return True
         recorded = not membership.changes_standing(view.state, ctx.me, ctx.membership.presence)
         counted = ctx.me in view.grid.voters or membership.is_due_a_seat(view.state, ctx.me)

@@ -118,6 +118,7 @@ class Mempool:
             self._refusal = refusal
             if ready and not refusal:
                 self._knocked = ctx.view.height, ctx.now
-                ctx.membership.applied_at = ctx.now if ctx.me == NOBODY else None
+                if not ctx.membership.leaving:
+                    ctx.membership.applied_at = ctx.now
                 voters = sorted(ctx.links & ctx.view.grid.voters)
                 ctx.send(ctx.random.sample(voters, min(3, len(voters))), Submit(entry))

@@ -153,6 +153,10 @@ class Fetcher:
             if not (pull.tried or pull.sweeps):
                 self._retry(pull, 0)
 
+    def hurry_all(self) -> None:
+        for digest in self._pulls:
+            self.hurry(digest)
+
     def refused(self, sender: PeerId, digest: bytes | None = None) -> None:
         """Without a digest, everything that was asked of the sender: its link is gone."""
         groups = [self._pulls.get(digest, [])] if digest else list(self._pulls.values())

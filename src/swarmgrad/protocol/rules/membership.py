@@ -32,6 +32,8 @@ HANDOVER_BLOCKS = 48
 """The most blocks without a step that one handover takes. That is room for two tries."""
 GATHERING_SECONDS = 600
 """The longest that a large swarm gathers changes for its next layout."""
+CONTRIBUTORS_PER_SEAT = 3
+"""The most without a vote. Voters then fill half of the rows, so a step needs none of the others."""
 PROBATION_AUDITS = 3
 """The audits that a member on probation must pass."""
 NO_ROOM_ON_PROBATION = "too many peers are on probation: try later"
@@ -164,6 +166,7 @@ def _add_contributors(rules: Rules, state: State) -> None:
         if peer not in placed and doubted + min(len(added) + 1 - doubted, hostile) <= room:
             added.append(peer)
             untried = doubted
+    del added[max(len(layout.probationers), CONTRIBUTORS_PER_SEAT * len(layout.seats)) :]
     if len(added) > len(layout.probationers):
         state.layout = replace(layout, probationers=tuple(added))
 
@@ -198,8 +201,9 @@ def _prepare_layout(view: View, state: State, block: Block) -> None:
         state.next_layout = layout = _draw(state, state.roster, 0)
         state.roster, state.answered_at = None, state.height
         state.next_layout_at = state.height + NOTICE_BLOCKS
-        # An entry in this very block is an answer, unless it may have waited long for the block.
-        heard = {peer for peer in layout.seats if state.seen[peer] == state.height and not block.seconds}
+        # An entry in this very block is an answer, unless it may have waited until its author went.
+        fresh = not block.seconds and block.state_hash
+        heard = {peer for peer in layout.seats if state.seen[peer] == state.height and fresh}
         state.unanswered = set(layout.seats) - (heard - view.grid.voters)
 
 
