@@ -129,9 +129,12 @@ class RunFile:
                 if kept.arithmetic == "exact":
                     options.setdefault(ARITHMETIC, "exact")
             spec = prepare_task(name, options, data, shards, document.seed, report, validation)
+        planned = expected.peers or (
+            said if (said := max(rules.min_peers, rules.planned_peers)) > 1 else None
+        )
         length, forecast = 1, Forecast(expected, network, rules, spec, ())
         if not (kept or spec.script_optimizer or document.settles_rounds):
-            gradients = document.steps or self._steps(document.epochs, spec, rules, lambda _: None)
+            gradients = document.steps or self._steps(document.epochs, spec, rules, planned, lambda _: None)
             length = choose_length(forecast, shards, gradients)
         if length > 1:
             chosen = forecast.with_joined_batches()
@@ -142,7 +145,9 @@ class RunFile:
             _explain_rounds(length, chosen.trainers, forecast, report)
         if document.validation_steps is not None:
             spec = structs.replace(spec, validation_steps=ceil(document.validation_steps / length))
-        steps = -(-(document.steps or 0) // length) or self._steps(document.epochs, spec, rules, report)
+        steps = -(-(document.steps or 0) // length) or self._steps(
+            document.epochs, spec, rules, planned, report
+        )
         own = {key: getattr(in_rounds(given, length), key) for key in document.optimizer}
         if earlier:  # The default grows with `steps`, and would begin again a warm-up that is over.
             own.setdefault("warmup_steps", (earlier.task.local_optimizer or earlier.optimizer).warmup_steps)
@@ -154,7 +159,12 @@ class RunFile:
         )
 
     def _steps(
-        self, epochs: float | None, spec: TaskSpec, rules: Rules, report: Callable[[str], None]
+        self,
+        epochs: float | None,
+        spec: TaskSpec,
+        rules: Rules,
+        peers: int | None,
+        report: Callable[[str], None],
     ) -> int:
         """The length of a run whose file does not give it in steps."""
         if epochs is None and spec.script_optimizer:
@@ -163,12 +173,12 @@ class RunFile:
             raise UserError(
                 f"{self.path}: this task does not say how long an epoch is: give `steps` at the top"
             )
-        peers = max(rules.min_peers, rules.planned_peers)
+        if peers is None:
+            # Invitations come later, and each member would add as many epochs again.
+            raise UserError(f"{self.path}: epochs depend on how many train: give `peers` under [expect]")
         peers = trainer_count(peers, rules.trainers) if spec.has_rounds else peers
         steps = ceil(epochs * spec.dataset.batches / peers)
-        report(
-            f"With {count(peers, 'peer')}, as [rules] plans, {epochs:g} epochs take {count(steps, 'step')}."
-        )
+        report(f"With {count(peers, 'peer')}, {epochs:g} epochs take {count(steps, 'step')}.")
         report("More peers would pass over the data more often in those steps.")
         return steps
 
