@@ -85,3 +85,25 @@ def test_an_unannounced_size_gets_into_no_slice_even_through_its_own_tile(monkey
     hostile = Profile(parts=Parts(peer=workshop.peer, engine=workshop.engine))
     simulation = Simulation([hostile, *(Profile() for _ in range(8))])
     assert not any(slices_with(0, simulation, 6))
+
+
+def _with_slow_machines(peers, slow):
+    seconds = [0.2] * (peers - slow) + [16.0] * slow
+    swarm = Simulation([Profile(gradient_seconds=each, delay_seconds=0.02) for each in seconds], steps=1000)
+    assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= 40, 1000)
+    return swarm
+
+
+@pytest.mark.parametrize("peers, slow", [(3, 1), (7, 3)])
+def test_voters_too_slow_for_the_smallest_batch_do_not_set_the_pace(peers, slow):
+    """Their votes are needed, and each once waited 2 s for a gradient that no step used."""
+    swarm = _with_slow_machines(peers, slow)
+    assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= 140, 120)
+
+
+def test_slow_machines_compute_again_once_the_quick_ones_have_gone():
+    swarm = _with_slow_machines(7, 3)
+    for host in swarm.hosts[2:4]:
+        swarm.crash(host)
+    goal = swarm.step_of(swarm.hosts[0]) + 5
+    assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= goal, 90)

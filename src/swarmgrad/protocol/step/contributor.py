@@ -39,6 +39,8 @@ TIMELY_FACTOR = 1.25
 """A gradient that is ready within this multiple of the usual input's time would be waited for."""
 HOPEFUL_SHARE = 0.9
 """A batch may grow to take this share of a step. Where all take most of one, half would be too little."""
+FIRST_REST, LONGEST_REST = 16, 128
+"""In gradients' times: how long I compute none, once even my smallest come too late. Each rest is longer."""
 
 Slices = dict[int, tuple[GradientSpec, Blob]]
 """By column."""
@@ -48,6 +50,9 @@ class Contributor:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._misses = 0
+        self._rest, self._rest_until = FIRST_REST, 0.0
+        self._last_step = 0
+        """That of the last height in which I was free to compute."""
         self._began = 0.0
         """When my last height began."""
         self._training = False
@@ -97,7 +102,7 @@ class Contributor:
         debts = {} if benched else self._debts(stage)
         fresh = [column for column in columns if column not in view.dues.batch(ctx.me).displaced]
         backlog = self._deposit()
-        if auditing or benched or backlog or not fresh:
+        if auditing or benched or backlog or not fresh or self._rests(stage):
             # This shows that I audit, but not whom: the target may be in any row.
             stage.outbox.post(
                 sorted({self._owner(stage, column) for column in columns}), Abstain(stage.height), relay=True
@@ -156,6 +161,13 @@ class Contributor:
             stage.scope.run(job, partial(computed, tentative=tentative), even_if_closed=True)
 
         return compute(tentative=stage.tentative)
+
+    def _rests(self, stage: Stage) -> bool:
+        """A gradient holds up my model, and so my vote at the next height, which the swarm may need."""
+        if stage.step == self._last_step:
+            self._rest_until = 0.0  # A height has failed, perhaps for want of inputs.
+        self._last_step = stage.step
+        return self._ctx.now < self._rest_until
 
     def _debts(self, stage: Stage) -> Slices:
         """Those that this step accepts and that I still hold. I forget whatever is owed no longer."""
@@ -238,6 +250,7 @@ class Contributor:
             self._misses, self._training = 0 if used >= 0.5 else self._misses + self._training, False
             return self._fit_round()
         self._misses = 0 if used >= 0.5 else self._misses + 1
+        wasted, self._training = self._training and self._misses > 1, False
         self._defer(work)
         self._deposit()
         patience = 2 if self._seconds > ctx.step_seconds else MAX_MISSES
@@ -246,6 +259,11 @@ class Contributor:
         fitting = self._fitting(room)
         if fitting < effort if late else fitting > effort and used and self._seconds:
             self._announce(fitting)
+        elif used:
+            self._rest = FIRST_REST
+        elif effort == 1 and wasted and self._seconds > HOPEFUL_SHARE * ctx.step_seconds:
+            self._rest_until = ctx.now + self._rest * self._seconds
+            self._rest = min(2 * self._rest, LONGEST_REST)
         return None
 
     def _fit_round(self) -> None:
