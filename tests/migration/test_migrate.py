@@ -25,10 +25,13 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.format3.folder import Folder
 from swarmgrad.node.migration.procedure import check_old_ledger, migrate
+from swarmgrad.node.settings import Settings
+from swarmgrad.node.setup.capacity import data_limit, data_needed
 from swarmgrad.node.setup.invitations import read_invite
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession.checks import continues
 from swarmgrad.node.succession.swap import earlier
+from swarmgrad.protocol.types.run import MAX_SHARD_BYTES
 
 LAST_STEP = {"synthetic": 21, "text": 5, "hf": 3, "custom": 4}
 
@@ -83,6 +86,15 @@ def test_a_released_swarm_migrates_peer_by_peer_and_trains_on(released, name, ca
     capsys.readouterr()
     assert main(["verify", str(homes[0].path)]) == 0
     assert f"format 3, with {last} steps" in capsys.readouterr().out
+
+
+def test_a_migrated_peer_has_room_for_all_of_a_pretrained_model(released):
+    """It once had room for two shards, and fetched the weights again at each start."""
+    migrate(home := peer(released, 1, "hf"))
+    run = home.run()
+    assert run.task.plain_bytes == 3 * MAX_SHARD_BYTES
+    padded = replace(run, task=replace(run.task, shards=run.task.shards * 10))
+    assert data_needed(padded) == data_limit(padded, b"", Settings(disk_bytes=1)) == 5 * MAX_SHARD_BYTES
 
 
 def test_the_optimizer_the_members_and_the_bans_are_kept(released):

@@ -1,15 +1,16 @@
 """The first shards of an `hf` run of format 3, which held a tokenizer's parts instead of its files."""
 
 import json
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swarmgrad.node.migration.format3.records import decode
 from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.hf_files import CONFIG, TOKENIZER
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces, write_shards
@@ -25,12 +26,12 @@ class _OldManifest(Struct, frozen=True):
     tensor_bytes: dict[str, int]
 
 
-def converted(shards: Sequence[bytes], folder: Path) -> tuple[bytes, ...]:
+def converted(task: TaskSpec, folder: Path) -> TaskSpec:
     """Write today's first shards into `folder`. Those of the weights and the text stay as they are."""
     require("transformers", "torch")
     from swarmgrad.tasks.hf_model import Manifest
 
-    shelf = Shelf(folder)
+    shelf, shards = Shelf(folder), task.shards
     old: _OldManifest = decode(shelf.path(shards[0]).read_bytes(), _OldManifest)
     kept = 1 + -(-old.tokenizer_bytes // OLD_SHARD_BYTES)
     settings: dict[str, Any] = {"tokenizer_class": "PreTrainedTokenizerFast", **old.special_tokens}
@@ -43,4 +44,6 @@ def converted(shards: Sequence[bytes], folder: Path) -> tuple[bytes, ...]:
     } | ({"chat_template.jinja": old.chat_template.encode()} if old.chat_template else {})
     manifest = Manifest(2, {name: len(content) for name, content in files.items()}, old.tensor_bytes)
     first = [msgspec.msgpack.encode(manifest), *even_pieces(files.values(), MAX_SHARD_BYTES)]
-    return *write_shards(first, folder), *shards[kept:]
+    model_shards = len(first) + -(-sum(old.tensor_bytes.values()) // OLD_SHARD_BYTES)
+    names = *write_shards(first, folder), *shards[kept:]
+    return replace(task, shards=names, plain_bytes=model_shards * MAX_SHARD_BYTES)

@@ -49,7 +49,7 @@ def _charter(old: Folder, shards: Path) -> Charter:
     precision = Precision() if run.precision == DEFAULT_BITS else _carried(Precision, bits)
     task, optimizer = _carried(TaskSpec, run.task | {"lenient": True}), _carried(OptimizerSpec, run.optimizer)
     if task.name == "hf":
-        task = replace(task, shards=hf_shards.converted(task.shards, shards))
+        task = hf_shards.converted(task, shards)
     charter = Charter(run.name, run.seed, run.steps, task, optimizer, precision, _carried(Rules, run.rules))
     if not task.has_rounds:
         return charter

@@ -95,13 +95,12 @@ def needs(run: Run) -> tuple[str, str]:
 
 
 def data_needed(run: Run) -> int:
-    """Two shards of training data. Beside a dataset, the plain shards are the model's, and all stay."""
-    total, dataset = run.task.disk_bytes, run.task.dataset
+    """Two shards of training data, and those of the model."""
+    total, plain, dataset = run.task.disk_bytes, run.task.plain_bytes, run.task.dataset
     if run.task.folder_bytes:
         return total + run.task.folder_bytes
     if dataset is None:
-        return min(total, (2 + run.task.fixed_shards) * total // max(len(run.task.shards), 1))
-    plain = run.task.plain_bytes
+        return min(total, plain + (2 + run.task.fixed_shards) * total // max(len(run.task.shards), 1))
     return min(total, plain + 2 * (total - plain) // dataset.shards)
 
 
@@ -131,7 +130,7 @@ def data_limit(run: Run, key: bytes, settings: Settings) -> int | None:
     """None for a peer that keeps all the data."""
     if settings.archive or any(run.founders[peer].key == key for peer in run.rules.sources):
         return None
-    return settings.disk_bytes if settings.data_bytes is None else settings.data_bytes
+    return max(settings.disk_bytes, data_needed(run)) if settings.data_bytes is None else settings.data_bytes
 
 
 def free_memory() -> int:

@@ -132,8 +132,8 @@ def found(
     if files := {shards / name.hex() for name in (() if by_each_member else spec.shard_names)}:
         # Until others have fetched them these are the only copies, and the run can never take other ones.
         sync_directory(shards, files)
-        plain = {shards / name.hex() for name in spec.shards}
-        spec = replace(spec, data_bytes=room_for(files), plain_bytes=room_for(plain))
+        plain = room_for({shards / name.hex() for name in spec.shards}) if spec.dataset else spec.plain_bytes
+        spec = replace(spec, data_bytes=room_for(files), plain_bytes=plain)
     origin, inviter = (inherited.origin, inherited.inviter) if inherited else (None, founders[0].key)
     blobs = checkpoints.initial(initial, *((inherited.origin.step, inherited.moments) if inherited else ()))
     precision = _precision(charter.precision, spec, calibration)

@@ -105,7 +105,7 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     data_bytes: Annotated[int, Meta(ge=0)] = 0
     """The disk that all the shards take, those of the dataset included. Zero if that is not known."""
     plain_bytes: Annotated[int, Meta(ge=0)] = 0
-    """The part of that which is not the dataset's."""
+    """The part that every peer keeps: all but the dataset's, or in a migrated run the model's."""
 
     @property
     def has_rounds(self) -> bool:
