@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from swarmgrad.cli.main import main
 from swarmgrad.errors import DiskError, UserError, describe
+from swarmgrad.node import copies
 from swarmgrad.node.compute import workers
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup import capacity
@@ -174,6 +175,7 @@ def test_a_peer_that_starts_or_runs_on_a_full_disk_says_so_and_carries_on(collec
 
     collective.found()
     shutil.copytree(collective.folder / "organizer", outside / "home")
+    copies.claim(Home(outside / "home"))
     fill()
     peer = subprocess.Popen([*inside, "swarmgrad", "join", "--home", disk / "home"], stdout=-1, text=True)
     try:

@@ -3,6 +3,7 @@
 import shutil
 from contextlib import closing
 
+from swarmgrad.node import copies
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.protocol.rules import roll
@@ -55,10 +56,32 @@ def test_a_newcomer_refuses_a_second_ledger_of_the_same_run(collective):
     for peer in organizer, member:
         peer.process.kill()
         peer.wait()
-    collective.join("copy")
+    collective.join("copy", "--moved")
     newcomer = collective.join("newcomer", invite)
     assert newcomer.wait() == 2 and "another ledger" in newcomer.output, newcomer.output
     assert not newcomer.events("resumed")
+
+
+def test_an_organizer_restored_from_its_first_backup_waits_for_the_others_and_catches_up(collective):
+    collective.found()
+    home, backup = collective.folder / "organizer", collective.folder / "backup"
+    shutil.copytree(home, backup)
+    organizer = collective.join("organizer")
+    member = collective.join("member", *collective.invite()).takes_part()
+    member.advances()
+    for peer in organizer, member:
+        peer.process.kill()
+        peer.wait()
+    saved = member.step
+    shutil.rmtree(home)
+    shutil.copytree(backup, home)
+    organizer = collective.join("organizer")
+    organizer.until(lambda: organizer.events("paused") or organizer.events("resumed"))
+    assert "--moved" in organizer.output and not organizer.events("resumed")
+    collective.join("member")
+    assert organizer.takes_part().events("resumed")[0]["step"] >= saved
+    organizer.advances()
+    assert not copies.is_copy(Home(home))
 
 
 def test_stopping_keeps_a_member_on_the_roll_and_leave_takes_it_off(collective):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from swarmgrad.arguments import between
 from swarmgrad.cli.options import DEFAULT_HOME, add_addresses, add_home, home_at
 from swarmgrad.errors import UserError
+from swarmgrad.node import copies
 from swarmgrad.node.home import Home
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
@@ -65,6 +66,7 @@ def run(arguments: Namespace) -> None:
         with stages() as tell:
             founded, initial = found(charter, home.shards, founders, tell=tell)
         home.save_settings(capacity.with_disk_limit(settings, founded))
+        copies.claim(home)
         settle(home, founded.encode(), initial)
         return _describe(founded, home, settings, charter.expected)
     with exclusive(old):
@@ -76,6 +78,7 @@ def run(arguments: Namespace) -> None:
         home.save_settings(settings)
         with stages() as tell:
             founded = found_successor(old, home, charter, settings.address, arguments.without, tell)
+        copies.claim(home)
     return _describe(founded, home, settings, charter.expected)
 
 

@@ -8,6 +8,7 @@ import time
 from argparse import Namespace
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from typing import NoReturn, TypeVar
 
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 from swarmgrad.cli.enrolment import enrol
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.errors import DiskError, UserError, describe
+from swarmgrad.node import copies
 from swarmgrad.node.attendance import BREAK_POLL_SECONDS, Attendance
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.compute.workers import RETRY_SECONDS
@@ -38,9 +40,11 @@ def take_part(arguments: Namespace) -> NoReturn:
         arguments.invite = [sys.stdin.read(1 << 16)]
     if not arguments.returning:
         _once_there_is_room(lambda: enrol(arguments))
+    if arguments.moved:
+        copies.claim(home)
     keep_freed_memory()
     narrator = Narrator(sys.stdout, home.settings())
-    observers: list[Callable[[Event], None]] = [narrator]
+    observers: list[Callable[[Event], None]] = [narrator, partial(_claim_on_resuming, home)]
     if arguments.tensorboard:
         from swarmgrad.node.tensorboard import observer
 
@@ -68,6 +72,8 @@ def take_part(arguments: Namespace) -> NoReturn:
             )
         )
         narrator.ctx = attendance.shell.peer.ctx
+        if attendance.shell.lone_copy:
+            say(copies.WAITING)
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, attendance.interrupt)
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
@@ -95,6 +101,11 @@ def take_part(arguments: Namespace) -> NoReturn:
         sys.stdout.flush()
     # Python's own shutdown aborts if a worker is inside PyTorch. The store needs no closing.
     os._exit(code)
+
+
+def _claim_on_resuming(home: Home, event: Event) -> None:
+    if event["event"] == "resumed":
+        copies.claim(home)
 
 
 @contextmanager

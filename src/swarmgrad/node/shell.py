@@ -9,7 +9,7 @@ import time
 import traceback
 from collections.abc import Callable
 from contextlib import ExitStack, closing
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
@@ -18,6 +18,7 @@ import psutil
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import DiskError, Invalid, describe
+from swarmgrad.node import copies
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.evaluation import Evaluate, Evaluator
 from swarmgrad.node.compute.history import remember
@@ -82,6 +83,10 @@ class Shell:
                 self._log.write("repaired", {"files": damaged})
             memory = remember(store, run, run_id, Verifier())
             opened.pop_all()
+        voters = [memory.view.state.members[peer].key for peer in memory.view.grid.voters]
+        self.lone_copy = voters == [identity.key] and copies.is_copy(home)
+        """Such a folder counts as lost, since it could vouch for itself."""
+        memory = replace(memory, blank=memory.blank or self.lone_copy)
         applied = [
             event["step"] for event in recent_events(home.events_file) if event.get("event") == "applied"
         ]
