@@ -23,6 +23,8 @@ All figures are from the simulator. The changes were made in this order, and eac
 
 300797 also needed its newcomers to contribute without a vote in a run of rounds, as [the roll](roll.md) now allows.
 
+On real processes, a newcomer 0.3 s from a founder with steps of 33 to 46 ms took part after 3.5 and 3.6 s. Before, it was still downloading when we stopped it after 65 s.
+
 ## What lost
 
 - Counting the whole window into "too far behind" from the start. A peer 33 to 64 steps behind then waited 5 s for aggregates that were pruned.

@@ -7,6 +7,9 @@ import sys
 import numpy as np
 import pytest
 
+from swarmgrad.errors import UserError
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.storage import shelf as shelves
 from swarmgrad.tasks import files_watch, page_cache
 from swarmgrad.tasks.files_watch import PIECE_BYTES, FilesWatch
@@ -102,3 +105,19 @@ def test_rot_in_a_shard_that_a_task_keeps_mapped_is_found_as_soon_as_it_has_been
     rot(last)
     assert len(paths) == 20 and shelf.loans_were_sound()
     assert read() != sound and not shelf.loans_were_sound()
+
+
+def test_a_mapped_shard_that_rots_between_two_calls_gives_no_result(tmp_path, rot):
+    """It has left the cache and come back, so a look after the call alone would see no change."""
+    names, _ = write_data([bytes([number]) * 9000 for number in range(20)], tmp_path)
+    shelf, swarm = shelves.Shelf(tmp_path), WatchedSwarm(1)
+
+    def build():
+        return {name: mapping(shelf.path(name)) for name in names}
+
+    engine = Engine(swarm.run, swarm.hosts[0].store, build, 0, data_was_sound=shelf.loans_were_sound)
+    engine._on_sound_data(len)
+    name = list(shelf._loans)[-1]
+    rot(tmp_path / name.hex())
+    with pytest.raises(UserError, match=name.hex()[:8]):
+        engine._on_sound_data(lambda task: task[name]())

@@ -86,6 +86,9 @@ class Engine:
     def _on_sound_data(self, work: Callable[[Task], R], *, thorough: bool = False) -> R:
         """A task that may have read damaged data is built anew and asked again, whatever it made of it."""
         damage = DamagedData("a shard's file")
+        # A page that has left the kernel's cache since the last call must be missed before it is read back.
+        if not self._data_was_sound(False):
+            self.__dict__.pop("task", None)
         for _ in range(REBUILDS):
             try:
                 with self._in_task():
