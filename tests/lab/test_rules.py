@@ -75,8 +75,9 @@ def test_audits_hold_owners_to_the_runs_rule(rule):
 
 def test_a_rule_of_ones_own_trains_on_real_peers_and_verify_repeats_it(command, tmp_path):
     (scenario := tmp_path / "a.toml").write_text('[rules]\naggregation = "my_rules:median"\n')
+    # Eight peers fill the grid. Among seven, the attacker may own no tile and so never lie.
     done = command(
-        "local", "--peers", 7, "--task", "synthetic", "--floats", 2000, "--steps", 40,
+        "local", "--peers", 8, "--task", "synthetic", "--floats", 2000, "--steps", 40,
         "--attack", "bad-tile:1",
         "--scenario", scenario, "--dir", tmp_path / "run",
     )  # fmt: skip
