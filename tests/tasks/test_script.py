@@ -130,6 +130,8 @@ def test_a_leftover_parser_gets_its_defaults(founder, install, prepare, tmp_path
 
 def test_local_runs_for_the_scripts_epochs_and_shows_its_metrics(prepare, tmp_path):
     prepare()
+    for path in (tmp_path / "numbers").iterdir():  # So it does not matter which batches the run draws.
+        path.write_text("3.5")
     words = [
         sys.executable,
         "-m",
@@ -153,7 +155,7 @@ def test_local_runs_for_the_scripts_epochs_and_shows_its_metrics(prepare, tmp_pa
     first, last = map(
         float, re.search(r"^12 steps, .*\nslope (\S+) -> (\S+)$", output, re.MULTILINE).groups()
     )
-    assert first - last == pytest.approx(4 * (0.1 + 0.05 + 0.025) * 3.5, rel=0.4)
+    assert first - last == pytest.approx(4 * (0.1 + 0.05 + 0.025) * 3.5, rel=0.1)
     assert "\n12 steps, " in local() and "\n15 steps, " in local("--steps", "15")
 
 
