@@ -27,7 +27,7 @@ num_hidden_layers = 1
 num_attention_heads = 2
 [optimizer]
 schedule = "wsd"
-learning_rate = 0.01
+learning_rate = 0.005
 clip_norm = 1.0
 [rules]
 min_peers = 2
