@@ -74,7 +74,7 @@ MUTANTS = {
     ),
     "no_second_audits": Mutant(
         [Edit("protocol/step/auditor.py", "return drawn and tile.column in columns", "return False")],
-        trials.allied_tiles,
+        trials.lasting_allied_tiles,
         {"no-free-lie"},
     ),
     "jurors_convict_unseen": Mutant(

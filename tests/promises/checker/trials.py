@@ -211,11 +211,15 @@ def local_steps(swarm: Swarm) -> list[Verdict]:
     return conclude_archived(swarm)
 
 
-def _archived(swarm: Swarm, attack: str, founders: int = 8, steps: int = 40) -> list[Verdict]:
-    """Eight peers fill the grid, so the attacker is sure to own a tile."""
+def _start_archived(swarm: Swarm, attack: str, founders: int, steps: int) -> None:
     swarm.founders = founders
     faults = fault("restart", 3, 0.03, 1), fault("pause", 6, 0.03, 2), fault("resume", 6, 1, 2)
     swarm.start(steps, attack, *faults, archive=True)
+
+
+def _archived(swarm: Swarm, attack: str, founders: int = 8, steps: int = 40) -> list[Verdict]:
+    """Eight peers fill the grid, so the attacker is sure to own a tile."""
+    _start_archived(swarm, attack, founders, steps)
     return conclude_archived(swarm)
 
 
@@ -232,6 +236,13 @@ def wrong_tiles(swarm: Swarm) -> list[Verdict]:
 def allied_tiles(swarm: Swarm) -> list[Verdict]:
     """Six allies sit in three columns, so some can attest each other's tiles in every layout."""
     return _archived(swarm, "allies:FriendlyTile", founders=40, steps=72)
+
+
+def lasting_allied_tiles(swarm: Swarm) -> list[Verdict]:
+    """For a build that never catches the allies. Even if dealt far apart, they pass `FREE_LIES` in time."""
+    _start_archived(swarm, "allies:FriendlyTile", founders=40, steps=120)
+    swarm.finish()
+    return stores.archives(swarm, swarm.history())
 
 
 def wrong_gradients(swarm: Swarm) -> list[Verdict]:
