@@ -68,6 +68,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
     numbers = {"peers": 16, "floats": 2e7, "steps": 24, "interval": 4, "cap-gb": 0.0, "round-seconds": 1.0}
+    numbers |= {"behind-nat": 0, "punch-odds": 0.7}
     for name, default in numbers.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     for name in "faults", "mapped":
@@ -82,6 +83,8 @@ def main() -> None:
 
     scenario = f"[task]\nlocal_steps = 2\n[rules]\ncheckpoint_steps = {args.interval}\n"
     scenario += table("peer", gradient_seconds=args.round_seconds, mapped=args.mapped)
+    if hidden := list(range(1, args.behind_nat + 1)):
+        scenario += table("peer", numbers=hidden, nat=True, punch_odds=args.punch_odds)
     scenario += table("event", action="restart", number=1, step=min(args.steps - 1, 2 * args.interval + 1))
     if args.faults:
         scenario += table("attack", name="sign-flip", first_step=args.interval + 4)

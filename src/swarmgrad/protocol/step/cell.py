@@ -216,6 +216,8 @@ class Cell:
         self._attester.close()
         for column in self.columns.values():
             column.close()
+        for owner in self._owned.values():
+            owner.close()
 
     def review(self) -> None:
         stage, columns = self._stage, self.columns.values()

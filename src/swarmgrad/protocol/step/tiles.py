@@ -77,6 +77,11 @@ class TileOwner:
         elif self._barred:
             self._abstain()
 
+    def close(self) -> None:
+        """A height's parts refer to each other, so these would wait long for the garbage collector."""
+        self._carry = self._unsent = None
+        self._inputs.clear()
+
     def _duty(self, sender: PeerId) -> Duty:
         return Duty(sender, ("input", self._column))
 
