@@ -18,7 +18,7 @@ from swarmgrad.tasks.spreading import GROUP_CHARACTERS, spread
 ABANDONED = """
 import itertools, os
 from swarmgrad.tasks import spreading
-spreading._processors = lambda: 3
+spreading.processors = lambda: 3
 results = spreading.spread(lambda group: group, itertools.count(), lambda _: 1 << 20)
 print(next(results), flush=True)
 input()
@@ -27,7 +27,7 @@ input()
 
 @pytest.fixture(autouse=True)
 def three_processors(monkeypatch):
-    monkeypatch.setattr(spreading, "_processors", lambda: 3)
+    monkeypatch.setattr(spreading, "processors", lambda: 3)
 
 
 def half(_):

@@ -27,10 +27,12 @@ from swarmgrad.tasks.outside import Call
 from swarmgrad.tasks.rounds import Rounds
 from swarmgrad.tasks.shards import write_data
 from swarmgrad.tasks.sources import find_files
+from swarmgrad.tasks.spreading import processors
 from swarmgrad.tasks.synthetic import SYNTHETIC
 from swarmgrad.tasks.table import adopt_table
 from swarmgrad.tasks.text import TEXT
 
+SHARDS_PER_THREAD = 4
 BUILT_IN = {"synthetic": SYNTHETIC, "text": TEXT, "hf": HF}
 SEED = "seed"
 """The key under which a spec's options carry the run's seed."""
@@ -145,6 +147,11 @@ def script_steps(spec: TaskSpec) -> int | None:
 
 def least_floats(spec: TaskSpec) -> int:
     return BUILT_IN[spec.name].least_floats(_own_options(spec)) if spec.name in BUILT_IN else 0
+
+
+def founding_threads(spec: TaskSpec) -> int:
+    """A small model loses more by threads than it gains. The plain shards of `hf` are its weights."""
+    return max(1, min(processors(), len(spec.shards) // SHARDS_PER_THREAD)) if spec.name == "hf" else 1
 
 
 def _own_options(spec: TaskSpec) -> dict[str, Any]:

@@ -33,7 +33,7 @@ def spread(
 ) -> Iterator[Result]:
     """What `work` makes of each group of the items. The workers are forks, so they share what it uses."""
     groups = _groups(items, size)
-    first, workers = list(islice(groups, FEW_GROUPS)), _processors()
+    first, workers = list(islice(groups, FEW_GROUPS)), processors()
     if len(first) < FEW_GROUPS or workers == 1:
         yield from chain.from_iterable(map(work, chain(first, groups)))
         return
@@ -56,7 +56,7 @@ def spread(
         pool.shutdown(cancel_futures=True)
 
 
-def _processors() -> int:
+def processors() -> int:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 

@@ -12,7 +12,7 @@ import numpy as np
 from swarmgrad.errors import UserError
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Machine, Vector
-from swarmgrad.tasks.registry import load_task
+from swarmgrad.tasks.registry import founding_threads, load_task
 from swarmgrad.tasks.sketch import WIDTH, Summary, summarize
 
 OLD_PROCESSOR = {
@@ -50,7 +50,8 @@ def _answer() -> None:
     spec, folder, batch = msgspec.msgpack.decode(request, type=tuple[TaskSpec, bytes, bytes])
     with open(os.dup(1), "wb") as reply:
         os.dup2(2, 1)  # Whatever the task prints must stay out of the reply.
-        task = load_task(spec, Machine(lambda digest: Path(os.fsdecode(folder), digest.hex()), threads=2))
+        threads = founding_threads(spec) + 1
+        task = load_task(spec, Machine(lambda digest: Path(os.fsdecode(folder), digest.hex()), threads))
         gradient = task.gradient(np.frombuffer(source.read(), np.float32), batch, 1.0)
         summary = summarize(gradient, task.bit_reproducible)
         reply.write(summary.sketch.tobytes() + summary.digest)

@@ -18,7 +18,8 @@ from swarmgrad.protocol.rules.rounds import rounds_per_peer, trainer_count
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, MAX_LOCAL_STEPS, Rules, TaskSpec
 from swarmgrad.tasks.arithmetic import may_be_exact
 from swarmgrad.tasks.base import Machine
-from swarmgrad.tasks.registry import least_floats, load_task
+from swarmgrad.tasks.registry import founding_threads, least_floats, load_task
+from swarmgrad.terminal import stages
 
 UPLINK_MBIT: dict[Network, float] = {"internet": 20, "private": 1000, "machine": 10_000}
 ROUND_TRIP_SECONDS: dict[Network, float] = {"internet": 0.15, "private": 0.002, "machine": 0.002}
@@ -171,6 +172,8 @@ def choose_length(forecast: Forecast, shards: Path, gradients: int) -> int:
     if fast or not forecast.gradient_seconds:
         return 1
     capacity.check_founders_memory(least_floats(spec))
-    task = load_task(spec, Machine(Shelf(shards).path))
-    length = replace(forecast, tensors=task.table()).best_length(gradients)
-    return length if length > 1 and may_be_exact(spec, task, shards) else 1
+    with stages() as tell:
+        tell("choosing the length of a round")
+        task = load_task(spec, Machine(Shelf(shards).path, founding_threads(spec)))
+        length = replace(forecast, tensors=task.table()).best_length(gradients)
+        return length if length > 1 and may_be_exact(spec, task, shards) else 1
