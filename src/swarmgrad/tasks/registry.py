@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import psutil
 from msgspec.structs import replace
 from tqdm import tqdm
 
@@ -150,8 +151,14 @@ def least_floats(spec: TaskSpec) -> int:
 
 
 def founding_threads(spec: TaskSpec) -> int:
-    """A small model loses more by threads than it gains. The plain shards of `hf` are its weights."""
-    return max(1, min(processors(), len(spec.shards) // SHARDS_PER_THREAD)) if spec.name == "hf" else 1
+    """Threads wait for each other, so they pay only on idle processors and for a large model.
+
+    The plain shards of `hf` are its weights.
+    """
+    if spec.name != "hf" or (wanted := len(spec.shards) // SHARDS_PER_THREAD) < 2:
+        return 1
+    idle = int(processors() * (1 - psutil.cpu_percent(interval=1) / 100))
+    return max(1, min(wanted, idle, psutil.cpu_count(logical=False) or idle))
 
 
 def _own_options(spec: TaskSpec) -> dict[str, Any]:

@@ -28,10 +28,10 @@ ROUND_BYTES = 12
 """A round's own point, gradient and moments."""
 BUNDLE_BYTES = 3
 """The inputs of tiles, which wait some steps for a challenge."""
-EXCHANGE_BYTES = 6
-"""The other inputs, and tiles, slices and residues."""
+EXCHANGE_BYTES, ROUND_EXCHANGE_BYTES = 6, 4
+"""The other inputs, and tiles, slices and residues. Only some members send a round, and in fewer bits."""
 BUSIEST = 1.15
-"""A member that attests many tiles has taken this many times the memory."""
+"""A member that owns several tiles has taken this many times the memory."""
 ROOMY = 1.25
 """A peer maps its model from files unless it has this many times the memory to do without."""
 FREE_DISK_SHARE = 0.5
@@ -59,7 +59,8 @@ def memory_needed(run: Run, settings: Settings) -> int:
     floats = run.calibration.floats
     computing = ROUND_BYTES if run.task.has_rounds and settings.device == "cpu" else GRADIENT_BYTES
     unmapped = 0 if settings.mapped else _state_bytes(run) + (VERSIONS_BYTES + BUNDLE_BYTES) * floats
-    return unmapped + ceil((computing + EXCHANGE_BYTES) * floats)
+    exchanging = ROUND_EXCHANGE_BYTES if run.task.has_rounds else EXCHANGE_BYTES
+    return unmapped + ceil((computing + exchanging) * floats)
 
 
 def peak_memory(run: Run, settings: Settings) -> float:

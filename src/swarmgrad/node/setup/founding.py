@@ -27,7 +27,7 @@ from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.extras import loaded_versions
 from swarmgrad.tasks.guard import rehearse
-from swarmgrad.tasks.registry import BUILT_IN, least_floats, load_task
+from swarmgrad.tasks.registry import BUILT_IN, founding_threads, least_floats, load_task
 from swarmgrad.tasks.rounds import OUTER
 from swarmgrad.tasks.table import with_table
 from swarmgrad.tasks.twin import Twin
@@ -100,7 +100,8 @@ def found(
     rules = replace(charter.rules, aggregation_digest=prove_rule(charter.rules.aggregation))
     spec = replace(charter.task, local_optimizer=charter.optimizer if charter.task.has_rounds else None)
     tell("building the model")
-    task = load_task(spec, Machine(Shelf(shards).path))
+    by_each_member = bool(inherited and inherited.by_each_member)
+    task = load_task(spec, Machine(Shelf(shards).path, 1 if by_each_member else founding_threads(spec)))
     initial = inherited.parameters if inherited else task.initial()
     capacity.check_founders_memory(len(initial))
     tell("finding which tensors change")
@@ -109,7 +110,6 @@ def found(
         raise UserError("this task has another model than the run that it is to continue: keep the model")
     with_spans(charter.optimizer, spec.tensors)  # It refuses a group that names no tensor.
     optimizer = with_spans(charter.swarms_optimizer, spec.tensors)
-    by_each_member = bool(inherited and inherited.by_each_member)
     custom = spec.name not in BUILT_IN
 
     def measure(settled: TaskSpec) -> Calibration:
