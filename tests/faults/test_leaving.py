@@ -182,6 +182,20 @@ def test_peers_that_cannot_reach_each_other_name_the_relay_that_has_left():
     swarm.advance(3, swarm.hosts)
 
 
+def test_voters_without_a_link_to_a_leader_that_has_left_do_not_wait_for_it():
+    swarm = WatchedSwarm(12, hidden=range(2, 12))
+    swarm.advance(2)
+    set_pace(swarm, SLOW)
+    swarm.wait(10)
+    while swarm.checker.view.leader(0) < 2:
+        swarm.advance(1, seconds=10 * SLOW)
+        swarm.wait(10)
+    height = swarm.checker.view.height
+    swarm.leave([swarm.hosts[swarm.checker.view.leader(0)]], 15)
+    swarm.wait(15)
+    assert {"height": height, "round": 1} in swarm.noted("round")
+
+
 def test_a_halt_lets_no_leaver_go_before_the_handover():
     swarm = WatchedSwarm(4)
     swarm.advance(2)

@@ -309,7 +309,8 @@ class Height:
         stage, ctx = self.stage, self.stage.ctx
         if stage.leader in ctx.down or stage.round in (self._resigned_round, self.agreement.divided_round):
             return True
-        if self._departures.outlasted(stage.round, self._round_began):
+        departures = self._departures
+        if departures.has_gone(stage.leader) or departures.outlasted(stage.round, self._round_began):
             return True
         sitting_out = self._sitting_out(stage.round) | (set() if may_vote else {ctx.me})
         absent = ctx.down | sitting_out

@@ -40,6 +40,7 @@ class Departures:
         """`pending` gives the entries that I hold, which may be of successors that wait for a block."""
         self._ctx, self._router, self._pending, self._on_change = ctx, router, pending, on_change
         self._notices: dict[PeerId, tuple[Signed, Presence]] = {}
+        self._heard_at: dict[PeerId, float] = {}
         self._due_since: float | None = None
         self._first_call = (0, 0)
         """The height and round of my first call for a handover at that height."""
@@ -56,7 +57,15 @@ class Departures:
             self._ctx.view.check_signed(signed)
             if self._is_news(signed, presence):
                 self._notices[signed.signer] = signed, presence
+                self._heard_at[signed.signer] = self._ctx.now
                 self._router.spread(signed.signer, signed)
+
+    def has_gone(self, peer: PeerId) -> bool:
+        """Its notice must tell me, since I have no link that could fail. No handover keeps it here."""
+        ctx = self._ctx
+        if peer not in self._notices or peer in ctx.links or ctx.view.handing_over:
+            return False
+        return self._due_since is None and ctx.now >= self._heard_at[peer] + QUICK_SECONDS
 
     def _is_news(self, signed: Signed, presence: Presence) -> bool:
         try:
@@ -129,7 +138,7 @@ class Departures:
             self._due_since = None
         elif self._due_since is None:
             self._due_since = ctx.now
-        if self._due_since is not None or ctx.view.handing_over:
+        if self._notices or self._due_since is not None or ctx.view.handing_over:
             self._on_change()
         if ctx.membership.leaving:
             self._give_notice()
