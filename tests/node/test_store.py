@@ -352,6 +352,15 @@ def test_damage_anywhere_never_yields_wrong_bytes(original, data, pattern, cut):
         assert store.records(1, 100) == RECORDS
 
 
+def test_a_damaged_definition_that_still_parses_does_not_pass_for_an_empty_ledger(original, tmp_path):
+    path = shutil.copytree(original, tmp_path / "damaged") / "ledger.sqlite"
+    path.write_bytes(path.read_bytes().replace(b"INTEGER PRIMARY", b"IN$000 APRIMARY"))
+    with pytest.raises(Invalid, match="is damaged"):
+        Store(path.parent, readonly=True)
+    with closing(Store(path.parent)) as store:
+        assert store.created and path.with_name("ledger.sqlite.damaged1").exists()
+
+
 @pytest.mark.parametrize("size", [0, 4096 - 88, 2**20 - 8, 2**20 + 1, 3_000_001])
 @pytest.mark.parametrize("picky", [False, True])
 def test_a_pack_is_whole_whether_or_not_the_disk_takes_direct_writes(tmp_path, monkeypatch, size, picky):

@@ -18,13 +18,11 @@ FORMAT = 1
 RECENT = 1024
 """A start checks this many records. It checks the rest only if the ledger has shown damage."""
 
-_SCHEMA = f"""
-BEGIN;
-CREATE TABLE ledger (height INTEGER PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL);
-CREATE TABLE named (name BLOB PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL) WITHOUT ROWID;
-PRAGMA user_version = {FORMAT};
-COMMIT;
-"""
+_TABLES = (
+    "CREATE TABLE ledger (height INTEGER PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL)",
+    "CREATE TABLE named (name BLOB PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL) WITHOUT ROWID",
+)
+_SCHEMA = f"BEGIN; {'; '.join(_TABLES)}; PRAGMA user_version = {FORMAT}; COMMIT;"
 _WRITER_SETTINGS = """
 PRAGMA synchronous = FULL;
 PRAGMA fullfsync = ON;
@@ -140,7 +138,9 @@ class Records:
         self._format(database)
         # A row that has gone has no checksum to fail, so the small table of promises is always checked.
         scope = "1" if self.suspect else "named"
-        if database.execute(f"PRAGMA quick_check({scope})").fetchall() != [("ok",)]:
+        sound = database.execute(f"PRAGMA quick_check({scope})").fetchall() == [("ok",)]
+        # A damaged definition may still parse, and hide every row.
+        if not sound or tuple(sql for (sql,) in database.execute("SELECT sql FROM sqlite_master")) != _TABLES:
             raise Invalid(f"{self._path} is damaged")
         database.execute("SELECT height, checksum, value FROM ledger LIMIT 1").fetchall()
         # Damage to a name would make a saved vote look as if it had never been cast.
