@@ -1,5 +1,6 @@
 import os
 import pty
+import re
 import shutil
 import signal
 import socket
@@ -95,7 +96,9 @@ def test_the_run_outlives_its_organizer(collective):
     late.advances()
     assert view_of(late).grid.voters == {1, 2, 3}
     assert late.events("applied")[0]["step"] > 8
-    assert "certificates alone: steps 1 to" in collective.succeed("verify", late.home)
+    # It may have fetched the first aggregates before it learnt how far behind it was.
+    gap = rf"certificates alone: steps \d+ to {late.events('loaded')[-1]['step']} \(this peer never held"
+    assert re.search(gap, collective.succeed("verify", late.home))
     assert "Wrote step" in collective.succeed("export", late.home, collective.folder / "m.safetensors")
     assert_agreed(organizer, a, b, late)
 
