@@ -25,7 +25,7 @@ from swarmgrad.lab.local.sites import SPREAD_PORTS, Spread
 from swarmgrad.lab.local.swarm import open_swarm
 
 LAUNCHER = Path(__file__).parents[2] / "benchmarks" / "swarm.py"
-PORTS_PER_DESIGN = 500
+PORTS_PER_DESIGN = 380
 
 
 def link(name: Path, target: Path) -> None:

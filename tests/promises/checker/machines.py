@@ -18,7 +18,7 @@ PIDS = 10**8
 
 @dataclass(frozen=True)
 class Design:
-    """Two honest peers in three are behind NAT, and so are newcomers. Attackers can always be dialled."""
+    """Two honest peers in three are behind NAT, and so are most newcomers. Attackers can be dialled."""
 
     founders: int
     steps: int
@@ -68,6 +68,12 @@ def _churn(founders: int) -> tuple[Table, ...]:
         fault("leave", 120, 0, 9),
         ("[[peer]]", {"numbers": [7, 8], "slowdown": 5}),
     )
+
+
+def _succession(step: int, newcomers: range, later: int, leavers: range) -> tuple[Table, ...]:
+    """A crowd joins, a few of it with addresses. Some steps later many founders leave at once."""
+    dialable = "[[peer]]", {"numbers": [peer for peer in newcomers if peer % 9 in (0, 4)], "nat": False}
+    return fault("join", step, 0, *newcomers), dialable, fault("leave", step + later, 0, *leavers)
 
 
 DISKS = (
@@ -137,6 +143,20 @@ DESIGNS = {
         punch_odds=0,
         lone_address=True,
     ),
+    # Only allies get a wrong tile committed, so only this design tries `no-free-lie`.
+    "allies": Design(40, 300, 0.2, "allies:FriendlyTile", _churn(40)),
+    # In these three every honest founder leaves, the organizer too.
+    "exodus": Design(
+        40,
+        360,
+        0.2,
+        "stall two-blocks false-history silent censor drift",
+        _succession(15, range(40, 64), 45, range(12, 34)) + _succession(110, range(64, 76), 45, range(12)),
+    ),
+    "exodus-rounds": Design(
+        24, 300, 0.2, "sign-flip stall lurk", (LOCAL, *_succession(30, range(24, 48), 50, range(21)))
+    ),
+    "heirs": Design(4, 900, 0.05, "", _succession(150, range(4, 12), 150, range(4))),
 }
 
 
@@ -174,9 +194,15 @@ class Gathered(Swarm):
         self.archives -= self.down
 
 
+def _height(home: Path) -> int:
+    return max(
+        (e["height"] for e in read_events(home / "events.jsonl") if e["event"] == "committed"), default=0
+    )
+
+
 def _places(homes: list[Path]) -> dict[Path, int]:
     """Each peer's number in the ledger. Newcomers get theirs in the order that they were admitted."""
-    with closing(Reader(Home(min(homes, key=lambda home: int(home.name))))) as reader:
+    with closing(Reader(Home(max(homes, key=_height)))) as reader:
         places = {member.key: place for place, member in enumerate(reader.view().state.members)}
     keys = {home: Home(home).identity().key for home in homes if (home / "key").exists()}
     return {home: places[key] for home, key in keys.items() if key in places}
