@@ -167,6 +167,21 @@ def test_all_attackers_and_as_many_unfit_machines_do_not_halt_the_swarm(peers, a
     assert swarm.run_until(lambda: halted(swarm), 30)
 
 
+@pytest.mark.parametrize(("peers", "unfit", "asleep"), [(7, 3, 2), (20, 6, 11)])
+def test_unfit_machines_that_leave_too_few_contributors_are_named_without_a_halt(peers, unfit, asleep):
+    swarm = started(peers)
+    swarm.leave(swarm.hosts[-asleep:], 60)
+    swarm.advance(8)
+    report_unfit(swarm.hosts[:unfit])
+    assert swarm.run_until(lambda: swarm.noted("paused", swarm.hosts[unfit]), 30)
+    assert "peers 0, 1, 2" in swarm.noted("paused", swarm.hosts[unfit])[-1]["reason"] and not halted(swarm)
+    for host in swarm.hosts[:unfit]:
+        swarm.crash(host)
+        swarm.start(host)
+    swarm.advance(3, seconds=600)
+    assert swarm.run_until(lambda: swarm.noted("unpaused", swarm.hosts[unfit]), 5)
+
+
 def test_all_attackers_and_one_bad_chip_do_not_halt_the_swarm():
     swarm = WatchedSwarm(20, hostile=[17, 18, 19], attack="sign-flip")
     assert swarm.run_until(lambda: len(swarm.checker.view.state.banned) == 3, 60)

@@ -8,7 +8,7 @@ from swarmgrad.protocol.rules.grid import most_hostile, tolerated
 from swarmgrad.protocol.rules.state import LedgerEvent, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed, require
-from swarmgrad.protocol.types.run import PeerId, Rules
+from swarmgrad.protocol.types.run import PeerId, Rules, name_peers
 from swarmgrad.protocol.types.statements import Fitness
 
 CONVICTION_STEPS = 1024
@@ -107,4 +107,15 @@ def cause_of_halt(state: State) -> str:
     return (
         f"{len(unfit)} of the members cannot repeat their own results and {len(convicted)} stand convicted, "
         f"which is more than can be hostile. Most likely {cause}. Mend that, and restart the peers"
+    )
+
+
+def cause_of_shortage(view: View) -> str:
+    """Why no step can be taken without a halt, if the unfit leave too few of the awake to contribute."""
+    unfit = _unfit(view.state)
+    if not unfit or len(view.grid.place.keys() - view.state.away - unfit) >= view.min_contributors:
+        return ""
+    return (
+        f"{name_peers(unfit)} cannot repeat their own results, and too few others are awake to take a step. "
+        "Mend the task or the devices, and restart those peers"
     )
