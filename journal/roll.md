@@ -62,9 +62,7 @@ Simulated seconds until the last leaver may go, and the empty blocks that it cos
 | 8 of 20, relayed | 3.0, none | 3.1, three |
 | 16 of 40 | 0.4, none | 1.8, three |
 
-A voter must apply a step before it can vote on the next block, which publishes that step's hash, and a gradient cannot be interrupted. So a handover waits while
-too many voters are in an audit that has outlasted its step. With half of 4 to 9 uneven peers leaving and 60 s gradients, 38 of 40 runs took under 10 s, and two took 18 and 60 s.
-The cure would be a block that publishes no hash, and a height that needs no model. It is not built.
+A handover at first waited for running gradients. [Leaving](leaving.md) has the cure.
 
 The call for a handover counts leavers and failed links, and not voters that are missing from certificates. A certificate
 holds only a quorum, so the slowest third always are, and hostile leaders could have interrupted any step.
@@ -103,7 +101,6 @@ states for a run of 20, and fails without the floor, the plan or the roll call.
 
 In schedule 1547 five of six founders are away and three newcomers join. A roll of nine needs five awake for a new layout, so the lone voter went on, with room for one
 contributor without a vote. Seating four would break the floor. But the room only has to bound the hostile, and a roll of nine has one at most, so all three now contribute.
-A run of local rounds still has them wait, since a lone voter's rounds are not checked.
 
 The test of that found an older stall. One voter is no jury, and once it had audited a liar no round could get a note. It now picks another target, and leaves out the inputs of whoever it has caught.
 
@@ -112,7 +109,7 @@ Three of 4,800 later schedules failed, each after every founder has asked to lea
 | Schedule | What its log shows |
 |---|---|
 | 301194, and 300797 with `--rounds` | One voter is left, and with nobody to wait for it steps quickly. Checkpoints come every 1 or 3 steps, and the newcomers, 0.3 s away, begin one download after another and finish none. [Causes and cures](outrun.md) |
-| 300719 with `--rounds` | All six founders of an open run go before its first step. The newcomers are on probation, and empty blocks follow without end |
+| 300719 with `--rounds` | All six founders of an open run go before its first step. The newcomers are on probation, and empty blocks follow without end. [It now pauses](leaving.md#runs-that-cannot-go-on) |
 
 ## Windows that stay in blocks
 
