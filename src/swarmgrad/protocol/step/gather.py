@@ -191,8 +191,8 @@ class Gather:
         if trusted:
             habit = max(map(self._ctx.detector.worst, trusted))
             allowances.append(min(JITTER_SECONDS + habit + self._worth(trusted), self._allowance))
-        if len(trusted) > (1 - MOST) * self._trusted:
-            # So many do not fail at once. They may take as long again as the first half.
+        if 3 * len(trusted) > self._trusted:
+            # Over a third do not fail at once. They may take as long again as the first half.
             allowances.append(JITTER_SECONDS + self._span(self._middle))
         dry = max(self._latest, self._middle) + JITTER_SECONDS + SILENCE * self._worth(self.awaited)
         return min(self._middle + max(allowances, default=0), dry) + self._detour(self.awaited)
