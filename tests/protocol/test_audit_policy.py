@@ -47,3 +47,15 @@ def test_a_holder_hears_early_of_no_audit_by_a_volunteer_or_a_secret_auditor(cou
     for peer, plan in plans(view, COMPUTING, lot=0.01, fetches_batches=True).items():
         assert plan.audits and plan.replaces_next_gradient == (peer not in view.audits.on_duty)
         assert plan.starts_early == plan.replaces_gradient == (peer in view.audits.on_duty)
+
+
+def test_a_late_peer_gives_up_its_gradient_unless_an_alert_has_made_everybody_late(court):
+    def abstainers():
+        late = plans(court.view, COMPUTING, overran=True)
+        return {peer for peer, plan in late.items() if plan.replaces_gradient}
+
+    court.state.alert_until = court.state.height + 1
+    court.commit()
+    assert not court.view.audits.alert and abstainers() == court.view.audits.on_duty
+    court.commit()
+    assert abstainers() == court.view.grid.voters

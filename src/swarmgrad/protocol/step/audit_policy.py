@@ -105,8 +105,9 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
         and (counted_on or unannounced)
         and len(voters) > (3 if view.meshed else 3 * MIN_EXPECTED_AUDITS)
     )
-    # A late gradient would make its peer late for the next few as well.
-    too_late = me.overran and keeps_to_one and not view.redoing and len(voters) > 3 * MIN_EXPECTED_AUDITS
+    # A late gradient would make its peer late for the next few as well. But an alert makes everybody late.
+    behind_others = me.overran and view.state.height > view.state.alert_until
+    too_late = behind_others and keeps_to_one and not view.redoing and len(voters) > 3 * MIN_EXPECTED_AUDITS
     replaces_gradient = (costs_gradient and starts_early) or too_late
 
     # Whether it audits.
