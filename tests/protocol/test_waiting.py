@@ -10,7 +10,7 @@ from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.types.messages import Commits, Give
-from swarmgrad.protocol.types.statements import Input
+from swarmgrad.protocol.types.statements import Holdings, Input
 
 
 def swarm(peers, attack="", hostile=(), **options):
@@ -114,3 +114,41 @@ def test_a_voter_that_comes_back_without_its_disk_is_not_rationed():
     simulation.start(host)
     assert simulation.run_until(lambda: simulation.step_of(host) >= 12, 600)
     assert simulation.now - start < 4 * step_seconds
+
+
+def computing_swarm(peers):
+    simulation = Simulation([Profile(1) for _ in range(peers)], seed=2, steps=1000)
+    return simulation, Checker(simulation, frozenset())
+
+
+def test_inputs_that_a_quarter_drop_at_once_are_not_waited_for_as_long_again_as_the_rest():
+    simulation, checker = computing_swarm(12)
+    advance(simulation, 5)
+    for host in [host for host in simulation.hosts[1:] if host.number != checker.view.leader(0)][:3]:
+        simulation.pause(host)
+    advance(simulation, 6)
+    marks = commits(simulation)[-1]["marks"]
+    assert marks["inputs"] < 2 * marks["gradient"]
+
+
+def test_a_round_that_fails_before_its_plan_draws_no_more_auditors():
+    simulation, checker = computing_swarm(20)
+    advance(simulation, 5)
+    view, auditors = checker.view, set()
+    leader = simulation.hosts[view.leader(0)].peer
+    handle = leader.handle
+
+    def without_reports(event, now):
+        report = isinstance(event, fx.Received) and isinstance(statement_in(event.message), Holdings)
+        return handle(fx.Tick() if report else event, now)
+
+    def observe(host, effect):
+        audits = isinstance(effect, fx.Perform) and isinstance(effect.job, jobs.Recompute)
+        if audits and host.peer.ctx.view.height == view.height and host.peer._height.stage.round:
+            auditors.add(host.number)
+
+    leader.handle = without_reports
+    simulation.observers.append(observe)
+    advance(simulation, 6)
+    assert checker.blocks[view.height - 1].round == 1
+    assert not auditors

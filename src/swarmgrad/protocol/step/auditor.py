@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
+from math import inf
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
@@ -50,6 +51,8 @@ class Auditor:
         """The recipes, and the planned tiles of each audit, that I have looked into."""
         self._wanted: dict[bytes, list[Audit]] = {}
         """Planned tiles of other columns that may hold a target's input, by fingerprint."""
+        self._first_planned = inf
+        """The first round whose plan I have seen."""
 
         self.judging = False
         """A trial has taken the time that I had for an audit."""
@@ -67,7 +70,8 @@ class Auditor:
 
     @property
     def plan(self) -> AuditPlan:
-        setbacks = self._stage.setbacks
+        # A round that never had a plan did not lack audits. More would only make peers late for the next.
+        setbacks = self._stage.setbacks if self._first_planned < self._stage.round else 0
         if (self._me.failed_rounds, self._me.judging) != (setbacks, self.judging):
             self._me = replace(self._me, failed_rounds=setbacks, judging=self.judging)
             self._plan = audit_plan(self._stage.view, self._me)
@@ -183,6 +187,7 @@ class Auditor:
     def on_plan(self, plan: Plan) -> None:
         """Only now may other columns learn my target: until the plan, it could still lie to them unseen."""
         stage, ctx = self._stage, self._stage.ctx
+        self._first_planned = min(self._first_planned, plan.round)
         for audit in (audit for audit in self._audits if audit.wide):
             for column, tiles in enumerate(plan.columns):
                 fingerprint = dict(tiles).get(stage.view.dues.row(audit.target, column))
