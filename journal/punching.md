@@ -31,7 +31,12 @@ A block takes 128 entries, so 1,000 peers that start together need five blocks f
 
 We first dealt all the willing alike. Some committees then had no dialable member, and a peer that cannot punch had to fetch
 their slices after the proposal. It began every step late, and for a whole layout none of its work was used. The
-dialable are now dealt first among the willing. Where there are fewer of them than committees, such a peer keeps 82 to 91%.
+dialable are now dealt first among the willing. Where there are fewer of them than committees, such a peer kept 82 to 91% in the simulator.
+
+Real peers did far worse. With one dialable peer, four that punch and one that cannot, that one's share fell to about 1% after the first
+layout or sooner, in 6 of 6 runs with instant gradients. It fell to nothing for whole layouts in 6 of 6 with gradients of 0.05 to 0.4 s. The test passed only because it looked early. We first
+blamed a busy machine, and then gradients shorter than a round trip. In truth the peer was linked to no owner of its column, so it got no tiles, and yet
+it waited half an exchange for its own result before it fetched the slice. It now fetches at once, and six runs showed 78 to 100%.
 
 ## Pairs without a link
 

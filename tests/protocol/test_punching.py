@@ -83,6 +83,19 @@ def test_every_gradient_counts_whoever_can_punch_and_whatever_most_relays_do(att
     assert not [note for _, _, note in simulation.notes if note.event in ("accused", "suspended", "banned")]
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_peer_that_is_linked_to_no_owner_still_counts(seed):
+    profiles = [
+        Profile(dialable=n == 0, punch_odds=0 < n < 5, delay_seconds=0.01, gradient_seconds=0.4)
+        for n in range(6)
+    ]
+    checker = Checker(simulation := Simulation(profiles, seed, steps=10_000))
+    advance(simulation, checker, 50)
+    works = advance(simulation, checker, 100)
+    assert checker.view.state.offering == {1, 2, 3, 4} and set(simulation.hosts[5].links) == {0}
+    assert sum(work.share_of(5) for work in works) > 0.9 * len(works)
+
+
 def test_a_peer_whose_router_stops_letting_punches_through_withdraws_its_offer():
     simulation, checker = swarm()
     advance(simulation, checker, 10)

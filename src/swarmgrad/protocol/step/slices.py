@@ -129,7 +129,9 @@ class Slices:
         if len(others) < OTHER_SOURCES:
             others += self._ranking.sample(grid.column_members[stage.column], OTHER_SOURCES)
         if column in stage.columns:
-            return others, JITTER_SECONDS + stage.exchanging / 2
+            # Without a link to any owner I get no tiles, so it would be in vain to wait for my own result.
+            fed = any(owner == ctx.me or owner in ctx.links for owner in grid.owners(column))
+            return others, JITTER_SECONDS + stage.exchanging / 2 if fed else 0
         if source not in ctx.links or self.offers.get(column, digest) != digest:
             return others, 0
         usual = ctx.pace.typical("slices come", stage.exchanging / 4)
