@@ -51,6 +51,7 @@ scripts are too.
 | [Library review](library-review.md) | Do we use SQLite, PyTorch and the cryptography as their manuals say? |
 | [Independent check](independent-check.md) | Do real processes keep the promises under faults? |
 | [Breaking it from the defaults](outside-review.md) | What fails for a collective that follows the manual? |
+| [Backups, addresses and uneven machines](second-outside-review.md) | What fails when people restore, move and mix their machines? |
 | **Arithmetic and learning** | |
 | [Precision](precision.md) | How few bits, and which rounding? |
 | [Rounding](rounding.md) | How can each value's error follow its own size, in about four bits? |
