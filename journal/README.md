@@ -84,6 +84,7 @@ scripts are too.
 | [Pack files](pack-files.md) | How are tensors saved? |
 | **Commands** | |
 | [The roll](roll.md) | Of whom are the hostile 15%, and why did 10,000 schedules miss that? |
+| [Leaving](leaving.md) | How does a leave take seconds, and when must it pause the run? |
 | [Joining and leaving](joining-and-leaving.md) | What is in an invitation, and when may a peer go? |
 | [Offline verification](offline-verification.md) | What may `verify` call missing? |
 | [Monitoring](monitoring.md) | How to watch a peer without slowing it? |
