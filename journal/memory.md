@@ -17,7 +17,7 @@ In bytes for each float. "Before" is counted from the code, except for the blobs
 | Parameters and outer momentum | host 8 | file 6 |
 | The previewed step | host 4 | none |
 | A trial's parameters | host 4, and 8 during the replay | file 4, and host 2 during the replay |
-| Blobs, for the busiest of 16 or 40 members | host 9.7 or 12.2 | 6.7 or 9.0, of which 3 are in files |
+| Blobs, for the busiest of 16 or 40 members | host 9.7 or 12.2 | about 4 or 7, of which 3 are in files |
 | Checkpoints | disk 24 | disk 12 |
 | Aggregates | disk up to 27 | disk 2.5 |
 | The first weights | disk 4 | disk 2 |
@@ -28,7 +28,7 @@ stay while the ledger names them (9d4b0ed): 4.1 bytes became 1.6 with 16 members
 ## The host, measured
 
 `benchmarks/peer_memory.py` runs real peers on the least disk, with a stand-in for the GPU. Except at full size, one lies and is banned, one restarts and one
-downloads a checkpoint. Memory is what no file backs, less the bare process. The disk excludes the first weights. One run each:
+downloads a checkpoint. Memory is what no file backs, less the bare process. The disk excludes the first weights. One run each, before the cuts in the next section:
 
 | Peers and floats | Memory, median and most | Disk, most |
 |---|---|---|
@@ -42,8 +42,39 @@ downloads a checkpoint. Memory is what no file backs, less the bare process. The
 At full size both peers repeated each other's rounds, and one restarted from its checkpoint in 40 s. The run was stopped during its second checkpoint, for lack of disk.
 The limit was `RLIMIT_DATA`, so the mapped files stayed in the page cache. How much a machine that must page them loses is unmeasured.
 
-So the busiest of 16 needs 13 to 14 GB and fits. The busiest of 40 needs 15.4 GB before libraries, and **does not fit 16 GB without swap**. It attests a dozen
-tiles, and holds each bundle until the step commits in case an auditor asks. That is the next thing to cut.
+So the busiest of 16 needed 13 to 14 GB, and the busiest of 40 needed 15.4 GB before libraries, which did not fit.
+
+## The busiest peer
+
+We listed each peer's blobs at its peak, by the line that held them. The busiest of 40 had 3.2 bytes a float in bundles that it had attested, 2.9 in residues and 2.2 in its own tiles' bundles.
+These runs have 40 x 20M floats and 16 steps, on four busy cores. Each row adds to the one above, and is one run.
+
+| Change | Median | Most |
+|---|---|---|
+| None | 9.2 | 13.3 |
+| A committee's tiles start their lines at different places of one ring, only the first two of a line keep the bundle, and residues go to files. Not measured apart | 8.3 | 11.2 |
+| One attester keeps it, and none where the line is certain, since nobody audits there | 8.3 | 10.4 |
+| An owner lets go of its carry and inputs when the height ends | 8.3 | 8.9 |
+
+The last was no part of the plan. The files' 3 bytes were full although the held blobs took 2.2 of them: the rest waited for the garbage collector.
+The peak is now the machine's test at the start, which holds a copy of the parameters beside a round, and that does not depend on the swarm.
+
+| Peers and floats | Median | Most | For 1.317B, without libraries | Disk, most |
+|---|---|---|---|---|
+| 16 x 20M | 8.2 | 8.3 | 10.9 GB | 26.9 |
+| 40 x 20M | 8.3 | 8.9 | 11.7 GB | 27.3 |
+| 80 x 10M, where the interpreter's growth counts twice as much | 8.5 | 9.4 | 12.4 GB | 27.3 |
+| 40 x 20M, `--behind-nat 29`, with 70% of punches working | 8.3 | 8.8 | 11.6 GB | 27.3 |
+| The same with `--punch-odds 0`, 12 steps | 8.3 | 11.8 | **15.5 GB** | 27.2 |
+
+The last does not fit 16 GB with libraries. The few dialable peers own all tiles, and an owner keeps each bundle for five heights in case of a challenge, which is 1.3 bytes a float for each tile.
+We left these on paper:
+
+| Option | Why not |
+|---|---|
+| Drop the oldest bundles when memory is short | Hostile challengers could then have the only honest owners suspended |
+| Keep one carry, and recompute the later ones when challenged | It halves the bundles, but the protocol would have to serve blobs that it does not hold |
+| Lend blobs the file of a trial's parameters | Every peer is a juror, so the peak would only move to the trial |
 
 ## The device, on a CPU
 
@@ -81,6 +112,32 @@ With a checkpoint every 4 steps such a peer can judge the last 4 to 8. A lie is 
 disk, a lie about an old debt only benches its liar until the case expires, and the accuser is then suspended from accusing. The default limit keeps the whole time, in 118 GB,
 if that is under half of the free disk. A peer that has slept for longer than its neighbours keep waits two steps before it turns to a checkpoint.
 
+## A successor
+
+Machines were tested on a run's first state, so a successor kept that for good, which made 47 GB. The old run's history also lay outside the limit, until its volunteer deleted it.
+If every machine can compute the task's own first weights, the references are now taken there. The first state is then a checkpoint like any other, and a latecomer need not download it.
+Other tasks still keep it.
+
+When room is short, the old run is pruned to the checkpoint behind the successor's start, so that `init --undo` works. The rest goes once the successor has taken a step.
+Two peers with 20M floats and a limit of 27.6 took at most 22.8 bytes a float in the first run, 14.0 during `init --from` and 23.1 in the successor. No trial took its 4.
+
+## Rounded first weights
+
+A Llama of width 64 and two layers took 600 steps of AdamW in plain PyTorch on Python source. Each pair has the same weights before rounding, and the same batches.
+
+| Held-out loss | Seed 0 | Seed 1 | Seed 2 |
+|---|---|---|---|
+| Unrounded | 3.8526 | 3.8677 | 3.8820 |
+| Rounded to bfloat16 | 3.8498 | 3.8681 | 3.8824 |
+
+The first losses differ by at most 0.00001. The last differ by a tenth of what the seed changes, or less.
+
+## Founding
+
+`init` computed on one thread, which by a count of operations is over a day for the 1.3B example. It now takes a thread for each 16 MB of an `hf` model's weights, as far as processors are idle.
+On an idle machine a 37M Llama was founded in 51 to 57 s on four threads, and on one it had not ended after 120 s, in three runs each. Threads that ignored the load did harm:
+on a machine with six times more work than cores, four took 94 s to reach the first gradient, and one took 16.
+
 ## Not done
 
-A successor also stores its first state, 7.9 GB, so it needs 47 GB. Founding still takes 20 bytes a float. A run of single steps keeps its whole gradient and activations on the device.
+Founding still takes at least 20 bytes a float and uses no GPU, and the 1.3B example has never been founded. A run of single steps keeps its whole gradient and activations on the device.
