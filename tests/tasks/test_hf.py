@@ -4,7 +4,11 @@ import msgspec
 import numpy as np
 import pytest
 
-from swarmgrad.errors import UserError
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.errors import Inexact, UserError
+from swarmgrad.node.setup.founding import Charter, found
+from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks.calibrate import calibrate, self_test
 from swarmgrad.tasks.registry import default_optimizer
 
@@ -160,3 +164,19 @@ def test_a_strangers_model_cannot_bring_other_files(tmp_path, name):
 
     with pytest.raises(UserError, match="no model needs"):
         write_files({name: b""}, tmp_path / "out")
+
+
+@pytest.mark.parametrize("folder", ["llama"], indirect=True)
+def test_a_model_that_magnifies_exact_rounding_cannot_found_an_exact_run(founder, folder, story):
+    model = transformers.AutoModelForCausalLM.from_pretrained(folder)
+    layer = model.model.layers[0].mlp
+    with torch.no_grad():  # Pairs of units whose huge outputs cancel.
+        layer.gate_proj.weight[32:] = layer.gate_proj.weight[:32]
+        layer.up_proj.weight[32:] = layer.up_proj.weight[:32] * 3
+        layer.down_proj.weight[:, :32] *= 1e6
+        layer.down_proj.weight[:, 32:] = layer.down_proj.weight[:, :32] / -3
+    model.save_pretrained(folder)
+    spec = founder.prepare("hf", story, model=str(folder), context=16, arithmetic="exact")
+    founders = [member_of(Identity(bytes(32)), "127.0.0.1:1")]
+    with pytest.raises(Inexact, match="magnifies their rounding"):
+        found(Charter("n", 1, 10, spec, OptimizerSpec()), founder.folder, founders)

@@ -124,6 +124,7 @@ def test_an_architecture_has_an_exact_gradient_close_to_the_plain_one(founder, s
     task.set_arithmetic(exact=True)
     exact = task.gradient(task.initial(), SEED, 1).copy()
     assert 0 < np.linalg.norm(exact - plain) < 3e-3 * np.linalg.norm(plain)
+    task.test_accuracy(task.initial())
     task.recompute_activations(True)
     assert task.gradient(task.initial(), SEED, 1).tobytes() == exact.tobytes()
 

@@ -20,6 +20,7 @@ def may_be_exact(spec: TaskSpec, task: Task, shards: Path) -> bool:
     task.set_arithmetic(exact=spec.arithmetic != "plain")
     try:
         task.gradient(initial := task.initial(), bytes(32), 1 / FULL_EFFORT)
+        task.test_accuracy(initial)
         if task.bit_reproducible and spec.name not in BUILT_IN:
             twin = Twin(with_table(replace(spec, arithmetic="exact"), task, shards), shards)
             calibrate(task, 0, initial=initial, twin=twin)

@@ -126,6 +126,9 @@ class Task(ABC):
     def test_device(self) -> None:  # noqa: B027
         """Raise UserError if this machine gets hard cases of the task's arithmetic wrong."""
 
+    def test_accuracy(self, parameters: Vector) -> None:  # noqa: B027
+        """Raise Inexact if exact arithmetic is on, and too coarse for these parameters."""
+
     def tensors(self, parameters: Vector) -> dict[str, Vector]:
         """The parameters by name, for `swarmgrad export`."""
         return {"parameters": parameters}

@@ -96,6 +96,9 @@ class Rounds(Task):
     def test_device(self) -> None:
         self.inner.test_device()
 
+    def test_accuracy(self, parameters: Vector) -> None:
+        self.inner.test_accuracy(parameters)
+
     def table(self) -> tuple[TensorSpec, ...]:
         return self.inner.table()
 

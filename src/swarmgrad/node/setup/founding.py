@@ -114,6 +114,8 @@ def found(
 
     def measure(settled: TaskSpec) -> Calibration:
         twin = None if settled.name == "synthetic" else Twin(settled, shards)
+        if not by_each_member:
+            task.test_accuracy(initial)
         trained = bool(inherited and inherited.origin.step)
         measured = calibrate(task, charter.seed, initial=initial, twin=twin, trained=trained, tell=tell)
         if custom and not settled.lenient:
