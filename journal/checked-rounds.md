@@ -170,6 +170,34 @@ We ran the attacks again, on 6 MB of the text with 2 bits (e4d9988):
 
 The sizes from 16 to 32 have the same trainers, and differ by as much as the two seeds do. From 128 members on, nothing has changed. Of 117 fault schedules, all passed.
 
+**Three seeds, up to 256 members** (01211b4, on another 6 MB of the text). A seed also draws the first weights.
+
+| Members | 8 | 16 | 32 | 64 | 256 |
+|---|---|---|---|---|---|
+| Seed 0 | 1.667 | 1.661 | 1.653 | 1.647 | 1.638 |
+| Seed 1 | 1.657 | 1.643 | 1.656 | 1.630 | 1.615 |
+| Seed 2 | 1.657 | 1.646 | 1.657 | 1.631 | 1.620 |
+| Mean | 1.660 | 1.650 | 1.655 | 1.636 | 1.625 |
+
+The only rise is from 16 to 32 members, which both have ten trainers. It is 0.005 in the mean and at most 0.013, where the seeds of 16 span 0.018.
+
+## One turn
+
+Five trainers take 16 members one turn, which leaves time for longer rounds. These are the same real peers and links (e422333), on a machine with two or three runnable processes for each core:
+
+| Median step in seconds | Seed 0 | 1 | 2 | 20 steps are sooner than its 600 by | Upload for a float |
+|---|---|---|---|---|---|
+| a9ad0b6 | 3.35 | 5.68 | 5.14 | | 1.45 to 1.51 bytes |
+| 10 trainers, rounds of 72 gradients | 6.15 | 9.12 | 8.23 | 16.3, 18.7, 18.7 | 0.79 |
+| 5 trainers, rounds of 90 | 4.90 | 8.12 | 7.00 | 20.5, 21.0, 22.0 | 0.55 |
+
+But five trainers [end short of the baseline's loss](local-steps.md#at-10m-parameters), so that is no gain, and the default stays. Two turns of 72 gradients allow at most 20.8 times, with no time for messages.
+
+## 1,800 members behind NAT
+
+Once [their start was cheaper](behind-nat.md#starting-1800-peers), three steps took 35 minutes of CPU and 3.3 GB (01211b4). With 85% behind NAT, 1.3B floats and the rounds of 64 gradients that `init` chooses, the second and
+third step took 3,187 and 3,395 s, with 0.78 GB of upload for each member. The round is 1,920 s of that, the tiles and slices 625 s, and 850 s pass between the proposal and a quorum of prevotes, which we did not examine. `init` foretells 2,506 s, for members who can all link.
+
 ## What the fault schedules found
 
 Of 300 schedules with rounds, 4 failed in one way: when every seated member had announced that it leaves, and stayed to keep up the quorum, nobody was drawn to train.
@@ -189,3 +217,6 @@ Thirty steps multiply any difference between machines, and a tolerance wide enou
 
 Seven real peers on three kinds of kernels trained a ReLU transformer for 150 rounds of 8. A peer that flipped its signs was suspended at step 6 and banned at
 step 60, and no honest one was accused. GELU gave the same. Among eight simulated peers, 6 to 18 such rounds counted before the ban, over 8 seeds. The first attempt stalled too: a round that had begun ahead of its block looked unwanted, and was abandoned.
+
+**`init` could choose such rounds by itself.** It judged a task by one small batch, and founding could still fall back on plain arithmetic, for an operator in a rare batch or for other bytes on a second processor.
+A successor with a new task inherited the length in the same way. A custom task now passes founding's whole test before it gets rounds, and chosen or inherited rounds insist on exact arithmetic (e422333).

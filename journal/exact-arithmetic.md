@@ -52,6 +52,29 @@ Errors in the input's gradient pile up through 30 layers, and those in the weigh
 change that beats bfloat16 (99fa9de). The two products are told apart by whether the left operand is transposed. Asking whether an operand is
 a parameter would fail under activation checkpointing, which hands back detached tensors.
 
+### Attention on Pythia was noise
+
+A default fine-tune of Pythia-70M took its held-out loss from 2.62 to 3.47. In its last layers the keys are 400 long and differ by 30, while queries are 3,700 long
+in features where the keys hardly differ. Rows of twelve bits leave nothing of the scores' differences. We had tried subtracting the keys' mean only on SmolLM2, where it
+gains nothing. These are distances from a gradient whose attention is in float64, on 256 tokens of C:
+
+| Before attention | Pythia-14M | 31M | 70M |
+|---|---|---|---|
+| nothing | 185% | 952% | 3,137% |
+| balance each feature between queries and keys | 222% | 905% | 2,928% |
+| subtract the keys' mean | 2.5% | 21% | 25% |
+| both | 2.1% | 3.6% | 6.7% |
+| **both, with the middle of the keys' range for their mean** (6893927) | **2.2%** | **3.6%** | **6.3%** |
+| attention in float64, and the rest exact | 1.9% | 2.3% | 2.7% |
+| bfloat16 autocast | 168% | 763% | 2,378% |
+
+Neither change alters the softmax, and the range needs no sum. They cost the default `text` model 10 to 16% of a gradient, and one of width 512 from 1% to 16% in two noisy timings.
+The times in the manual predate them.
+
+No audit could have seen this, since every peer had the same wrong bytes. So founding now holds a pretrained `hf` model's exact gradient against float32's, and over 50% it falls back on
+plain arithmetic. It compares the gradients at the embeddings, which have passed through every layer and need no memory, without dropout. Those were 195%, 2,259% and 27,751% apart on the
+three Pythias, and are now 3 to 7%, as on GPT-2 and SmolLM2. A custom task is not tested so: its random draws may differ between the two arithmetics. Nor are weights that become so during a run.
+
 ## Kernels
 
 The prototype called `torch._int_mm`, which is silently wrong without VNNI, and left attention and the loss unfused. It took 12 to 17 s on
