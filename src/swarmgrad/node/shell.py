@@ -328,7 +328,9 @@ class Shell:
         return self.feed(fx.Received(self._ids[key], message, blob))
 
     def limits(self, key: bytes) -> tuple[int, int]:
-        trusted = self.is_member(key) or self._ids.get(key) in self.peer.fetcher.asked
+        """An admitted guest may be a member that my ledger is too old to list, and send me its work."""
+        peer = self._ids.get(key)
+        trusted = self.is_member(key) or peer in self.peer.fetcher.asked or peer in self.peer.ctx.admitted
         return MAX_MESSAGE_BYTES, self._max_blob if trusted else 0
 
     def is_member(self, key: bytes) -> bool:
