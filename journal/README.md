@@ -19,6 +19,7 @@ scripts are too.
 | [Hole punching](punching.md) | How do peers behind NAT carry their share, and what of pairs that cannot link? |
 | [Addresses and guests](addresses-and-guests.md) | When does an address count, where may it aim a peer, and who is served? |
 | [Waiting](waiting.md) | How long to wait, and for whom? |
+| [Attacked steps](attacked-steps.md) | Where does an attacked step's time go? |
 | [Silent peers](silent-peers.md) | Where did the time go when 15% said nothing? |
 | [Looking ahead](looking-ahead.md) | Can the next step start during the votes? |
 | [Vote sums](vote-sums.md) | How can one leader hear 1,000 voters? |

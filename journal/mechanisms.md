@@ -90,7 +90,7 @@ Four mechanisms showed nothing at 20 peers in the cases above, and each then pai
 - **Withdrawal** matters for a lone liar with quick gradients. By `drift.py lies --peers 36 --starts alone --trials 40`, it gets 0.80 lies in once audited,
   and 1.27 without.
 
-`churn` at 100 peers is itself a poor result: a goodput of 3.9, and a longest step of 47 s with gradients of 2 s. We did not trace it.
+`churn` at 100 peers is itself a poor result: a goodput of 3.9, and a longest step of 47 s with gradients of 2 s. We [traced it later](attacked-steps.md).
 
 ## One of each
 
@@ -126,4 +126,4 @@ d7a9256, which only moved its files. The others are a `Skirmish` with gradients 
 | 20 peers: calm, `silent`, `cry-wolf`, `drift` | 6.7, 5.3, 6.4, 6.1 | 7.8, 6.3, 7.2, 6.7 |
 | 100 peers: the same | 31.2, 23.9, 28.4, 19.6 | 36.0, **23.1**, **25.4**, **17.5** |
 
-So where gradients set the pace, 100 peers are 15% faster when calm, but 3 to 11% slower in the first steps of an attack. We did not find out why.
+So where gradients set the pace, 100 peers are 15% faster when calm, but 3 to 11% slower in the first steps of an attack. Peers that ran ahead [were giving up their gradients](attacked-steps.md).

@@ -50,5 +50,5 @@ speeds gave heights of 11.0 s against 11.5, and switching off the uplink's gauge
 ## What is left
 
 The plan waits about 2 s for the slowest of 33 columns. The leader's prevote certificate took 0.5 to 4.6 s, and 7 s at 1,800 peers, before [votes were summed](vote-sums.md).
-Waits alone double a step: 200 simulated peers, whose processors are free, take 3.3 s calm and 6.7 s attacked. We found no single cause. A tenth of the honest begin a height over a second late, after an audit or a trial, and each stage waits for some of them. The release was measured before the
+Waits alone double a step: 200 simulated peers, whose processors are free, take 3.3 s calm and 6.7 s attacked. We found no single cause, but [later several](attacked-steps.md). A tenth of the honest begin a height over a second late, after an audit or a trial, and each stage waits for some of them. The release was measured before the
 new code and not in turns with it, and the far case has two seeds.
