@@ -62,3 +62,8 @@ Of 300 later runs of the wider search, 18 had a leave of 16 to 37 s, and two sta
 takes twelve blocks to give up on the dead. One stall was the leader's, above. In the other, the only successor was still catching up. A leaver does not wait for that, and the run pauses until it is back.
 
 `swarmgrad leave` during a long step waits 13 s, and then relies on the voters to keep its notice for the next block. If all of them restart first, the member expires instead.
+
+## Fresh schedules
+
+Of 1,500 plain schedules, 1,200 with rounds, 100 lifetimes and 500 with leaves made 25 times as frequent, one failed. In 411332 a pause made the gradients look slow, and two of a column's three
+lost their disks. The leader counted only failed links, and waited minutes for their votes. It now counts those who sit out too, and gives up its step at once.

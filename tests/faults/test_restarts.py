@@ -225,3 +225,10 @@ def test_a_peer_that_polls_distant_voters_takes_up_their_pace():
 
 def test_a_peer_that_has_moved_polls_those_who_cannot_dial_it_while_blocks_come_quickly():
     Schedule(303370).run()
+
+
+def test_a_leader_does_not_wait_for_a_column_whose_majority_has_lost_its_disks():
+    """A pause has made the gradients look slow, so such a wait would take many minutes."""
+    schedule = Schedule(411332)
+    schedule.run()
+    assert schedule.checker.view.state.step > 0

@@ -319,6 +319,13 @@ class Height:
         # A redraw needs no column.
         return bool(absent) and stage.round < ledger.REDRAW_ROUND and stage.lacks_a_column(absent)
 
+    @property
+    def _doomed(self) -> bool:
+        """Only a new layout can help in my round: too much of a column is gone or may not vote."""
+        stage = self.stage
+        leading = stage.round >= ledger.REDRAW_ROUND and stage.leader == stage.ctx.me
+        return leading and stage.lacks_a_column(stage.ctx.down | self._sitting_out(stage.round))
+
     def _nudge(self) -> None:
         ctx = self.stage.ctx
         self._ask(ctx.some_links(2))
@@ -375,7 +382,7 @@ class Height:
         if candidate and candidate.block.work:
             self._proposed_in.add(stage.round)
         # A column whose majority claims a slice and then withholds its votes defeats every leader alike.
-        if stage.doomed or len(self._proposed_in - {stage.round}) >= ledger.REDRAW_ROUND:
+        if self._doomed or len(self._proposed_in - {stage.round}) >= ledger.REDRAW_ROUND:
             self._leader.give_up()
         self._leader.offer(self._departures.notices)
         self._leader.offer(self._cell.checker.confirmed.values() if self._cell.checker else ())

@@ -79,11 +79,6 @@ class Stage:
         computing = FULL_EFFORT * self.ctx.pace.typical("gradient", 0)
         return self.elapsed - min(computing, self.marks.get("inputs", 0))
 
-    @property
-    def doomed(self) -> bool:
-        """Only a new layout can help: too much of a column is known to be gone."""
-        return bool(self.ctx.down) and self.lacks_a_column(self.ctx.down)
-
     def lacks_a_column(self, absent: set[PeerId]) -> bool:
         """Whether some column has no majority left without these peers, so that no step can be audited."""
         columns = self.grid.committees
