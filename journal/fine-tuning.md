@@ -3,6 +3,9 @@
 On Pythia-14M, 180 exchanges of AdamW reached 3.463, and 6 rounds of 45 steps 3.510. We suspected the outer momentum in so few rounds, Muon on
 weights that AdamW had trained, the two bits, the rate, and a round's first steps. There were two causes: each trainer's batch, and Muon's step on large weights.
 
+**The figures for whole Pythias predate a fault's repair:** [their exact gradients were mostly noise](exact-arithmetic.md#attention-on-pythia-was-noise), for baseline and rounds alike.
+Only those of [the last section](#against-a-tuned-baseline) do not. So the evidence that small weights want a `muon_gain` of 1 is weak, and has not been made again.
+
 ## A cheap stand-in
 
 Pythia-14M cut to the 4,096 commonest tokens of the text, with the product's codec, clipping and outer optimizer, and a copy of the round in plain
@@ -61,3 +64,19 @@ and the nearest whole number is the default `muon_gain`. Random weights get 1, w
 That rule was fitted to the first three models. SmolLM2 was run once, after it was fixed. Much of its lead may only show that the baseline's default rate is too low for such weights.
 
 With 3 trainers among 8 real peers, an exchange sends 0.55 bytes for each float, against a9ad0b6's 1.62. So a twentieth of the exchanges is 59 times fewer bytes.
+
+## Against a tuned baseline
+
+All of Pythia-14M on 12 MB of C headers, which no default was fitted to, with one seed and 24,576 held-out tokens (6893927). The rounds are those that `init` would choose for 8 peers of 256 tokens.
+The baseline has 8 bits and exact arithmetic.
+
+| Held-out loss at a rate of | Tokens | 0.00004 | 0.00005 | 0.0001, the default | 0.00025 | 0.0006 |
+|---|---|---|---|---|---|---|
+| AdamW, 240 exchanges of 2,048 tokens | 1 | 2.870 | | **2.827** | 2.850 | 3.001 |
+| 20 rounds of 12, 3 trainers of 1,024 | 1.5 | | 2.858 | 2.845 | 2.911 | |
+| the same with 4 bits | 1.5 | | | 2.856 | | |
+| 20 rounds of 16 | 2 | | | **2.802** | | |
+
+The default rate is the best for both, and the bits are not the cause. So rounds upload 35 times fewer bytes, and by interpolation need 1.7 times the tokens where we aimed for 1.5. We found no setting to blame, and did not try the outer momentum.
+
+The first choice was Pythia-70M, and that is how the fault in attention was found. It began at 2.62. AdamW ended at 2.92, 3.47 and 4.97 for rates of 0.00004, 0.0001 and 0.00025, and the rounds at 2.84. Those runs have not been repeated.

@@ -61,6 +61,16 @@ moments switched off. It was judged on 2,048 held-out windows and the others on 
 The last row only draws level, where 8 trainers with 45 steps led by 0.09. So the same tokens still teach more on fewer trainers, but [take longer](checked-rounds.md#two-turns).
 An organizer who is short of data and not of time should lower `trainers`.
 
+**A third draw of the text,** with momenta of 16 bits. The first two rows predate 6893927:
+
+| Loss at this share of the run | Tokens | 20% | 30% | 50% | 70% | End |
+|---|---|---|---|---|---|---|
+| AdamW, 600 exchanges, rate 0.002 | 1 | 4.75 | 4.37 | 3.94 | 3.68 | **3.490** |
+| 20 rounds of 45, 5 trainers, who take [one turn](checked-rounds.md#one-turn) | 0.94 | 4.87 | 4.43 | 4.02 | 3.76 | 3.537 |
+| 20 rounds of 36, 10 trainers | 1.5 | 4.87 | 4.42 | 3.95 | 3.70 | stopped |
+
+So the ten trainers' tie was no lead: here they stay a little behind. Five trainers come within 0.05 on fewer tokens than the baseline's.
+
 ## What a round must remember: nothing
 
 An AdamW that is begun afresh takes a full step on every value at once, which earlier trials had found ruinous. Their cure was to share
