@@ -530,6 +530,57 @@ two seconds. Each ran once. No verdict broke in either, and no peer crashed. Eac
 | the pinned hash of two rounds; the numbers of trainers; small batches; renamed constants | they follow changed rules |
 | slow steps; `test_wobble`; a wrong preview; the forecast's step time | stricter |
 
+## Sixteen swarms, in three of which every honest founder leaves
+
+Handovers, catching up, halting and the waits had changed since 01211b4, so four designs are new. In `allies`, attackers attest each other's wrong tiles. In the other three a crowd
+joins, mostly behind NAT, and then the founders leave at once. Fourteen swarms ran together on aedc14b, on the machines and under the kinds of fault of [the twelve](#twelve-swarms-on-overloaded-machines).
+The median machine was 75% busy. `crowd` and `text` ran apart from them on 7f27654, where they finished before the loss of all power, and again on 3977592 with earlier faults.
+No verdict broke in any run, and no honest peer crashed.
+
+| Design | Founders, newcomers, leavers | Steps | Restarts | Attackers, banned | Longest step, s |
+|---|---|---|---|---|---|
+| `allies` | 40, 3, 2 | 300 | 50 | 6, 6 | 25 |
+| `exodus`, in two waves | 40, 36, 34 | 360 | 67 | 6, 2 | 47 |
+| `exodus-rounds` | 24, 24, 21 | 300 | 56 | 3, 1 | 35 |
+| `heirs` | 4, 8, 4 | 900 | 14 | 0 | 30 |
+| `crowd`, first and second run | 360, 3, 2 | 130 | 385; 359 | 54, 17; 54, 16 | 21; 32 |
+| `text`, first and second run | 14, 3, 2 | 300 | 17; 19 | 2, 2; 2, 2 | 4; 25 |
+| `large` | 132, 3, 2 | 170 | 165 | 19, 5 | 32 |
+| `churn` | 24, 3, 2 | 460 | 34 | 3, 2 | 22 |
+| `disks` | 40, 3, 2 | 420 | 59 | 6, 3 | 20 |
+| `unpaced` | 24, 0, 0 | 600 | 30 | 3, 1 | 26 |
+| `wide` | 24, 0, 0 | 280 | 39 | 3, 2 | 22 |
+| `rounds` | 24, 3, 2 | 300 | 34 | 3, 3 | 26 |
+| `lines` | 48, 3, 2 | 240 | 63 | 7, 5 | 28 |
+| `inexact` | 24, 3, 2 | 400 | 34 | 3, 3 | 25 |
+| `star` | 14, 0, 0 | 460 | 18 | 2, 0 | 27 |
+| `seatless` | 24, 0, 0 | 460 | 31 | 3, 0 | 25 |
+
+- Counting each design's last run, `verify` passed all 832 honest folders and repeated all 51 bans. It and `export` ran on the peers' own machines.
+  An honest peer had computed each of the 8,795 exact rounds that counted.
+- `no-free-lie` was tried at last. Four allies got 14 wrong tiles committed, and were all banned by step 154.
+- In its second run `crowd` met faults at steps 19, 52 and 78. In its first they came from step 39 to step 102.
+- The ledger recorded every leave. Two honest owners were suspended for an unanswered challenge, and one of them had left.
+- The 47 s of `exodus` span the loss of all power. Most peers had resumed after 24 s, and the first round then took 23 s to time out.
+- Every founder with an archive leaves the three new designs, so they did not try `archive`. No swarm halted, and none had a peer that left for good.
+
+The halt now needs more faulty members, since attackers and one honest report could stop a run. Holding that against the promises in the simulator showed two things:
+
+- With many asleep, the unfit can leave too few contributors before they are enough for a halt: 3 unfit and 2 asleep among 7, or 6 and 11 among 20. The swarm stood for 300 s and
+  gave no reason. It now names the unfit.
+- With 4 unfit and 11 asleep among 20, steps went on with 5 inputs, of which 3 were hostile. A slice needs inputs from a third of the seats, which at the floor is fewer than twice the hostile.
+  Promise 3 does not depend on that share. The rule is unchanged, and the threat model gives the figure.
+
+| Changes to tests since 01211b4 | Verdict |
+|---|---|
+| admissions between convictions | as strict for the new rule: it fails if admissions reset the count, if the halt comes one conviction later, or if a doubted task still bans |
+| a script's accuracy | mixed. Of 20 plain runs each, the old and the new bound passed 16 and 20 sound ones, 8 and 0 with a tenth of the labels flipped, 12 and 15 at half the rate, and 0 and 20 on only 64 of 480 rows. The test of a loader's distribution covers which rows are drawn |
+| a script's slope | stricter on the rate, and blind to a loader that repeats one row. All five cases of the loader's test fail on that |
+| the schedules | weaker, as the product is: a run whose leavers go before its first step may pause. It must then make no blocks, say who is missing, and recover once they are back |
+| the builds that ban on accusations, and that lack second audits | as strict for the checker. They no longer show that the usual draws, or 72 steps, would meet the fault |
+| a latecomer's gap; a small machine's restart; a liar among eight; the Llama's successor; leaving in `test_roll` | as strict, by reading |
+| pinned hashes with attention; `--moved`; exact rounds in `test_forecast` | they follow changed rules |
+
 ## What is left
 
 - Of 2,250 seeded schedules, 350 of them with rounds, and 200 lifetimes, run as the code changed, one failed: schedule 1547, just after d9db88e. All six founders
