@@ -562,7 +562,7 @@ No verdict broke in any run, and no honest peer crashed.
 - In its second run `crowd` met faults at steps 19, 52 and 78. In its first they came from step 39 to step 102.
 - The ledger recorded every leave. Two honest owners were suspended for an unanswered challenge, and one of them had left.
 - The 47 s of `exodus` span the loss of all power. Most peers had resumed after 24 s, and the first round then took 23 s to time out.
-- Every founder with an archive leaves the three new designs, so they did not try `archive`. No swarm halted, and none had a peer that left for good.
+- Where every founder leaves, `archive` is untried. No swarm halted, and none had a peer that left for good.
 
 The halt now needs more faulty members, since attackers and one honest report could stop a run. Holding that against the promises in the simulator showed two things:
 
