@@ -99,3 +99,19 @@ The machines were slower, and the code was not. For the same reason the better p
 
 All but one of the later runs lost their ledgers. The three machines that held them had more output than could be copied at once, and we released them
 before checking the copy. The other machines' logs gave the step times, and the calm goodput, in which every gradient is honest.
+
+## The second release against the first and the baseline
+
+128 peers x 10M floats, 20 steps, on 32 cores with AVX2. Each group of rows took turns on one idle machine. A machine's first run touches fresh memory, so it was declared
+a warm-up beforehand, and is given in brackets. The second group's warm-ups had two steps.
+
+| Code | Goodput, each run | Median step, s | p99, s | CPU-s | Honest work used | Peak memory, MB |
+|---|---|---|---|---|---|---|
+| a9ad0b6 | (86.9), 103.1, 103.6, 111.0 | 1.20, 1.23, 1.14 | 1.53, 1.53, 1.39 | 0.225, 0.222, 0.208 | 99.7 to 99.9% | 290 to 296 |
+| aedc14b | (80.9), 87.9, 90.2, 90.6 | 1.42, 1.35, 1.37 | 1.98, 2.23, 2.06 | 0.302, 0.293, 0.290 | 97.6 to 97.8% | 438 to 446 |
+| `all_reduce`, 3 steps | (144.1), 152.5, 149.2, 158.9 | 0.84, 0.85, 0.81 | 0.87, 0.88, 0.82 | 0.173, 0.181, 0.169 | | |
+| 26b212b | (11.6), 14.5, 14.8, 15.2 | 8.80, 8.58, 8.34 | 10.6, 9.8, 9.0 | 1.95, 1.94, 1.90 | 99.9 to 100% | 441 to 452 |
+| aedc14b | (73.7), 94.0, 98.9, 100.9 | 1.29, 1.28, 1.24 | 2.00, 1.74, 1.80 | 0.281, 0.269, 0.262 | 97.6 to 97.7% | 444 to 472 |
+
+So where the processor alone sets the pace, the new code is 6.7 times the baseline, 13% slower than the first release, and 0.59 of `all_reduce`. It takes a third more CPU than
+that release, and half as much memory again. Its own medians on the two machines differ by 10%, so only rows of one group can be compared.
