@@ -95,9 +95,10 @@ def test_the_run_outlives_its_organizer(collective):
     late = collective.join("late", renewed).takes_part()
     late.advances()
     assert view_of(late).grid.voters == {1, 2, 3}
-    assert late.events("applied")[0]["step"] > 8
-    # It may have fetched the first aggregates before it learnt how far behind it was.
-    gap = rf"certificates alone: steps \d+ to {late.events('loaded')[-1]['step']} \(this peer never held"
+    # It may have applied the first steps before it learnt how far behind it was.
+    checkpoint = late.events("loaded")[-1]["step"]
+    assert checkpoint > 8 and checkpoint not in {event["step"] for event in late.events("applied")}
+    gap = rf"certificates alone: steps \d+ to {checkpoint} \(this peer never held"
     assert re.search(gap, collective.succeed("verify", late.home))
     assert "Wrote step" in collective.succeed("export", late.home, collective.folder / "m.safetensors")
     assert_agreed(organizer, a, b, late)
