@@ -65,6 +65,8 @@ class Context:
         self.ahead: View | None = None
         """The view after a proposed block, while I work on the next height ahead of its commit."""
         self.committed_at = 0.0
+        self.resumed_height = 0
+        """The last block before I began to take part."""
         self.certified_at = 0.0
         """When I last saw a certificate within a height, which shows that a quorum is in touch."""
         self.checked_at = 0.0

@@ -552,7 +552,7 @@ class Peer:
             if ctx.view.state.step > ctx.view.run.start:
                 self._status_poll.adopt_pace()
             # Waits are a share of the time since the last commit, which for all I have seen is now.
-            ctx.committed_at = ctx.now
+            ctx.committed_at, ctx.resumed_height = ctx.now, ctx.view.state.height
             ctx.reach(fx.Milestone.RESUMED, model.step, height=ctx.view.state.height)
             if not was_blank:
                 self._sync.say("tell", sorted(ctx.links))

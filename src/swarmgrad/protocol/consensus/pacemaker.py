@@ -45,8 +45,13 @@ def idle_seconds(stage: Stage) -> float:
 
 
 def backoff(stage: Stage, timeouts: int, *, after_redraws: bool = True) -> float:
-    """Only rounds that timed out lengthen a wait. One redraw is usually for the dead, not the slow."""
-    return float(BACKOFF ** min(timeouts + 2 * after_redraws * max(0, stage.view.state.redraws - 1), 12))
+    """Only rounds that timed out lengthen a wait. One redraw is usually for the dead, not the slow.
+
+    Redraws from before I took part do not show that my waits are too short, and those begin as ample guesses.
+    """
+    state = stage.view.state
+    redraws = min(state.redraws, state.height - stage.ctx.resumed_height)
+    return float(BACKOFF ** min(timeouts + 2 * after_redraws * max(0, redraws - 1), 12))
 
 
 class Pacemaker:
