@@ -49,7 +49,9 @@ rounds timed out before the redraw. After one failed round, a majority's reports
   peers shrank their batches to fit it. A step and a gradient that both take 16 times that estimate now replace it. Steps of 10 simulated peers then take two
   gradients' time at first and settle at little over one, with one or two redraws on the way. Letting the gradient's own estimate jump too made that slower.
 - Redraws lengthen the wait for tiles, and a restarted peer took that wait for its own work and lengthened it again. After four redraws it gave a leader 273 s in a swarm whose
-  steps took 0.3 s. The backoff now counts once. Such a swarm still needs 80 s to train again, since a restarted peer's first guess of a step is 3 s.
+  steps took 0.3 s. The backoff now counts once. Such a swarm still needed 80 s to train again, since a restarted peer's first guess of a step is 3 s.
+- After five redraws that guess was still multiplied by 26, and lifetime 11 reached step 7 at 351 s. A peer now backs off only for redraws since it began to take part, and step 7 comes at 166 s.
+  No backoff at all until a step is timed, with only timed steps passed on, gave 163 s. But a restarted swarm on slow links might then never time one.
 - A new leader first passed the commit on under its own name. A relay that had it from one leader then dropped the other's copy, and some peers would have got neither.
 
 ## Tails
