@@ -73,7 +73,16 @@ The times in the manual predate them.
 
 No audit could have seen this, since every peer had the same wrong bytes. So founding now holds a pretrained `hf` model's exact gradient against float32's, and over 50% it falls back on
 plain arithmetic. It compares the gradients at the embeddings, which have passed through every layer and need no memory, without dropout. Those were 195%, 2,259% and 27,751% apart on the
-three Pythias, and are now 3 to 7%, as on GPT-2 and SmolLM2. A custom task is not tested so: its random draws may differ between the two arithmetics. Nor are weights that become so during a run.
+three Pythias, and are now 3 to 7%, as on GPT-2 and SmolLM2. Weights that become so during a run are not noticed.
+
+A custom task's random draws differ between the two arithmetics, so its whole gradient is held against the exact operators' with unrounded products. The distance alone would have
+refused deep networks with random weights, whose first gradient any rounding turns. Noise also makes a gradient longer, so the length must change by a quarter too.
+
+| As a custom task | Distance | Length, as a multiple |
+|---|---|---|
+| Pythia-14M, without the cure and with it | 127%, 2.5% | 1.52 without |
+| ResNet-50, 101 and 152 with random weights, on 8 images of noise | 33%, 73%, 104% | 1.00, 1.01, 0.95 |
+| The same on 4 | 34%, 71%, 117% | 1.00, 1.04, 1.09 |
 
 ## Kernels
 

@@ -67,7 +67,7 @@ An organizer who is short of data and not of time should lower `trainers`.
 |---|---|---|---|---|---|---|
 | AdamW, 600 exchanges, rate 0.002 | 1 | 4.75 | 4.37 | 3.94 | 3.68 | **3.490** |
 | 20 rounds of 45, 5 trainers, who take [one turn](checked-rounds.md#one-turn) | 0.94 | 4.87 | 4.43 | 4.02 | 3.76 | 3.537 |
-| 20 rounds of 36, 10 trainers | 1.5 | 4.87 | 4.42 | 3.95 | 3.70 | stopped |
+| 20 rounds of 36, 10 trainers | 1.5 | 4.87 | 4.42 | 3.95 | 3.70 | 3.514 |
 
 So the ten trainers' tie was no lead: here they stay a little behind. Five trainers come within 0.05 on fewer tokens than the baseline's.
 

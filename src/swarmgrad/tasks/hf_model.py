@@ -22,7 +22,7 @@ from transformers import AutoConfig, AutoModelForCausalLM, PreTrainedModel
 from transformers.integrations import hub_kernels
 from transformers.utils import logging
 
-from swarmgrad.errors import Inexact, UserError
+from swarmgrad.errors import UserError
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.corpus import Corpus
 from swarmgrad.tasks.exact import ExactMode
@@ -33,8 +33,6 @@ from swarmgrad.tasks.language_model import LanguageModelTask, cross_entropy, pri
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, decode_shard
 
 SAMPLE_TOKENS, PROBED_TOKENS = 48, 128
-MOST_ERROR = 0.5
-"""Of an exact gradient, against float32's. journal/exact-arithmetic.md has that of several models."""
 
 
 class Manifest(Struct, frozen=True):
@@ -180,28 +178,24 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         # Grouped products take another path on each kind of device.
         self._model.set_experts_implementation("eager" if exact else self._usual_experts)
 
-    def test_accuracy(self, parameters: Vector) -> None:
-        """Only training makes weights that magnify rounding, so random ones are spared this."""
-        if not (self._exact and self._options.model):
-            return
-        plain, exact = (self._slope_at_input(parameters, exact=exact) for exact in (False, True))
-        if (error := float((exact - plain).norm() / plain.norm())) > MOST_ERROR:
-            raise Inexact(f"this model magnifies their rounding, which leaves them {error:.0%} off")
+    @property
+    def _may_be_trained(self) -> bool:
+        return bool(self._options.model)
 
-    def _slope_at_input(self, parameters: Vector, *, exact: bool) -> Tensor:
-        """On held-out text and without dropout. It has passed through every layer, and takes no memory."""
+    def _probe(self, parameters: Vector, *, rounded: bool) -> Tensor:
+        """At the embeddings of held-out text. That has passed through every layer, and takes no memory."""
         window, inputs = torch.from_numpy(self._corpus.held_out(1)[:, : 1 + PROBED_TOKENS]), []
 
         def keep(module: nn.Module, arguments: object, output: Tensor) -> Tensor:
             inputs.append(output.detach().requires_grad_())
             return inputs[-1].clone()
 
-        self.set_arithmetic(exact=exact)
+        self.set_arithmetic(exact=rounded)
         with (
             self.model_at(parameters) as model,
             model.get_input_embeddings().register_forward_hook(keep),
             torch.enable_grad(),
-            ExactMode() if exact else nullcontext(),
+            ExactMode() if rounded else nullcontext(),
         ):
             loss = self.window_loss(model, torch.where(window < 0, ~window, window).to(self.device))
             return torch.autograd.grad(loss, inputs[0])[0]

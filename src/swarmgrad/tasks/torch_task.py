@@ -16,13 +16,15 @@ import torch
 from torch import Tensor, nn
 
 from swarmgrad.crypto.hashing import Buffer, derive
-from swarmgrad.errors import UserError
+from swarmgrad.errors import Inexact, UserError
 from swarmgrad.numeric.specs import Role, TensorSpec
 from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
 from swarmgrad.tasks.device_memory import Footprint
 from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.exact import ExactMode
+from swarmgrad.tasks.exact.compute import using
 from swarmgrad.tasks.exact.device_test import prove
+from swarmgrad.tasks.exact.unrounded import UnroundedKernels
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.torch_random import seeded
 from swarmgrad.tasks.torch_roles import find_roles
@@ -32,6 +34,8 @@ from swarmgrad.tasks.workspace import Workspace
 
 Model = TypeVar("Model", bound=nn.Module)
 SAME_VERSIONS = "use the founder's files and library versions"
+MOST_ERROR, MOST_STRETCH = 0.5, 1.25
+"""Of an exact gradient, against float32's. journal/exact-arithmetic.md has those of several models."""
 
 
 @dataclass(frozen=True)
@@ -132,6 +136,26 @@ class TorchTask(Task, Generic[Model]):
     def test_device(self) -> None:
         if self._exact:
             prove(self.device)
+
+    def test_accuracy(self, parameters: Vector) -> None:
+        if self._exact and self._may_be_trained:
+            plain, exact = (self._probe(parameters, rounded=rounded) for rounded in (False, True))
+            error, size, own = (float(x.norm()) for x in (exact - plain, plain, exact))
+            # Any rounding turns the first gradients of a very deep network, but leaves their length.
+            if error > MOST_ERROR * size > 0 and not 1 / MOST_STRETCH < own / size < MOST_STRETCH:
+                share = error / size
+                raise Inexact(f"this model magnifies their rounding, which leaves them {share:.0%} off")
+
+    @property
+    def _may_be_trained(self) -> bool:
+        """Only training makes weights that magnify rounding."""
+        return True
+
+    def _probe(self, parameters: Vector, *, rounded: bool) -> Tensor:
+        """A gradient, with or without the rounding of exact products."""
+        with nullcontext() if rounded else using(UnroundedKernels()):
+            gradient = self.gradient(parameters, bytes(32), 1)
+        return torch.tensor(gradient[: len(gradient) - self.buffer_floats])
 
     def recompute_activations(self, wanted: bool) -> None:
         """Save memory by activation checkpointing, or stop that, if the task can without changing a bit."""

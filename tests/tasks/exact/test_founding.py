@@ -85,6 +85,38 @@ def test_a_task_that_cannot_be_exact_is_plain_and_the_run_says_why(
     assert not run.calibration.exact and not founder.load(run.task).bit_reproducible
 
 
+CANCELLING = """
+import torch
+from swarmgrad.tasks import task_factory
+from swarmgrad.tasks.torch_task import TorchTask
+
+@task_factory
+def make(setup):
+    def build():  # Pairs of units whose outputs cancel, and are huge if GAIN is.
+        first, second = torch.nn.Linear(128, 256, bias=False), torch.nn.Linear(256, 128, bias=False)
+        with torch.no_grad():
+            first.weight[128:] = first.weight[:128] * 3
+            second.weight[:, :128] *= GAIN
+            second.weight[:, 128:] = second.weight[:, :128] / -3
+        return torch.nn.Sequential(first, second).requires_grad_(False).append(torch.nn.Linear(128, 128))
+
+    def loss(model):
+        x = torch.nn.functional.dropout(torch.randn(4, 1, 64, 128), 0.5)
+        y = torch.nn.functional.scaled_dot_product_attention(x, x, x, dropout_p=0.5)
+        return (model(x) - y).square().mean()
+
+    return TorchTask(setup, build, lambda model, batch: loss(model), loss)
+"""
+
+
+def test_a_custom_model_that_magnifies_exact_rounding_cannot_found_an_exact_run(found_run, install):
+    install("mild.py", CANCELLING.replace("GAIN", "1"))
+    install("wild.py", CANCELLING.replace("GAIN", "1e5"))
+    assert found_run("mild:make").calibration.exact
+    with pytest.raises(Inexact, match="magnifies their rounding"):
+        found_run("wild:make", arithmetic="exact")
+
+
 def test_a_founder_may_insist_on_either_arithmetic(found_run, install):
     assert not found_run("text", **SMALL, arithmetic="plain").calibration.exact
     install("curve.py", TASK.replace("TARGET", "x.atan()"))

@@ -114,10 +114,10 @@ def found(
 
     def measure(settled: TaskSpec) -> Calibration:
         twin = None if settled.name == "synthetic" else Twin(settled, shards)
-        if not by_each_member:
-            task.test_accuracy(initial)
         trained = bool(inherited and inherited.origin.step)
         measured = calibrate(task, charter.seed, initial=initial, twin=twin, trained=trained, tell=tell)
+        if not by_each_member:
+            task.test_accuracy(initial)
         if custom and not settled.lenient:
             tell("rehearsing a few steps")
             rehearse(task, initial)

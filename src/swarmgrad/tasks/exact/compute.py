@@ -107,6 +107,10 @@ def product(left: Tensor, right: Tensor, start: Tensor | None = None, *, parts: 
     return out
 
 
+def batched_product(left: Tensor, right: Tensor) -> Tensor:
+    return kernels_for(left).batched_product(left, right)
+
+
 def _parts(left: Tensor, columns: int) -> int:
     """How many int8 products to spend. journal/exact-arithmetic.md has what each choice gains.
 

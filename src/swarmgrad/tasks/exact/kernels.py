@@ -15,6 +15,7 @@ class Kernels:
     """Every float tensor is float32, and none is empty."""
 
     name = "specification"
+    attention_products = attention.ROUNDED
 
     def curve(self, name: str, x: Tensor, factor: Tensor | None = None) -> Tensor:
         """One of `functions.CURVES` at `x`, times `factor`. Both are contiguous, and of one shape."""
@@ -47,14 +48,20 @@ class Kernels:
         y = products.int8_product(left, right, parts)
         out.copy_(y if start is None else y + start)
 
+    def batched_product(self, left: Tensor, right: Tensor) -> Tensor:
+        """`left @ right` for stacks of matrices."""
+        return products.batched_product(left, right)
+
     def attend(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
         """Write the results of `attention.forward`. `top` and `mass` are contiguous."""
-        for target, result in zip((output, top, mass), attention.forward(call), strict=True):
+        results = attention.forward(call, self.attention_products)
+        for target, result in zip((output, top, mass), results, strict=True):
             target.copy_(result)
 
     def attend_backward(
         self, call: Attention, slope: Tensor, top: Tensor, mass: Tensor, drift: Tensor, out: list[Tensor]
     ) -> None:
         """Write the results of `attention.backward`."""
-        for target, result in zip(out, attention.backward(call, slope, top, mass, drift), strict=True):
+        results = attention.backward(call, self.attention_products, slope, top, mass, drift)
+        for target, result in zip(out, results, strict=True):
             target.copy_(result)

@@ -12,9 +12,8 @@ import torch
 from torch import Tensor
 
 from swarmgrad.tasks.exact import functions, layers
-from swarmgrad.tasks.exact.compute import Dims, curve, mean, product, reduced_dims, total
+from swarmgrad.tasks.exact.compute import Dims, batched_product, curve, mean, product, reduced_dims, total
 from swarmgrad.tasks.exact.fused import MEAN, NO_REDUCTION
-from swarmgrad.tasks.exact.products import batched_product
 from swarmgrad.tasks.exact.sampling import SAMPLERS
 
 Operator = Callable[..., Any]
