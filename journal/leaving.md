@@ -42,6 +42,7 @@ In `tests/cli/test_leaving.py`, three of four real peers leave while all four ar
 | A lone voter's five contributors have gone | They filled two of three rows, and a plan needs over a third | At most three join for each seat |
 | A voter lacks a slice of the last step | It waited a share of the step before it asked: 65 s in one run | It asks at once for a handover |
 | The leader has left, and a needed voter had no link to it | No link failed, so the round took 1,100 s | Its notice ends the round after 10 s |
+| Others have crashed, and the leaver is behind NAT (lifetime 5061) | It had no link to them, and saw votes to spare | For 10 s after a notice, voters poll those to which they have no link. A leaver waits for its answers |
 | Newcomers to a run of rounds, beside a lone voter | A new place redraws the lines, which a leader could use | They get places wherever no draw can let a wrong round count. The voter repeats their rounds |
 
 We first made no entry an answer to the roll call of its own block. That needs no 30 s stay, but a redraw could then no longer seat newcomers at once, which six tests of recovery rely on.
@@ -60,6 +61,8 @@ The schedule's check had demanded steps. Where a run cannot begin, it now demand
 
 Of 300 later runs of the wider search, 18 had a leave of 16 to 37 s, and two stalled. Each slow leave came in a run with a request for a seat just before it, or with a crash, and a roll call
 takes twelve blocks to give up on the dead. One stall was the leader's, above. In the other, the only successor was still catching up. A leaver does not wait for that, and the run pauses until it is back.
+
+A poll asks 16 voters, and more only while a third are silent, so in a large swarm it can miss a few crashes. A leave then stops the run only if a sixth of the voters or more are dead or silent, and until one is back.
 
 `swarmgrad leave` during a long step waits 13 s, and then relies on the voters to keep its notice for the next block. If all of them restart first, the member expires instead.
 

@@ -264,3 +264,16 @@ def test_voters_that_wait_for_more_make_no_blocks_and_still_admit_them(hung_lead
         leader.peer._height._leader.review = lambda: None
     swarm.join(Profile())
     swarm.advance(3, swarm.hosts, seconds=60)
+
+
+@pytest.mark.parametrize(("peers", "dead", "leavers"), [(13, 3, 2), (13, 4, 1), (19, 4, 3)])
+def test_a_leaver_behind_nat_finds_out_that_others_have_crashed(peers, dead, leavers):
+    swarm = WatchedSwarm(peers, hidden=range(2, peers))
+    swarm.advance(2)
+    in_a_slow_step(swarm)
+    for host in swarm.hosts[-dead:]:
+        swarm.crash(host)
+    swarm.wait(5)
+    assert swarm.leave(swarm.hosts[2 : 2 + leavers], 60) < 40
+    set_pace(swarm, 0.05)
+    swarm.advance(3, seconds=10 * SLOW)

@@ -23,7 +23,7 @@ def no_plan(patch):
 
 
 def leavers_do_not_wait(patch):
-    patch.setattr(Departures, "_is_free", lambda self, paused: True)
+    patch.setattr(Departures, "_is_free", lambda self, **_: True)
 
 
 def no_expiry(patch):

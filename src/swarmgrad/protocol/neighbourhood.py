@@ -32,6 +32,8 @@ class Neighbourhood:
         """The ledger has stood still for unusually long."""
         self.blocked = False
         """Too few voters answer for me to take part in any block."""
+        self.unanswered: set[PeerId] = set()
+        """The distant voters that have failed to answer my polls."""
         self.seated: set[PeerId] = set()
         """My neighbours in the current grid, apart from those that only punching can link."""
         self._request = Connect(frozenset(), [], searching=False)
@@ -102,8 +104,13 @@ class Neighbourhood:
         if self._rejects.spend(peer) and self._rejects.is_spent(peer):
             self._ctx.effects.append(Disconnect(peer, reason))
 
-    def watch(self, complaint: str, look_for: Callable[[set[PeerId]], set[PeerId]]) -> None:
-        """Call on each heartbeat, with any other reason why I cannot go on, and `StatusPoll.look_for`."""
+    def watch(
+        self, complaint: str, look_for: Callable[[set[PeerId]], set[PeerId]], *, counting: bool
+    ) -> None:
+        """Call on each heartbeat, with any other reason why I cannot go on, and `StatusPoll.look_for`.
+
+        `counting` has the distant voters polled although nothing is stuck.
+        """
         ctx = self._ctx
         ctx.detector.forget_strangers(ctx.links)
         self._rejects.refill()
@@ -120,7 +127,9 @@ class Neighbourhood:
         quiet = min(still, ctx.now - ctx.certified_at)
         overdue = quiet > max(STUCK_SECONDS, 1 + 1.5 * ctx.step_seconds)
         stuck = ctx.seated and (overdue or (cut_off and quiet > PAUSE_SECONDS))
-        missing = (near - ctx.links) | look_for(set(voters - near - ctx.links) if stuck else set())
+        wanted = stuck or (counting and ctx.seated)
+        self.unanswered = look_for(set(voters - near - ctx.links) if wanted else set())
+        missing = (near - ctx.links) | self.unanswered
         if not ctx.seated and (ctx.me != NOBODY or ctx.membership.applied_at):
             stuck, missing = still > PAUSE_SECONDS, ctx.down & voters
         paused = complaint if still > PAUSE_SECONDS else ""

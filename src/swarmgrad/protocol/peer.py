@@ -485,7 +485,8 @@ class Peer:
             self._router.spread(ctx.me, ctx.sign(NewRound(view.height, 0, opening)))
 
     def _review_departures(self) -> None:
-        self._departures.review(paused=self._neighbourhood.blocked)
+        near, polling = self._neighbourhood, self._status_poll.searching
+        self._departures.review(near.unanswered, polling=polling, paused=near.blocked)
 
     def _end_height(self, block: Block) -> dict[str, float]:
         """Returns the height's marks, which are none if I took no part in it."""
@@ -632,7 +633,9 @@ class Peer:
         self._guest_admission.review()
         self._reachability.review()
         self._puncher.review()
-        self._neighbourhood.watch(self._recovery.complaint, self._status_poll.look_for)
+        self._neighbourhood.watch(
+            self._recovery.complaint, self._status_poll.look_for, counting=self._departures.counting
+        )
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))
             self.replica.advance()

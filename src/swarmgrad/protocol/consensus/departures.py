@@ -6,7 +6,7 @@ until a layout without the leavers has begun. The leavers vote in those. They pu
 voter can take part while a long gradient keeps it from applying the last step.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
@@ -41,6 +41,7 @@ class Departures:
         self._ctx, self._router, self._pending, self._on_change = ctx, router, pending, on_change
         self._notices: dict[PeerId, tuple[Signed, Presence]] = {}
         self._heard_at: dict[PeerId, float] = {}
+        self._unanswered: Set[PeerId] = frozenset()
         self._due_since: float | None = None
         self._first_call = (0, 0)
         """The height and round of my first call for a handover at that height."""
@@ -51,6 +52,13 @@ class Departures:
     def notices(self) -> list[Signed]:
         """Those that the ledger does not have yet."""
         return [signed for signed, _ in self._notices.values()]
+
+    @property
+    def counting(self) -> bool:
+        """Whether to poll the voters to which I have no link, since their loss may make a leaver needed."""
+        now, voters = self._ctx.now, self._ctx.view.grid.voters
+        lately = (peer for peer, at in self._heard_at.items() if now < at + QUICK_SECONDS)
+        return self._due_since is not None or not voters.isdisjoint(lately)
 
     def hear(self, signed: Signed, presence: Presence) -> None:
         if signed.signer not in self._notices:
@@ -77,7 +85,10 @@ class Departures:
     def _spare_votes_gone(self) -> float:
         """The voters known to be gone, as a share of those that this layout or the next can spare."""
         ctx, view = self._ctx, self._ctx.view
-        gone, coming = {*view.state.away, *self._notices, *ctx.down}, view.state.next_layout
+        gone, coming = (
+            {*view.state.away, *self._notices, *ctx.down, *self._unanswered},
+            view.state.next_layout,
+        )
         if view.state.height >= view.state.next_layout_at:
             gone |= view.state.unanswered
         groups = view.grid.voters, coming.seats if coming else ()
@@ -128,9 +139,9 @@ class Departures:
             return ctx.now >= began + LEADER_SECONDS * (1 + round // CALL_ROUNDS)
         return self.calls_for_handover(round) and ctx.now >= max(self._due_since or 0, began) + LEADER_SECONDS
 
-    def review(self, *, paused: bool) -> None:
-        """Call after each block and on each heartbeat."""
-        ctx = self._ctx
+    def review(self, unanswered: Set[PeerId], *, polling: bool, paused: bool) -> None:
+        """Call after each block and heartbeat, with who has failed a poll, and whether any may yet."""
+        ctx, self._unanswered = self._ctx, unanswered
         if ctx.me != NOBODY and ctx.me not in ctx.view.state.away:
             ctx.membership.applied_at = None
         self._notices = {peer: notice for peer, notice in self._notices.items() if self._is_news(*notice)}
@@ -142,7 +153,7 @@ class Departures:
             self._on_change()
         if ctx.membership.leaving:
             self._give_notice()
-            if not self._departed and self._is_free(paused=paused):
+            if not self._departed and self._is_free(polling=polling, paused=paused):
                 self._departed = True
                 ctx.reach(Milestone.DEPARTED, ctx.view.state.step)
 
@@ -155,7 +166,7 @@ class Departures:
             if ctx.me in self._notices and not ctx.seated:
                 ctx.send(sorted(ctx.member_links), signed)
 
-    def _is_free(self, *, paused: bool) -> bool:
+    def _is_free(self, *, polling: bool, paused: bool) -> bool:
         """The ledger has my notice or will get it, and either nobody needs my vote or it cannot help."""
         ctx, view = self._ctx, self._ctx.view
         asked_at = ctx.membership.applied_at
@@ -172,6 +183,8 @@ class Departures:
             return False
         if paused or not counted:
             return True
+        if polling and ctx.now < self._told_at + QUICK_SECONDS:
+            return False
         quick = ctx.now < min(ctx.committed_at + NOTICE_SECONDS, self._told_at + QUICK_SECONDS)
         if quick and membership.needs_handover(view.run.rules, view.state):
             return False

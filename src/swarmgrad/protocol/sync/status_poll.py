@@ -75,6 +75,12 @@ class StatusPoll:
             return peers
         return {peer for peer in unheard(ANSWER_LIFE_SECONDS) if now >= self._sought[peer] + SEARCH_SECONDS}
 
+    @property
+    def searching(self) -> bool:
+        """Some voter that I look for has neither answered nor failed to."""
+        early = self._ctx.now - SEARCH_SECONDS
+        return any(since > max(early, self._heard_at.get(peer, -inf)) for peer, since in self._sought.items())
+
     def answer(self, sender: PeerId, poll: Signed) -> None:
         """The answer starts back the way that the poll came, which is known to work."""
         ctx, status = self._ctx, self._status()
