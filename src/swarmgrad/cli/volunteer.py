@@ -8,7 +8,6 @@ import time
 from argparse import Namespace
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import partial
 from typing import NoReturn, TypeVar
 
 from msgspec.structs import replace
@@ -44,7 +43,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         copies.claim(home)
     keep_freed_memory()
     narrator = Narrator(sys.stdout, home.settings())
-    observers: list[Callable[[Event], None]] = [narrator, partial(_claim_on_resuming, home)]
+    observers: list[Callable[[Event], None]] = [narrator]
     if arguments.tensorboard:
         from swarmgrad.node.tensorboard import observer
 
@@ -101,11 +100,6 @@ def take_part(arguments: Namespace) -> NoReturn:
         sys.stdout.flush()
     # Python's own shutdown aborts if a worker is inside PyTorch. The store needs no closing.
     os._exit(code)
-
-
-def _claim_on_resuming(home: Home, event: Event) -> None:
-    if event["event"] == "resumed":
-        copies.claim(home)
 
 
 @contextmanager

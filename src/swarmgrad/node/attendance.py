@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 from swarmgrad.errors import UserError
+from swarmgrad.node import copies
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
@@ -82,6 +83,8 @@ class Attendance:
         elif isinstance(effect, fx.Reached):
             self._finished |= effect.milestone is fx.Milestone.FINISHED
             self._departed |= effect.milestone is fx.Milestone.DEPARTED
+            if effect.milestone is fx.Milestone.RESUMED:
+                copies.claim(self._home)
 
     @property
     def left_for_a_break(self) -> bool:
