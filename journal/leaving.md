@@ -42,7 +42,7 @@ In `tests/cli/test_leaving.py`, three of four real peers leave while all four ar
 | A lone voter's five contributors have gone | They filled two of three rows, and a plan needs over a third | At most three join for each seat |
 | A voter lacks a slice of the last step | It waited a share of the step before it asked: 65 s in one run | It asks at once for a handover |
 | The leader has left, and a needed voter had no link to it | No link failed, so the round took 1,100 s | Its notice ends the round after 10 s |
-| Others have crashed, and the leaver is behind NAT (lifetime 5061) | It had no link to them, and saw votes to spare | For 10 s after a notice, voters poll those to which they have no link. A leaver waits for its answers |
+| Others have crashed, and the leaver is behind NAT (lifetime 5061) | It had no link to them, and saw votes to spare | For 10 s after a notice, voters poll those to which they have no link. A leaver waits for its answers. Our first fix trusted answers from before the notice, which a slow step had already asked for |
 | Newcomers to a run of rounds, beside a lone voter | A new place redraws the lines, which a leader could use | They get places wherever no draw can let a wrong round count. The voter repeats their rounds |
 
 We first made no entry an answer to the roll call of its own block. That needs no 30 s stay, but a redraw could then no longer seat newcomers at once, which six tests of recovery rely on.

@@ -266,11 +266,13 @@ def test_voters_that_wait_for_more_make_no_blocks_and_still_admit_them(hung_lead
     swarm.advance(3, swarm.hosts, seconds=60)
 
 
-@pytest.mark.parametrize(("peers", "dead", "leavers"), [(13, 3, 2), (13, 4, 1), (19, 4, 3)])
-def test_a_leaver_behind_nat_finds_out_that_others_have_crashed(peers, dead, leavers):
+@pytest.mark.parametrize(
+    ("peers", "dead", "leavers", "waited"), [(13, 3, 2, 0), (13, 3, 2, 20), (13, 4, 1, 40), (19, 4, 3, 10)]
+)
+def test_a_leaver_behind_nat_finds_out_that_others_have_crashed(peers, dead, leavers, waited):
     swarm = WatchedSwarm(peers, hidden=range(2, peers))
     swarm.advance(2)
-    in_a_slow_step(swarm)
+    in_a_slow_step(swarm).wait(waited)
     for host in swarm.hosts[-dead:]:
         swarm.crash(host)
     swarm.wait(5)

@@ -633,6 +633,7 @@ class Peer:
         self._guest_admission.review()
         self._reachability.review()
         self._puncher.review()
+        self._status_poll.doubt_answers(self._departures.noticed_at)
         self._neighbourhood.watch(
             self._recovery.complaint, self._status_poll.look_for, counting=self._departures.counting
         )

@@ -7,6 +7,7 @@ voter can take part while a long gradient keeps it from applying the last step.
 """
 
 from collections.abc import Callable, Iterable, Set
+from math import inf
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
@@ -54,11 +55,16 @@ class Departures:
         return [signed for signed, _ in self._notices.values()]
 
     @property
+    def noticed_at(self) -> float:
+        """When a voter last began to leave."""
+        ctx = self._ctx
+        times = self._heard_at | ({} if self._told_at is None else {ctx.me: self._told_at})
+        return max((at for peer, at in times.items() if peer in ctx.view.grid.voters), default=-inf)
+
+    @property
     def counting(self) -> bool:
         """Whether to poll the voters to which I have no link, since their loss may make a leaver needed."""
-        now, voters = self._ctx.now, self._ctx.view.grid.voters
-        lately = (peer for peer, at in self._heard_at.items() if now < at + QUICK_SECONDS)
-        return self._due_since is not None or not voters.isdisjoint(lately)
+        return self._due_since is not None or self._ctx.now < self.noticed_at + QUICK_SECONDS
 
     def hear(self, signed: Signed, presence: Presence) -> None:
         if signed.signer not in self._notices:
