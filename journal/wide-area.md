@@ -50,5 +50,40 @@ speeds gave heights of 11.0 s against 11.5, and switching off the uplink's gauge
 ## What is left
 
 The plan waits about 2 s for the slowest of 33 columns. The leader's prevote certificate took 0.5 to 4.6 s, and 7 s at 1,800 peers, before [votes were summed](vote-sums.md).
-Waits alone double a step: 200 simulated peers, whose processors are free, take 3.3 s calm and 6.7 s attacked. We found no single cause, but [later several](attacked-steps.md). A tenth of the honest begin a height over a second late, after an audit or a trial, and each stage waits for some of them. The release was measured before the
-new code and not in turns with it, and the far case has two seeds.
+Waits alone double a step: 200 simulated peers, whose processors are free, take 3.3 s calm and 6.7 s attacked. We found no single cause, but [later several](attacked-steps.md). A tenth of the honest begin a height over a second late, after an audit or a trial, and each stage waits for some of them.
+
+## Every run of 3977592
+
+Each has 20 steps, on machines of four cores with AVX-512: 32 of them for `far-attacked`, and 6 for the others. The two codes ran a seed one after the other on the same machines.
+In `far-attacked` the new code went first only with seed 0, and seed 1 had other machines than the rest. Its 80 ms lay between four sites, so its scenario was made with
+`--delay-ms 0 0`. The release's scenarios have `--punch-odds 0`. Machines differ in speed, so compare within a seed.
+
+| Case | Seed | Code | Goodput | Median step, s | p99, s | Longest, s | Honest work used | CPU-s | Upload, MB |
+|---|---|---|---|---|---|---|---|---|---|
+| `far-attacked` | 0 | 3977592 | 65.1 | 10.1 | 23.9 | 26.5 | 84.3% | 0.55 | 23.7 |
+| `far-attacked` | 0 | a9ad0b6 | 67.2 | 9.6 | 30.1 | 34.1 | 87.4% | 0.48 | 23.0 |
+| `far-attacked` | 1 | 3977592 | 57.0 | 10.7 | 28.7 | 30.4 | 84.9% | 0.63 | 27.5 |
+| `far-attacked` | 1 | a9ad0b6 | 55.8 | 9.2 | 45.5 | 46.3 | 86.9% | 0.57 | 29.2 |
+| `far-attacked` | 2 | 3977592 | 67.6 | 10.0 | 17.7 | 19.1 | 85.0% | 0.53 | 23.7 |
+| `far-attacked` | 2 | a9ad0b6 | 66.7 | 9.5 | 27.9 | 30.2 | 86.1% | 0.46 | 22.0 |
+| `home` | 0 | 3977592 | 21.7 | 4.3 | 5.1 | 5.2 | 93.9% | 0.37 | 21.9 |
+| `home` | 0 | a9ad0b6 | 12.5 | 7.2 | 8.6 | 8.8 | 90.9% | 0.54 | 24.8 |
+| `home` | 1 | 3977592 | 19.7 | 4.8 | 6.1 | 6.3 | 94.3% | 0.41 | 21.8 |
+| `home` | 1 | a9ad0b6 | 11.0 | 8.4 | 9.7 | 9.8 | 90.8% | 0.60 | 24.7 |
+| `home` | 2 | 3977592 | 19.5 | 4.7 | 6.2 | 6.3 | 93.6% | 0.40 | 21.8 |
+| `home` | 2 | a9ad0b6 | 12.5 | 7.2 | 8.6 | 8.8 | 89.6% | 0.51 | 24.2 |
+| `home-nat` | 0 | 3977592 | 14.4 | 6.1 | 12.4 | 13.1 | 95.1% | 0.47 | 23.9 |
+| `home-nat` | 1 | 3977592 | 14.7 | 6.0 | 11.4 | 12.1 | 93.9% | 0.47 | 23.8 |
+| `home-nat` | 2 | 3977592 | 16.2 | 5.5 | 8.3 | 8.4 | 94.4% | 0.49 | 23.9 |
+| `home-attacked` | 0 | 3977592 | 9.7 | 7.0 | 18.2 | 19.8 | 90.0% | 0.47 | 25.9 |
+| `home-attacked` | 1 | 3977592 | 8.4 | 9.0 | 13.8 | 14.2 | 89.6% | 0.55 | 27.3 |
+| `home-attacked` | 2 | 3977592 | 9.7 | 7.3 | 12.5 | 12.6 | 90.2% | 0.51 | 25.5 |
+
+At 1,000 peers the new code makes 0.97, 1.02 and 1.01 of the release's goodput. Its longest step is a quarter to a third shorter, its median step 5 to 17% longer, and it takes 10 to 15% more CPU.
+Both had banned 49 to 54 of the 150 attackers by the end. Both went on making blocks without steps for one to three minutes after step 20, which goodput leaves out. We stopped the new code's
+seed 2 half a minute into that time, so its promises were checked only until then.
+
+The release was not timed again behind NAT. Three runs of `home-attacked` were begun, and given up for lack of time before the attack started. Its figures are the earlier ones above,
+against which 70c8c36 had gained 16, 43 and 32 times over the steps that the release finished.
+
+On one machine of 32 cores, 9a12f72 made 8.7, 9.1 and 10.5 a second in 14 steps of `home-attacked`. Its longest steps were 29, 14 and 14 s, so the table's 20 s is no bound.
