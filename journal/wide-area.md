@@ -79,7 +79,7 @@ In `far-attacked` the new code went first only with seed 0, and seed 1 had other
 | `home-attacked` | 1 | 3977592 | 8.4 | 9.0 | 13.8 | 14.2 | 89.6% | 0.55 | 27.3 |
 | `home-attacked` | 2 | 3977592 | 9.7 | 7.3 | 12.5 | 12.6 | 90.2% | 0.51 | 25.5 |
 
-At 1,000 peers the new code makes 0.97, 1.02 and 1.01 of the release's goodput. Its longest step is a quarter to a third shorter, its median step 5 to 17% longer, and it takes 10 to 15% more CPU.
+At 1,000 peers the new code makes 0.97, 1.02 and 1.01 of the release's goodput. Its longest step is 22 to 37% shorter, its median step 5 to 17% longer, and it takes 10 to 15% more CPU.
 Both had banned 49 to 54 of the 150 attackers by the end. Both went on making blocks without steps for one to three minutes after step 20, which goodput leaves out. We stopped the new code's
 seed 2 half a minute into that time, so its promises were checked only until then.
 
