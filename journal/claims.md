@@ -117,16 +117,17 @@ Convictions count for 1,024 steps, or the bans of a long run would add up. One m
 small one. Bans cannot be undone, so a majority's restart is what clears them. The first halted swarm made three empty blocks a second,
 which also kept the launcher from giving up. It now makes one in five seconds.
 
-The halt first came as soon as over f members looked faulty, where f may be hostile. Three attackers of twenty, banned or posing as unfit, then needed one honest
+The halt comes as soon as over f members look faulty, where f may be hostile. Three attackers of twenty, banned or posing as unfit, then need one honest
 report to stop the run. But a later halt lets a flaky machine's peers be banned. With 20 simulated peers that each spoil a share of their computations, on four seeds:
 
 | Rule | Bans at 10% | Bans at 2% | Honest faults that halt 20 with 3 attackers |
 |---|---|---|---|
-| halt at over f faulty | 0, 0, 0, 0 | 1, 1, 2, 0 | 1 |
+| **halt at over f faulty** | 0, 0, 0, 0 | 1, 1, 2, 0 | 1 |
 | halt at over t convicted, or over f + t faulty | 1, 1, 0, 1 | 2, 2, 3, 2 | 2 convicted, or 5 unfit |
-| **the same, and at over f a wrong gradient costs a suspension** | 0, 0, 0, 0 | 1, 1, 2, 0 | 2 convicted, or 5 unfit |
+| the same, and at over f a wrong gradient costs a suspension (aaa19a0) | 0, 0, 0, 0 | 1, 1, 2, 0 | 2 convicted, or 5 unfit |
 
-Here t is what a layout tolerates. In that state a liar has three offences, as in a task that is not exact. If the doubt ends within 32 blocks, a gross lie that was spared can be tried again.
+Here t is what a layout tolerates. We built the last rule and took it out again. It gave a liar three offences in that state. With 11 of 20 asleep and 4 unfit, steps went on with 5 inputs, of which 3 were hostile.
+With 6 unfit the swarm stood still without a halt, which needed a reason of its own (9de6ebc). A halt that names its cause and ends with one restart is the lesser harm.
 
 ## An owner that crashes
 

@@ -564,12 +564,12 @@ No verdict broke in any run, and no honest peer crashed.
 - The 47 s of `exodus` span the loss of all power. Most peers had resumed after 24 s, and the first round then took 23 s to time out.
 - Where every founder leaves, `archive` is untried. No swarm halted, and none had a peer that left for good.
 
-The halt now needs more faulty members, since attackers and one honest report could stop a run. Holding that against the promises in the simulator showed two things:
+The halt then needed more faulty members, [a rule that has gone again](claims.md#the-halt), since attackers and one honest report could stop a run. Holding that against the promises in the simulator showed two things:
 
 - With many asleep, the unfit can leave too few contributors before they are enough for a halt: 3 unfit and 2 asleep among 7, or 6 and 11 among 20. The swarm stood for 300 s and
   gave no reason. It now names the unfit.
 - With 4 unfit and 11 asleep among 20, steps went on with 5 inputs, of which 3 were hostile. A slice needs inputs from a third of the seats, which at the floor is fewer than twice the hostile.
-  Promise 3 does not depend on that share. The rule is unchanged, and the threat model gives the figure.
+  Promise 3 does not depend on that share.
 
 | Changes to tests since 01211b4 | Verdict |
 |---|---|

@@ -62,6 +62,9 @@ The schedule's check had demanded steps. Where a run cannot begin, it now demand
 Of 300 later runs of the wider search, 18 had a leave of 16 to 37 s, and two stalled. Each slow leave came in a run with a request for a seat just before it, or with a crash, and a roll call
 takes twelve blocks to give up on the dead. One stall was the leader's, above. In the other, the only successor was still catching up. A leaver does not wait for that, and the run pauses until it is back.
 
+With 40 simulated peers, 31 or more of them behind NAT, and gradients of 100 s, one leaver after 13 crashes took 13 s, and four after 10 crashes took 6 s. With 6 `silent` attackers it failed:
+after 6 crashes one of two leavers was still there at 60 s, and after 4 crashes three of four were. We have not found the cause. A real peer gives up at 60 s and takes the quorum with it.
+
 A poll asks 16 voters, and more only while a third are silent, so in a large swarm it can miss a few crashes. A leave then stops the run only if a sixth of the voters or more are dead or silent, and until one is back.
 
 `swarmgrad leave` during a long step waits 13 s, and then relies on the voters to keep its notice for the next block. If all of them restart first, the member expires instead.

@@ -136,73 +136,10 @@ def test_liars_that_come_one_after_another_do_not_add_up_to_a_halt():
 
 def test_admissions_between_convictions_do_not_put_off_a_halt():
     swarm = started(8)
-    swarm.checker.hostile = frozenset({0, 1, 2})
-    for host in swarm.hosts[:3]:
-        assert not halted(swarm)
+    swarm.checker.hostile = frozenset({0, 1})
+    for host in swarm.hosts[:2]:
         newcomer = swarm.join(Profile())
         assert swarm.run_until(lambda: swarm.contributed(newcomer), 60)  # noqa: B023
         alter(host, lambda gradient, _: 2 * gradient)
-        assert swarm.run_until(lambda: host.number in swarm.checker.view.state.convicted, 120)  # noqa: B023
-    assert halted(swarm) and swarm.checker.view.state.banned == {0, 1}
-
-
-def report_unfit(hosts):
-    for host in hosts:
-        host.peer._court.health.on_unsteady("two computations differed")
-
-
-@pytest.mark.parametrize(("peers", "attackers"), [(7, 1), (20, 3)])
-@pytest.mark.parametrize("banned", [True, False], ids=["banned", "posing as unfit"])
-def test_all_attackers_and_as_many_unfit_machines_do_not_halt_the_swarm(peers, attackers, banned):
-    hostile = range(peers - attackers, peers)
-    swarm = WatchedSwarm(peers, hostile=hostile, attack="sign-flip") if banned else started(peers)
-    if banned:
-        assert swarm.run_until(lambda: swarm.checker.view.state.banned == set(hostile), 60)
-    else:
-        report_unfit(swarm.hosts[-attackers:])
-    report_unfit(swarm.hosts[: attackers + 1])
-    swarm.advance(8)
-    assert swarm.checker.view.state.unfit >= set(range(attackers + 1))
-    report_unfit([swarm.hosts[attackers + 1]])
-    assert swarm.run_until(lambda: halted(swarm), 30)
-
-
-@pytest.mark.parametrize(("peers", "unfit", "asleep"), [(7, 3, 2), (20, 6, 11)])
-def test_unfit_machines_that_leave_too_few_contributors_are_named_without_a_halt(peers, unfit, asleep):
-    swarm = started(peers)
-    swarm.leave(swarm.hosts[-asleep:], 60)
-    swarm.advance(8)
-    report_unfit(swarm.hosts[:unfit])
-    assert swarm.run_until(lambda: swarm.noted("paused", swarm.hosts[unfit]), 30)
-    assert "peers 0, 1, 2" in swarm.noted("paused", swarm.hosts[unfit])[-1]["reason"] and not halted(swarm)
-    for host in swarm.hosts[:unfit]:
-        swarm.crash(host)
-        swarm.start(host)
-    swarm.advance(3, seconds=600)
-    assert swarm.run_until(lambda: swarm.noted("unpaused", swarm.hosts[unfit]), 5)
-
-
-def test_all_attackers_and_one_bad_chip_do_not_halt_the_swarm():
-    swarm = WatchedSwarm(20, hostile=[17, 18, 19], attack="sign-flip")
-    assert swarm.run_until(lambda: len(swarm.checker.view.state.banned) == 3, 60)
-    swarm.checker.hostile |= {0}
-    alter(swarm.hosts[0], lambda gradient, _: 2 * gradient)
-    assert swarm.run_until(lambda: 0 in swarm.checker.view.state.banned, 60)
-    swarm.advance(5)
-
-
-def test_a_wrong_gradient_is_no_ban_while_more_members_look_faulty_than_can_be_hostile():
-    swarm = started(20)
-    report_unfit(swarm.hosts[16:])
-    swarm.advance(3)
-    alter(swarm.hosts[0], lambda gradient, _: 2 * gradient)
-    assert swarm.run_until(lambda: swarm.noted("unfit", swarm.hosts[0]), 60)
-    swarm.advance(40)
-    assert cases.offences(swarm.checker.view.state, 0) == 1 and not swarm.checker.view.state.banned
-
-
-def test_liars_are_still_banned_while_more_members_look_faulty_than_can_be_hostile():
-    swarm = WatchedSwarm(20, hostile=[18, 19], attack="sign-flip")
-    report_unfit(swarm.hosts[:4])
-    assert swarm.run_until(lambda: swarm.checker.view.state.banned == {18, 19}, 120)
-    assert swarm.noted("suspended") and not halted(swarm)
+        assert swarm.run_until(lambda: host.number in swarm.checker.view.state.banned, 120)  # noqa: B023
+    assert halted(swarm)

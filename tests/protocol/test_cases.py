@@ -425,15 +425,6 @@ def test_an_unanswered_challenge_suspends_once_and_never_bans(court):
     refused(court, "suspended already", challenge(court, 5))
 
 
-def test_an_owner_that_loses_its_inputs_again_and_again_loses_only_its_tiles(court):
-    for _ in range(cases.BANNING_OFFENCE + 1):
-        court.commit(challenge(court))
-        assert court.wait(cases.TERMS * cases.CHALLENGE_TERM_BLOCKS) == [("suspended", 1)]
-        court.wait(court.state.suspensions["owner"][1].until - court.state.height)
-    assert not court.state.banned and not court.state.convicted and not cases.offences(court.state, 1)
-    assert court.view.grid.tiles_owned(1)
-
-
 def test_only_work_from_before_the_last_step_can_be_accused_after_it(court):
     given = court.input(1)[0]
     court.commit()

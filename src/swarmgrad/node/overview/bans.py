@@ -23,7 +23,7 @@ from swarmgrad.protocol.types.blocks import (
     decode_block,
     decode_commit,
 )
-from swarmgrad.protocol.types.statements import Accusation, Charge, read, read_as
+from swarmgrad.protocol.types.statements import Accusation, read, read_as
 
 _TAGS = [str(entry.__struct_config__.tag).encode() for entry in (Verdict, Equivocation)]
 
@@ -86,9 +86,7 @@ def _sentences(store: Store, view: View, block: Block, verdict: Verdict) -> Iter
             exhibits=[digest.hex() for digest, _ in evidence.exhibits(view, accusation)],
             signers=list(bitmap.unpack(verdict.certificate.signers)),
         )
-        # Even an exact task's wrong gradient may have cost only a suspension.
-        spared = accusation.charge is Charge.GRADIENT and cases.offences(view.state, peer)
-        yield ban, cases.proves_intent(view.run, accusation.charge, verdict.finding) and not spared
+        yield ban, cases.proves_intent(view.run, accusation.charge, verdict.finding)
 
 
 def _bans_in(store: Store, view: View, block: Block) -> Iterator[tuple[Ban, bool]]:

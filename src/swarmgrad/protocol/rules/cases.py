@@ -59,7 +59,7 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     _check_recent(state, subject, CHALLENGE_BLOCKS - 1 if challenge else LIMITATION_BLOCKS)
     require(target != accuser and target not in state.banned, "nobody to accuse")
     require(not challenge or target not in state.suspended("owner"), "this owner is suspended already")
-    grave = accusation.gross and _bans_at_once(view.run, state, accusation.charge, Finding.GUILTY)
+    grave = accusation.gross and proves_intent(view.run, accusation.charge, Finding.GUILTY)
     require(grave or not _punished(state, target, subject.height), "this statement has been punished")
     view.check_signed(signed)
     accused = evidence.check_form(view, accusation)
@@ -172,12 +172,6 @@ def proves_intent(run: Run, charge: Charge, finding: Finding) -> bool:
     return charge is not Charge.GRADIENT or (run.calibration.exact and finding is not Finding.UNCOMPUTABLE)
 
 
-def _bans_at_once(run: Run, state: State, charge: Charge, finding: Finding) -> bool:
-    """While the task may be at fault, a wrong gradient proves no more than in one that is not exact."""
-    doubted = charge is Charge.GRADIENT and fitness.task_is_in_doubt(run.rules, state)
-    return proves_intent(run, charge, finding) and not doubted
-
-
 def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
     case = state.cases.get(verdict.case)
     if case is None:
@@ -217,7 +211,7 @@ def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
             ((case.accuser,), accusation.height) if finding is Finding.INNOCENT else (case.accused, dated)
         )
         for peer in culprits:
-            if _bans_at_once(view.run, state, case.charge, finding):
+            if proves_intent(view.run, case.charge, finding):
                 news += _ban(state, peer, grounds, case)
             else:
                 news += _count_offence(state, peer, dated, grounds, case)
@@ -270,7 +264,7 @@ def _expire(state: State, case: Case) -> list[LedgerEvent]:
 def _is_settled(run: Run, state: State, case: Case) -> bool:
     """Another case has brought all that this one asks for."""
     peer = case.accused[0]
-    grave = (case.gross or case.refuted) and _bans_at_once(run, state, case.charge, Finding.GUILTY)
+    grave = (case.gross or case.refuted) and proves_intent(run, case.charge, Finding.GUILTY)
     if peer in state.banned or grave or peer not in state.judged:
         return peer in state.banned
     return _punished(state, peer, _dated(case))

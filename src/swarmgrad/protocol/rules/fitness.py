@@ -1,14 +1,14 @@
-"""Ledger rules that halt training when more members look faulty than attackers and stray faults explain.
+"""Ledger rules that halt training when more members look faulty than can be hostile.
 
-Whatever has made the honest among them look faulty would go on to take the rest.
+Some of those members are then honest, and whatever has made them look faulty would go on to take the rest.
 """
 
 from swarmgrad.protocol.rules import roll
-from swarmgrad.protocol.rules.grid import most_hostile, tolerated
+from swarmgrad.protocol.rules.grid import most_hostile
 from swarmgrad.protocol.rules.state import LedgerEvent, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Signed, require
-from swarmgrad.protocol.types.run import PeerId, Rules, name_peers
+from swarmgrad.protocol.types.run import PeerId, Rules
 from swarmgrad.protocol.types.statements import Fitness
 
 CONVICTION_STEPS = 1024
@@ -68,25 +68,12 @@ def _most_at_once(state: State, faulty: set[PeerId]) -> set[PeerId]:
     return max(groups, key=len, default=set())
 
 
-def _faulty_and_hostile(rules: Rules, state: State) -> tuple[int, int]:
-    """How many members look faulty, and how many can be hostile."""
-    faulty = _most_at_once(state, _unfit(state) | _convicted(state))
-    before_bans = roll.size(state) + len(faulty & state.banned)
-    return len(faulty), max(state.layout.hostile, most_hostile(before_bans, rules.hostile_percent))
-
-
-def task_is_in_doubt(rules: Rules, state: State) -> bool:
-    """An honest member looks faulty. One bad machine says nothing of the task, however small the swarm is."""
-    faulty, hostile = _faulty_and_hostile(rules, state)
-    return faulty > max(1, hostile)
-
-
 def review(rules: Rules, state: State) -> None:
     """Call on each report and conviction, and on each block of a halt. Leaving alone never starts one."""
-    faulty, hostile = _faulty_and_hostile(rules, state)
-    # Attackers can all look faulty at will, so a halt needs more. A report says less than a conviction.
-    allowed = max(1, tolerated(hostile))
-    if len(_most_at_once(state, _convicted(state))) <= allowed and faulty <= allowed + hostile:
+    faulty = _most_at_once(state, _unfit(state) | _convicted(state))
+    before_bans = roll.size(state) + len(faulty & state.banned)
+    # One bad machine says nothing of the task, however small the swarm is.
+    if len(faulty) <= max(1, state.layout.hostile, most_hostile(before_bans, rules.hostile_percent)):
         state.halted_at = 0
     elif not state.halted_at:
         state.halted_at = state.height
@@ -107,15 +94,4 @@ def cause_of_halt(state: State) -> str:
     return (
         f"{len(unfit)} of the members cannot repeat their own results and {len(convicted)} stand convicted, "
         f"which is more than can be hostile. Most likely {cause}. Mend that, and restart the peers"
-    )
-
-
-def cause_of_shortage(view: View) -> str:
-    """Why no step can be taken without a halt, if the unfit leave too few of the awake to contribute."""
-    unfit = _unfit(view.state)
-    if not unfit or len(view.grid.place.keys() - view.state.away - unfit) >= view.min_contributors:
-        return ""
-    return (
-        f"{name_peers(unfit)} cannot repeat their own results, and too few others are awake to take a step. "
-        "Mend the task or the devices, and restart those peers"
     )
