@@ -73,3 +73,6 @@ A poll asks 16 voters, and more only while a third are silent, so in a large swa
 
 Of 1,500 plain schedules, 1,200 with rounds, 100 lifetimes and 500 with leaves made 25 times as frequent, one failed. In 411332 a pause made the gradients look slow, and two of a column's three
 lost their disks. The leader counted only failed links, and waited minutes for their votes. It now counts those who sit out too, and gives up its step at once.
+
+Of 350 more lifetimes on the code with polls, one had not recovered when we stopped it. In 7279, after a night and a mass leave, most peers have cut their batches to a quarter and steps take 6 s.
+Three still have whole batches of 20 s. They abstain at every height, which does not count as a miss, so they never shrink theirs. Over 1,500 steps later the check was still waiting for a contribution. We have not found why they abstain.

@@ -128,6 +128,6 @@ sleep one by one and come back.
 
 In one run on commit b8d5fbc, on 32 busy cores, all 34 ended with the same model, and the loss fell from 5.68 to 2.23. One
 attacker was banned, and nobody else. The swarm paused while too few were awake, for 61 s, named the missing and resumed by
-itself. The slowest Ctrl-C took 5.3 s.
+itself. The slowest Ctrl-C took 5.3 s. A second run, on 60afed2, ended alike: 34 of 34, a loss of 2.22, one attacker banned, a longest step of 45 s, and a slowest leave of 4.6 s.
 
 None of the first 300 [lifetimes](../benchmarks/README.md#faults) fails on commit 0d35635.
