@@ -581,6 +581,17 @@ The halt then needed more faulty members, [a rule that has gone again](claims.md
 | a latecomer's gap; a small machine's restart; a liar among eight; the Llama's successor; leaving in `test_roll` | as strict, by reading |
 | pinned hashes with attention; `--moved`; exact rounds in `test_forecast` | they follow changed rules |
 
+## Ten swarms, after the last fixes
+
+`large`, `churn`, `disks`, `rounds`, `star`, `seatless`, `allies`, `exodus`, `exodus-rounds` and `heirs` ran together once on 9b0f735, on twelve machines with the faults of the fourteen above.
+They took 4,130 steps, with 519 restarts. `verify` passed all 398 honest folders and repeated all 22 bans. The longest step took 40 s, in `star`, across the loss of all power.
+
+One verdict broke, and the fault is the checker's. In `heirs`, `two-thirds` counted 8 votes of 12 members for block 177. Its certificate has 8 of the 11 seated voters, which is a quorum, and nine members were
+up. The twelfth had joined in block 173 and was seated from 178, since another layout was pending and its own then waited for the roll call. The checker expects a seat by 177. It is unchanged, and the run was not repeated.
+
+Reading the fix for leavers behind NAT showed that they trusted answers from before their notice. A crash later in a slow step then stopped the simulated run in 6 of 6 tries, which 9b0f735 mends.
+No design has steps that slow, so only the simulator has tried this.
+
 ## What is left
 
 - Of 2,250 seeded schedules, 350 of them with rounds, and 200 lifetimes, run as the code changed, one failed: schedule 1547, just after d9db88e. All six founders
