@@ -121,12 +121,14 @@ def test_an_abandoned_round_leaves_no_trace(founder):
 
 @pytest.mark.parametrize("device", DEVICES)
 @pytest.mark.parametrize("how", ["fastest", "specification", "short of memory", "no room"])
-def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, device, how):
+def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, tmp_path, device, how):
     if how in ("short of memory", "no room"):
         monkeypatch.setattr(device_memory, "free_bytes", lambda _: 1e6 + 25_000 * (how != "no room"))
         monkeypatch.setattr(device_memory, "peak_bytes", lambda _, work: work() or 1e6 / device_memory.SLACK)
         monkeypatch.setattr(torch_task, "is_beside", lambda *_: False)
-    spec = founder.prepare("text", **TINY, local_steps=3, arithmetic="exact")
+    # The default text is Python's own reference, which changes with its releases.
+    (text := tmp_path / "squares.txt").write_text("".join(f"{n} squared is {n * n}.\n" for n in range(3000)))
+    spec = founder.prepare("text", text, **TINY, local_steps=3, arithmetic="exact")
     optimizer = OptimizerSpec("muon", 0.01, clip_norm=0.5, warmup_steps=1, decay_steps=4)
     task = founder.load(replace(spec, local_optimizer=optimizer), device=device)
     point = task.initial()
@@ -134,7 +136,7 @@ def test_two_rounds_give_their_pinned_hash(founder, monkeypatch, device, how):
         for step in 1, 2:
             point = point - travel(task, step=step, start=point)
     assert task.loss(point) < task.loss(task.initial())
-    assert digest(point.tobytes()).hex()[:16] == "c1606e9fca6a3828"
+    assert digest(point.tobytes()).hex()[:16] == "f5cc537df2b0e57b"
 
 
 def test_muon_takes_the_hidden_matrices_alone(founder):
