@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import sys
+import tarfile
 from contextlib import closing
 from pathlib import Path
 
@@ -37,7 +38,8 @@ LAST_STEP = {"synthetic": 21, "text": 5, "hf": 3, "custom": 4}
 
 @pytest.fixture
 def released(tmp_path, monkeypatch):
-    shutil.unpack_archive(Path(__file__).with_name("format3.tar.xz"), tmp_path)
+    with tarfile.open(Path(__file__).with_name("format3.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="tar")
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     return tmp_path
