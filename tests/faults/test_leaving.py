@@ -25,6 +25,17 @@ def in_a_slow_step(swarm):
     return swarm
 
 
+def with_a_seat_requested(voters, by):
+    """During a slow step, an applicant or a sleeper has just asked these voters for a seat."""
+    swarm = WatchedSwarm(voters if by == "applicant" else voters + 1)
+    swarm.advance(2)
+    if by == "sleeper":
+        swarm.leave(swarm.hosts[voters:], 15)
+    in_a_slow_step(swarm)
+    swarm.join(Profile()) if by == "applicant" else swarm.start(swarm.hosts[voters])
+    return swarm
+
+
 def stall_models(swarm, hosts):
     """A step commits, and an endless computation keeps these from applying it. Returns what ends that."""
     held, work, step = set(), swarm._work, swarm.step
@@ -102,12 +113,7 @@ def test_a_voter_who_came_for_a_handover_that_never_begins_takes_part_in_the_ste
 
 @pytest.mark.parametrize("successor", ["applicant", "sleeper"])
 def test_the_last_voter_hands_over_to_a_peer_that_waits_for_the_next_block(successor):
-    swarm = WatchedSwarm(1 if successor == "applicant" else 2)
-    swarm.advance(2)
-    if successor == "sleeper":
-        swarm.leave(swarm.hosts[1:], 15)
-    in_a_slow_step(swarm)
-    swarm.join(Profile()) if successor == "applicant" else swarm.start(swarm.hosts[1])
+    swarm = with_a_seat_requested(1, successor)
     swarm.wait(10)
     assert swarm.leave(swarm.hosts[:1], 60) < 8
     set_pace(swarm, 0.05)
@@ -118,12 +124,7 @@ def test_the_last_voter_hands_over_to_a_peer_that_waits_for_the_next_block(succe
 @pytest.mark.parametrize("waited", [3, 60])
 @pytest.mark.parametrize("ghost", ["applicant", "sleeper"])
 def test_no_handover_counts_on_a_peer_that_asked_for_a_seat_and_has_gone_again(ghost, waited):
-    swarm = WatchedSwarm(2 if ghost == "applicant" else 3)
-    swarm.advance(2)
-    if ghost == "sleeper":
-        swarm.leave(swarm.hosts[2:], 15)
-    in_a_slow_step(swarm)
-    swarm.join(Profile()) if ghost == "applicant" else swarm.start(swarm.hosts[2])
+    swarm = with_a_seat_requested(2, ghost)
     swarm.wait(waited)
     assert swarm.leave(swarm.hosts[2:], 60) < max(2, 32 - waited)
     assert swarm.leave(swarm.hosts[1:2], 60) < 8
