@@ -159,7 +159,7 @@ def test_damage_deep_in_a_long_ledger_is_never_read_and_makes_the_next_start_tho
             store.records(3, 1)
 
 
-def test_unfinished_and_torn_packs_are_swept(tmp_path):
+def test_unfinished_packs_are_swept_and_torn_ones_kept_until_there_is_a_good_copy(tmp_path):
     with closing(Store(tmp_path)) as store:
         store.write_pack("step", 1, BLOBS)
     (path,) = (tmp_path / "packs").iterdir()
@@ -167,7 +167,36 @@ def test_unfinished_and_torn_packs_are_swept(tmp_path):
     (tmp_path / "packs" / "abc.unfinished").write_bytes(b"half a pack")
     with closing(Store(tmp_path)) as store:
         assert not any(map(store.has, DIGESTS))
-    assert not list((tmp_path / "packs").iterdir())
+        assert list((tmp_path / "packs").iterdir()) == [path.with_suffix(".damaged")]
+        assert store.size() == sum(map(len, contents(tmp_path).values()))
+        store.write_pack("step", 1, BLOBS)
+    assert list((tmp_path / "packs").iterdir()) == [path]
+
+
+def test_a_damaged_pack_is_kept_until_its_step_is_pruned(filled):
+    (path,) = (filled / "packs").iterdir()
+    spoil(path, BLOBS[2].data)
+    spoilt = path.read_bytes()
+    with closing(Store(filled)) as store:
+        assert scrubbing.Scrubber(store).sample() == 1
+    with closing(Store(filled)) as store:
+        store.delete_packs("step", 1)
+        assert path.with_suffix(".damaged").read_bytes() == spoilt
+        store.delete_packs("step", 2)
+    assert not list((filled / "packs").iterdir())
+
+
+def test_read_errors_that_pass_change_no_pack(filled, monkeypatch):
+    def fail(*_):
+        raise OSError(errno.EIO, "a loose cable")
+
+    before = contents(filled / "packs")
+    with closing(Store(filled)) as store, monkeypatch.context() as patch:
+        patch.setattr("pathlib.Path.open", fail)
+        assert scrubbing.Scrubber(store).sample() == 0
+        scrubbing.Scrubber(store).patrol(pytest.fail)
+        assert store.read(DIGESTS[2]) is None
+    assert contents(filled / "packs") == before
 
 
 def test_a_pack_is_synced_whole_before_it_is_named(store, tmp_path, monkeypatch):
@@ -194,6 +223,16 @@ def test_a_damaged_record_raises_and_can_be_written_again(filled):
         assert store.records(1, 100) == RECORDS
 
 
+def test_a_damaged_cache_harms_nothing_else(filled):
+    with closing(Store(filled)) as store:
+        store.put("state-3", b"could be computed again")
+    spoil(filled / "ledger.sqlite", b"could be computed")
+    with closing(Store(filled)) as store:
+        assert not store.created and store.records(1, 100) == RECORDS and store.get("vote")
+        with pytest.raises(Invalid):
+            store.get("state-3")
+
+
 @pytest.mark.parametrize("text", [b"SQLite format", b"vote", b"for the first"])
 def test_a_damaged_database_is_moved_aside(filled, text):
     spoil(filled / "ledger.sqlite", text)
@@ -203,7 +242,8 @@ def test_a_damaged_database_is_moved_aside(filled, text):
     assert contents(filled) == before
     with closing(Store(filled)) as store:
         assert store.created
-        assert store.height() == 0
+        assert store.records(1, 100) == ([] if text == b"SQLite format" else RECORDS)
+        assert store.get("vote") is None
         assert store.read(DIGESTS[2]) == BLOBS[2]
     assert (filled / "ledger.sqlite.damaged1").read_bytes() == before[filled / "ledger.sqlite"]
 

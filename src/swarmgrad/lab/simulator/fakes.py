@@ -101,12 +101,16 @@ class MemoryStore(Store):
         self._require_writable()
         rows = list(map(_shared, records))
         self._rows[first_height - 1 : first_height - 1 + len(rows)] = rows
+        self._fill(range(first_height, first_height + len(rows)))
 
     def height(self) -> int:
-        return len(self._rows)
+        return self._before_gap(1, len(self._rows))
+
+    def sound_heights(self) -> set[int]:
+        return {height for height, row in enumerate(self._rows, 1) if row != _DAMAGED}
 
     def records(self, start: int, limit: int) -> list[bytes]:
-        rows = self._rows[start - 1 : start - 1 + limit]
+        rows = self._rows[start - 1 : start - 1 + self._before_gap(start, limit)]
         if _DAMAGED in rows:
             raise Invalid("a simulated record is damaged")
         return rows

@@ -7,6 +7,9 @@ once it is complete, and that name holds its checksum, so writing it again repla
 
 A few deleted packs are kept as spares for later ones to overwrite, which saves the kernel from
 freeing and allocating their disk blocks at every step.
+
+A damaged pack is set aside until a good copy is written or its step is pruned. A read that fails shows
+nothing about the bytes on the disk, so it changes no file.
 """
 
 import errno
@@ -15,8 +18,8 @@ import re
 import secrets
 import struct
 import threading
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -30,7 +33,7 @@ _MAGIC = b"SGPACK\x00\x01"
 _ENTRY = struct.Struct("<32sQ")
 _TRAILER = struct.Struct("<Q32s")
 _KIND = re.compile(r"[\w-]+", re.ASCII)
-_FINISHED, _UNFINISHED = ".pack", ".unfinished"
+_FINISHED, _UNFINISHED, _DAMAGED = ".pack", ".unfinished", ".damaged"
 _NAME = re.compile(rf"({_KIND.pattern})\.(-?\d+)\.[0-9a-f]+\{_FINISHED}", re.ASCII)
 _SPARES_PER_KIND = 2
 _MAX_SPARE_BYTES = 32 * 2**20
@@ -51,11 +54,8 @@ class _Pack:
             with self.path.open("rb") as file:
                 file.seek(offset)
                 blob = Blob.of(file.read(size))
-        except OSError as error:
-            # Any other error, such as too many open files, says nothing about this copy.
-            if error.errno in (errno.ENOENT, errno.EIO):
-                return None
-            raise
+        except FileNotFoundError:
+            return None
         return blob if blob.digest == digest else None
 
     def is_sound(self) -> bool:
@@ -82,14 +82,20 @@ class Packs:
         self._packs: dict[Path, _Pack] = {}
         self._holders: dict[bytes, list[_Pack]] = {}
         self._spares: list[_Spare] = []
+        self._damaged: dict[Path, int] = {}
+        """The sizes of those that are set aside, by their former paths."""
         for path in sorted(directory.glob("*")):
-            if path.suffix not in (_FINISHED, _UNFINISHED):
-                continue
-            try:
-                self._add(_load(path))
-            except (Invalid, FileNotFoundError, struct.error):
-                if not readonly:
-                    path.unlink(missing_ok=True)
+            with suppress(FileNotFoundError):
+                if path.suffix == _DAMAGED:
+                    self._damaged[path.with_suffix(_FINISHED)] = path.stat().st_size
+                elif path.suffix == _UNFINISHED and not readonly:
+                    path.unlink()
+                elif path.suffix == _FINISHED:
+                    try:
+                        self._add(_load(path))
+                    except (Invalid, struct.error):
+                        if not readonly:
+                            self._set_aside(path)
         if not readonly:
             # The last process may have died between naming a pack and syncing the name.
             sync_directory(directory)
@@ -132,13 +138,15 @@ class Packs:
         for spare in renamed:
             spare.usable = True
         self._add(_Pack(path, kind, number, size, _extents(index)))
+        self._drop_damaged(path)
 
     def read(self, digest: bytes) -> Blob | None:
         with self._lock:
             holders = self._holders.get(digest, [])[::-1]
         for pack in holders:
-            if blob := pack.read(digest):
-                return blob
+            with _outlasting_read_errors():
+                if blob := pack.read(digest):
+                    return blob
             with self._lock:
                 self._release(pack, [digest])
         return None
@@ -165,25 +173,44 @@ class Packs:
                     spares = sum(spare.kind == kind for spare in self._spares)
                 if spares >= _SPARES_PER_KIND or pack.size > _MAX_SPARE_BYTES or not self._keep_spare(pack):
                     pack.path.unlink(missing_ok=True)
+        with self._lock:
+            damaged = list(self._damaged)
+        for path in damaged:
+            if (name := _NAME.fullmatch(path.name)) and name[1] == kind and int(name[2]) < below:
+                self._drop_damaged(path)
 
     def menders(self) -> list[tuple[int, Callable[[], bool]]]:
-        """For each pack, newest first: its size, and a call that drops its damaged blobs, if it has any."""
+        """For each pack, newest first: its size, and a call that sets it aside if it is damaged."""
         with self._lock:
             packs = sorted(self._packs.values(), key=lambda pack: -pack.number)
         return [(pack.size, partial(self._mend, pack)) for pack in packs]
 
     def _mend(self, pack: _Pack) -> bool:
-        if pack.is_sound() or self._packs.get(pack.path) is not pack:
-            return False
-        if sound := [digest for digest in pack.extents if pack.read(digest)]:
-            self.write(pack.kind, pack.number, filter(None, map(pack.read, sound)))
-        # A pack with the same blobs has the same name, and another thread may just have written one.
-        with self._naming:
-            if not all(map(pack.read, pack.extents)):
-                with self._lock:
-                    self._forget(pack.path)
-                pack.path.unlink(missing_ok=True)
-        return True
+        with _outlasting_read_errors():
+            if pack.is_sound() or self._packs.get(pack.path) is not pack:
+                return False
+            if sound := [digest for digest in pack.extents if pack.read(digest)]:
+                self.write(pack.kind, pack.number, filter(None, map(pack.read, sound)))
+            # A pack with the same blobs has the same name, and another thread may just have written one.
+            with self._naming:
+                if not all(map(pack.read, pack.extents)):
+                    self._set_aside(pack.path)
+            return True
+        return False
+
+    def _set_aside(self, path: Path) -> None:
+        with self._lock:
+            self._forget(path)
+        with suppress(FileNotFoundError):
+            size = path.replace(path.with_suffix(_DAMAGED)).stat().st_size
+            with self._lock:
+                self._damaged[path] = size
+
+    def _drop_damaged(self, path: Path) -> None:
+        with self._lock:
+            size = self._damaged.pop(path, None)
+        if size is not None:
+            path.with_suffix(_DAMAGED).unlink(missing_ok=True)
 
     def delete_spares(self) -> None:
         with self._lock:
@@ -193,7 +220,8 @@ class Packs:
 
     def size(self) -> int:
         with self._lock:
-            return sum(pack.size for pack in self._packs.values()) + sum(spare.size for spare in self._spares)
+            others = sum(spare.size for spare in self._spares) + sum(self._damaged.values())
+            return sum(pack.size for pack in self._packs.values()) + others
 
     def _keep_spare(self, pack: _Pack) -> bool:
         try:
@@ -234,6 +262,15 @@ class Packs:
         for digest in digests:
             if others := [other for other in self._holders.pop(digest, ()) if other is not pack]:
                 self._holders[digest] = others
+
+
+@contextmanager
+def _outlasting_read_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
 
 
 def check_packs(directory: Path) -> int:

@@ -5,7 +5,7 @@ import sqlite3
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -17,6 +17,9 @@ from swarmgrad.node.storage.files import sync_directory
 FORMAT = 1
 RECENT = 1024
 """A start checks this many records. It checks the rest only if the ledger has shown damage."""
+
+CACHE = "state-"
+"""A record whose name starts like this can be computed again, so its damage harms no other."""
 
 _TABLES = (
     "CREATE TABLE ledger (height INTEGER PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL)",
@@ -93,6 +96,19 @@ class Records:
             raise self._damage(f"{self._path} has lost records after {start}")
         return [self._checked(height, *row) for height, row in zip(heights, rows, strict=True)]
 
+    def sound_heights(self) -> set[int]:
+        def scan(database: sqlite3.Connection) -> set[int]:
+            rows = database.execute("SELECT height, checksum, value FROM ledger")
+            return {row[0] for row in rows if _is_sound(*row)}
+
+        return self._read(scan)
+
+    def salvage(self, damaged: Path) -> None:
+        """Take over the blocks and caches that can still be read in a database that was moved aside."""
+        with self._writing() as database:
+            for table, row in _readable_rows(damaged):
+                database.execute(f"INSERT OR REPLACE INTO {table} VALUES (?, ?, ?)", row)
+
     def truncate(self, from_height: int) -> None:
         with self._writing() as database:
             database.execute("DELETE FROM ledger WHERE height >= ?", (from_height,))
@@ -145,7 +161,8 @@ class Records:
         database.execute("SELECT height, checksum, value FROM ledger LIMIT 1").fetchall()
         # Damage to a name would make a saved vote look as if it had never been cast.
         for row in database.execute("SELECT name, checksum, value FROM named").fetchall():
-            self._checked(*row)
+            if not _is_cache(row[0]):
+                self._checked(*row)
 
     def _looks_sound(self) -> bool:
         """The mark is used up. If a crash cuts the full check short, the damage will leave another."""
@@ -162,7 +179,7 @@ class Records:
         return Invalid(description)
 
     def _checked(self, key: object, checksum: object, value: object) -> bytes:
-        if isinstance(key, int | bytes) and isinstance(value, bytes) and _row(key, value)[1] == checksum:
+        if isinstance(value, bytes) and _is_sound(key, checksum, value):
             return value
         raise self._damage(f"record {key!r:.40} in {self._path} is damaged")
 
@@ -213,8 +230,8 @@ def cast_suspicion(path: Path) -> None:
         _beside(path, _SUSPECT).touch()
 
 
-def move_aside(path: Path) -> None:
-    """Keep a damaged database and its log under another name."""
+def move_aside(path: Path) -> Path:
+    """Keep a damaged database and its log under another name, which is returned."""
     number = 1
     while _beside(path, f".damaged{number}").exists():
         number += 1
@@ -222,6 +239,27 @@ def move_aside(path: Path) -> None:
     for suffix in ("", "-wal", "-shm"):
         if _beside(path, suffix).exists():
             _beside(path, suffix).rename(_beside(path, f".damaged{number}{suffix}"))
+    return _beside(path, f".damaged{number}")
+
+
+def _readable_rows(path: Path) -> Iterator[tuple[str, Any]]:
+    """Each block is looked up by itself, since a damaged page would end a scan."""
+
+    def sound(query: str, *arguments: int) -> list[Any]:
+        with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
+            return [row for row in database.execute(query, arguments) if _is_sound(*row)]
+        return []
+
+    with (
+        suppress(sqlite3.DatabaseError, UnicodeDecodeError),
+        closing(_connection(path, _untouching(path)[0])) as database,
+    ):
+        yield from (("named", row) for row in sound("SELECT * FROM named") if _is_cache(row[0]))
+        height = last = 0
+        while (height := height + 1) <= last + RECENT:
+            for row in sound("SELECT * FROM ledger WHERE height = ?", height):
+                last = height
+                yield "ledger", row
 
 
 def _beside(path: Path, suffix: str) -> Path:
@@ -275,6 +313,14 @@ def _outlasting_races(read: Callable[[], Result]) -> Result:
 
 def _height(database: sqlite3.Connection) -> int:
     return database.execute("SELECT max(height) FROM ledger").fetchone()[0] or 0
+
+
+def _is_cache(name: object) -> bool:
+    return isinstance(name, bytes) and name.startswith(CACHE.encode())
+
+
+def _is_sound(key: object, checksum: object, value: object) -> bool:
+    return isinstance(key, int | bytes) and isinstance(value, bytes) and _row(key, value)[1] == checksum
 
 
 def _row(key: int | bytes, value: bytes) -> tuple[int | bytes, bytes, bytes]:

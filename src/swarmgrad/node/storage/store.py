@@ -1,7 +1,7 @@
 """Everything that a peer keeps on disk: records in SQLite, and tensors in pack files."""
 
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
@@ -9,7 +9,7 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.storage.files import disk_errors, lock_directory, sync_directory
 from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.node.storage.packs import Packs
-from swarmgrad.node.storage.records import Records, move_aside
+from swarmgrad.node.storage.records import CACHE, Records, move_aside
 
 DATABASE = "ledger.sqlite"
 EARLIER = "earlier"
@@ -25,6 +25,8 @@ class Store:
 
     suspect = True
     """Every record is worth checking: the ledger is short, or has shown damage."""
+    gaps: tuple[int, ...] = ()
+    """Damaged heights, ascending. The ledger seems to end before the first, until that is written again."""
 
     @disk_errors()
     def __init__(
@@ -61,15 +63,28 @@ class Store:
     def append_many(self, first_height: int, records: Iterable[bytes]) -> None:
         """All or nothing, under one fsync."""
         self._require_writable()
-        self._records.append_many(first_height, records)
+        rows = list(records)
+        self._records.append_many(first_height, rows)
+        self._fill(range(first_height, first_height + len(rows)))
+
+    def _fill(self, heights: range) -> None:
+        self.gaps = tuple(height for height in self.gaps if height not in heights)
+
+    def _before_gap(self, start: int, count: int) -> int:
+        """How many of so many records from `start` on come before the first gap."""
+        return max(0, min(count, gaps[0] - start)) if (gaps := self.gaps) else count
 
     @disk_errors()
     def height(self) -> int:
-        return self._records.height()
+        return self._before_gap(1, self._records.height())
 
     @disk_errors()
     def records(self, start: int, limit: int) -> list[bytes]:
-        return self._records.records(start, limit)
+        return self._records.records(start, self._before_gap(start, limit))
+
+    @disk_errors()
+    def sound_heights(self) -> set[int]:
+        return self._records.sound_heights()
 
     @disk_errors()
     def truncate(self, from_height: int) -> None:
@@ -80,7 +95,9 @@ class Store:
     def put(self, name: str, value: bytes) -> None:
         """Durable on return."""
         self._require_writable()
-        self._records.put(name, value)
+        # The cache from beyond a gap is all that lets a reader pass it.
+        if not (self.gaps and name.startswith(CACHE)):
+            self._records.put(name, value)
 
     @disk_errors()
     def get(self, name: str) -> bytes | None:
@@ -115,7 +132,7 @@ class Store:
         self._packs.delete(kind, below)
 
     def menders(self) -> list[tuple[int, Callable[[], bool]]]:
-        """For each pack, newest first: its size, and a call that drops its damaged blobs, if it has any."""
+        """For each pack, newest first: its size, and a call that sets it aside if it is damaged."""
         self._require_writable()
         return [(size, disk_errors()(mend)) for size, mend in self._packs.menders()]
 
@@ -164,5 +181,10 @@ def _open_or_begin_again(database: Path) -> Records:
     try:
         return Records(database, readonly=False)
     except Invalid:
-        move_aside(database)
-        return Records(database, readonly=False)
+        damaged = move_aside(database)
+    with ExitStack() as opened:
+        records = opened.enter_context(closing(Records(database, readonly=False)))
+        records.salvage(damaged)
+        opened.pop_all()
+    records.suspect = True
+    return records
