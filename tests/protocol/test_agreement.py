@@ -184,6 +184,15 @@ def test_a_proposal_from_another_round_needs_an_earlier_certificate(bench, scrip
     assert bench.agreement.candidate is None
 
 
+def test_refused_proposals_leave_nothing_in_memory(bench):
+    bench.play("timeout 0")
+    with pytest.raises(Invalid):
+        bench.propose("a", 1)
+    bench.propose("c", 1)
+    bench.propose("b", 1)
+    assert not bench.view.successors and bench.agreement.candidate is None
+
+
 def test_only_the_leader_proposes(bench):
     bench.propose("a", 0, signer=bench.view.leader(1))
     assert bench.agreement.candidate is None

@@ -30,6 +30,11 @@ def recent_events(path: Path, size: int = 1 << 20) -> list[Event]:
         return []
 
 
+def _in_utf8(value: Any) -> Any:
+    """An error may name a file whose name is not UTF-8."""
+    return value.encode(errors="backslashreplace").decode() if isinstance(value, str) else value
+
+
 class EventLog:
     """A log that cannot be written loses lines, and never stops the peer."""
 
@@ -43,9 +48,9 @@ class EventLog:
         return os.open(self._path, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o644)
 
     def write(self, name: str, fields: Event) -> Event:
-        event = {"event": name, **fields, "time": time.time()}
-        line = b"\n" * self._torn + msgspec.json.encode(event) + b"\n"
-        with suppress(OSError):
+        event = {"event": name, **{key: _in_utf8(fields[key]) for key in fields}, "time": time.time()}
+        with suppress(OSError, UnicodeEncodeError):
+            line = b"\n" * self._torn + msgspec.json.encode(event) + b"\n"
             self._torn = os.write(self._file, line) < len(line)
             self._size += len(line)
             if self._size > ROTATE_BYTES:

@@ -84,7 +84,7 @@ class Home:
 
     def report_trouble(self, reason: str) -> None:
         with suppress(OSError), self.trouble_file.open("r+b") as file:
-            file.write(reason.encode()[:TROUBLE_BYTES].ljust(TROUBLE_BYTES))
+            file.write(reason.encode(errors="backslashreplace")[:TROUBLE_BYTES].ljust(TROUBLE_BYTES))
 
     def trouble(self) -> str:
         with suppress(FileNotFoundError):

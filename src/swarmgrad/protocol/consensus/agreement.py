@@ -74,6 +74,8 @@ class Agreement:
         self.decided: Certified | None = None
         self.divided_round = -1
         """The last round whose leader has proposed two blocks."""
+        self._heard_round = -1
+        """The last round whose leader has proposed anything. It gets no second try at a valid block."""
         if record.round:
             # After a rebuild this record comes from memory, and its write may have been dropped.
             self._save(lambda: None)
@@ -135,14 +137,19 @@ class Agreement:
                 self.divided_round = self.round
                 self._host.on_proposal(signed, self.candidate.signed)
             return
-        block, after = decode_block(proposal.block), ledger.extend(view, proposal.block)
+        if self._heard_round == self.round:
+            return
+        self._heard_round, block = self.round, decode_block(proposal.block)
         if proof := proposal.justification:
             require(proof.subject == subject and proof.round < proposal.round, "a stray justification")
             require(proof.phase < Phase.PRECOMMIT, "a justification that is no prepare certificate")
             view.certificates.check_certified(proof)
-            self.on_certified(proof)
         else:
             require(block.round == proposal.round, "a new block from another round")
+        # The view remembers each block that passes, so this check is the last.
+        after = ledger.extend(view, proposal.block)
+        if proof:
+            self.on_certified(proof)
         self.blocks[subject] = proposal.block
         self.candidate = Candidate(signed, proposal, subject, block, after)
         self._host.on_proposal(signed, None)

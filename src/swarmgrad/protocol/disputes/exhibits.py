@@ -170,7 +170,7 @@ class Exhibits:
 
         def looked(found: list[Blob | None]) -> None:
             pairs = zip(found, wanted, strict=True)
-            blobs = [blob for blob, (_, size) in pairs if blob and blob.size == size]
+            blobs = [blob for blob, named in pairs if blob and (blob.digest, blob.size) == named]
             if len(blobs) == len(wanted):
                 # A liar may name any blob, such as a slice that will be pruned.
                 fetched(blobs)

@@ -10,6 +10,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.net.serving import READS_PER_PEER
 from swarmgrad.protocol.net.sources import Sources
+from swarmgrad.protocol.types.blocks import require
 from swarmgrad.protocol.types.messages import Want
 from swarmgrad.protocol.types.run import PeerId
 
@@ -41,6 +42,7 @@ class _Pull:
     givers: set[PeerId] | None
     ranked: bool
     patience: float
+    part: merkle.Part | None
     tried: set[PeerId] = field(default_factory=set)
     source: PeerId | None = None
     asked_at: float = 0
@@ -84,17 +86,19 @@ class Fetcher:
         givers: set[PeerId] | None = None,
         ranked: bool = False,
         patience: float = 0,
+        part: merkle.Part | None = None,
     ) -> None:
         """`delay` lets a blob that is probably on its way arrive. `exclusive` asks only `preferred`.
 
         `bulk` pulls may fill my link, so each is overdue only once there has been time for them all.
         Each peer gets at least `patience` seconds. Whoever answers is added to `givers`.
         `ranked` asks `preferred` in order, the lately silent last, and then every other link.
+        Only a pull for a `part` of the run's dataset takes a blob whose hash is not `digest`.
         """
         sizes = size if isinstance(size, range) else range(size, size + 1)
         if (blob := self._ctx.blobs.held(digest)) and blob.size in sizes:
             return then(blob)
-        pull = _Pull(digest, sizes, scope, then, preferred, exclusive, bulk, givers, ranked, patience)
+        pull = _Pull(digest, sizes, scope, then, preferred, exclusive, bulk, givers, ranked, patience, part)
         self._pulls.setdefault(digest, []).append(pull)
         return self._retry(pull, delay)
 
@@ -107,6 +111,7 @@ class Fetcher:
     ) -> None:
         """For blobs that are kept together. Only one is searched for: whoever has that has the rest."""
         sizes, givers = dict(wanted), set[PeerId]()
+        require(len(sizes) == len(set(wanted)), "one blob of two sizes")
         held = filter(None, map(self._ctx.blobs.held, sizes))
         blobs = {blob.digest: blob for blob in held if blob.size == sizes[blob.digest]}
         unasked = deque(digest for digest in sizes if digest not in blobs)
@@ -125,11 +130,17 @@ class Fetcher:
         go_on()
 
     def arrived(self, sender: PeerId, blob: Blob) -> None:
-        # A part of the dataset goes by the name that it begins with, once it has proved that.
+        self._deliver(sender, blob, self._pulls.pop(blob.digest, ()))
+        # A part of the dataset goes by the name that it begins with. Anybody can make a tree that proves
+        # such a name, so it is worth nothing to a pull whose digest another member has chosen.
         name = bytes(blob.data[: len(blob.digest)]) if self._pulls else b""
-        if name in self._pulls and (part := merkle.part_named(name)) and merkle.is_part(part, blob.data):
-            blob = Blob(name, blob.data)
-        for pull in self._pulls.pop(blob.digest, ()):
+        pulls = self._pulls.get(name, [])
+        if proven := [pull for pull in pulls if pull.part and merkle.is_part(pull.part, blob.data)]:
+            self._pulls[name] = [pull for pull in pulls if pull not in proven]
+            self._deliver(sender, Blob(name, blob.data), proven)
+
+    def _deliver(self, sender: PeerId, blob: Blob, pulls: Sequence[_Pull]) -> None:
+        for pull in pulls:
             pull.attempt = -1  # Cancels its timer.
             self._bulk_bytes += blob.size * pull.bulk
             self._bulk_blobs += pull.bulk

@@ -209,6 +209,7 @@ class Loader:
             bulk=bulk,
             givers=order.givers,
             ranked=True,
+            part=part,
         )
         return order
 
@@ -230,9 +231,8 @@ class Loader:
         sources = ctx.random.sample(ctx.view.run.rules.sources, len(ctx.view.run.rules.sources))
         keepers = holders.ring(ctx.view).keepers(number, self._shards) if number is not None else []
         likely = ctx.some_links(2) if self._room == 1 else keepers if self._keepers_hold else []
-        ranked = dict.fromkeys(
-            [*likely, *sources, *self._helpers, *([] if owner is None else [owner]), *keepers]
-        )
+        owners = [owner] if owner is not None and owner < len(ctx.view.state.members) else []
+        ranked = dict.fromkeys([*likely, *sources, *self._helpers, *owners, *keepers])
         return [peer for peer in ranked if peer != ctx.me]
 
     def _arrived(self, order: _Order, blob: Blob) -> None:

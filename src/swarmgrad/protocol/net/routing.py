@@ -6,6 +6,7 @@ from swarmgrad.protocol.net.routes import Routes, routes_of
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Message, Poll, Routed, StatusReply, read_sent
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.statements import Attestation, Input, Tile
 
 RELAY_QUOTA = 24
 """Statements that I pass on for one neighbour in each height or second."""
@@ -102,6 +103,9 @@ class Router:
         # Others decide how much a neighbour passes on, and how many polls it answers. Neither those nor
         # its own polls may use up the quota for its votes.
         kind = type(read_sent(routed.signed))
+        if kind in (Input, Tile, Attestation):
+            # These travel in letters, which show who sent them. They would use up my room at the receiver.
+            return
         account = sender, own, kind if kind in (Poll, StatusReply) else None
         if not self._quota.spend(account, relay_cost(routed.signed)):
             return

@@ -51,7 +51,7 @@ class Checker:
         self._tallies: dict[tuple[PeerId, bytes], Tally] = {}
         self._heard: defaultdict[PeerId, dict[PeerId, tuple[Signed, bytes]]] = defaultdict(dict)
         """For each trainer and checker, the first report of that round, and its digests."""
-        self._compared: set[tuple[bytes, bool]] = set()
+        self._compared: set[tuple[Signed, bool]] = set()
         """Each input, once for the ledger's rounds and once more when its own is confirmed."""
         self._accused: set[PeerId] = set()
 
@@ -207,7 +207,7 @@ class Checker:
             stage.router.spread(me, stage.ctx.sign(Confirmations(stage.height, stage.round, rounds)))
         self._work()
         for signed in inputs if self._known else ():
-            if (seen := (signed.signature, signed.signer in self.confirmed)) not in self._compared:
+            if (seen := (signed, signed.signer in self.confirmed)) not in self._compared:
                 self._compared.add(seen)
                 self.refutes(signed)
 

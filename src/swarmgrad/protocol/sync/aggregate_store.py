@@ -55,10 +55,10 @@ class AggregateStore:
                 deposit.scope.run(SaveBlobs("aggregate", step, list(deposit.blobs.values())), finish)
 
         def fetch(stored: Sequence[Blob | None]) -> None:
-            deposit.blobs = {blob.digest: blob for blob in stored if blob}
+            size = ctx.view.codec(len(work.slices)).size("slice")
+            deposit.blobs = {b.digest: b for b in stored if b and b.digest in columns and b.size == size}
             if len(deposit.blobs) == len(columns):
                 return finish(None)
-            size = ctx.view.codec(len(work.slices)).size("slice")
             behind = step <= ctx.view.state.step
             for digest in [digest for digest in columns if digest not in deposit.blobs]:
                 sources, delay = (

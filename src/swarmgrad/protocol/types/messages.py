@@ -18,19 +18,21 @@ from swarmgrad.protocol.types.blocks import (
     Signed,
     parse,
 )
-from swarmgrad.protocol.types.run import Address, PeerId
+from swarmgrad.protocol.types.run import Address, MemberId
 from swarmgrad.protocol.types.statements import AnyStatement, Certified, Fingerprint, Statement
 
 MAX_MESSAGE_BYTES = 2 * MAX_BLOCK_BYTES + (1 << 16)
 MAX_COMMITS = 64
 MAX_REASON = 200
 MAX_ENDPOINTS = 3
+LastRound = Annotated[int, Meta(ge=-1, le=1 << 48)]
+"""A round, or -1 for none."""
 
 
 class Routed(Record, tag="routed", frozen=True):
     """Please pass this statement on."""
 
-    to: PeerId
+    to: MemberId
     signed: Signed
     detour: bool = False
 
@@ -38,7 +40,7 @@ class Routed(Record, tag="routed", frozen=True):
 class Parcel(Record, tag="parcel", frozen=True):
     """Please pass this letter or receipt on, with the blob."""
 
-    to: PeerId
+    to: MemberId
     signed: Signed
     expires: Count | None = None
     urgent: bool = True
@@ -53,7 +55,7 @@ class Returned(Record, tag="returned", frozen=True):
 class Letter(Statement, frozen=True):
     """A message for a member that I have no link to."""
 
-    to: PeerId
+    to: MemberId
     serial: Count
     message: bytes
     blob: Digest | None
@@ -182,16 +184,16 @@ class Status(Record, tag="status", frozen=True):
     mode: Literal["hello", "tell", "ask", "follow"]
     height: Count
     round: Count = 0
-    plan_round: int = -1
+    plan_round: LastRound = -1
     has_proposal: bool = False
     proofs: Annotated[tuple[Certified, ...], Meta(max_length=2)] = ()
     """The certificates behind my round and my lock."""
     lacks_block: bool = False
     blank: bool = False
     """I lost my disk and have not recovered, so do not count on what I say."""
-    saved_round: int = -1
+    saved_round: LastRound = -1
     """I will never vote in an earlier round, and `proofs` covers every lock that I have acted on."""
-    muted_through: int = -1
+    muted_through: LastRound = -1
     """I will not vote up to this round."""
     step_seconds: Length = 0.0
     """How long steps have lately taken, for a peer that has timed none yet."""

@@ -27,6 +27,8 @@ BATCH_NUMBER_BYTES = 6
 
 PeerId = NewType("PeerId", int)
 """A member's place in the ledger's list of members. Never reused."""
+MemberId = Annotated[PeerId, Meta(ge=0, le=1 << 20)]
+"""One that another peer sends. Guests have negative ids, and no ledger has more members."""
 NAMED_PEERS = 12
 
 T = TypeVar("T")
@@ -42,7 +44,7 @@ def name_peers(peers: Collection[int]) -> str:
     return f"peer{'s' * (len(peers) > 1)} {', '.join(map(str, first))}" + f" and {others} more" * (others > 0)
 
 
-class Member(Struct, frozen=True, array_like=True):
+class Member(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     key: Annotated[bytes, Meta(min_length=32, max_length=32)]
     bls_key: Annotated[bytes, Meta(min_length=96, max_length=96)]
     bls_proof: Annotated[bytes, Meta(min_length=48, max_length=48)]

@@ -1,0 +1,101 @@
+"""What another member sends or names is taken only for what it has been checked to be."""
+
+import random
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.crypto import merkle
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.events import EventLog, recent_events
+from swarmgrad.node.home import Home
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules import gradients
+from swarmgrad.protocol.types import messages as wire
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.statements import Attestation
+
+
+def running(peers=7, **options):
+    swarm = WatchedSwarm(peers, **options)
+    swarm.advance(3)
+    return swarm
+
+
+def own_tree(size):
+    """A blob of this size that proves the Merkle name which it begins with, and that name."""
+    leaf = random.Random(0).randbytes(size - len(merkle.head(merkle.Part(bytes(22), 0, 0), 0, 0)))
+    part = merkle.Part(merkle.Tree.over(leaf, len(leaf), 0).top[: merkle.ROOT_BYTES], 0, 0)
+    blob = Blob.of(merkle.head(part, len(leaf), 1) + leaf)
+    assert merkle.is_part(part, blob.data)
+    return part.name, blob
+
+
+def test_a_slice_is_not_taken_under_the_name_of_a_tree_that_its_sender_has_made():
+    swarm = running()
+    host, work = swarm.hosts[0], next(block.work for block in swarm.checker.blocks if block.work)
+    ctx = host.peer.ctx
+    name, blob = own_tree(ctx.view.codec().size("slice"))
+    named = tuple(replace(result, outcome=replace(result.outcome, digest=name)) for result in work.slices)
+    false, step = replace(work, slices=named), ctx.view.state.step + 1
+    host.peer._aggregate_store.secure(step, false, lambda: None, lambda *_: ([1], 0))
+    swarm.feed(host, fx.Received(1, wire.Give(), blob))
+    assert ctx.blobs.held(name) is None
+    swarm.advance(1)
+    assert not host.store.has(name)
+
+
+def test_one_blob_is_never_handed_over_for_two_sizes():
+    peer, blob, got = running().hosts[0].peer, Blob.of(bytes(40)), []
+    peer.ctx.blobs.hold(blob, 100)
+    with pytest.raises(Invalid):
+        peer.fetcher.get_all([(blob.digest, 20), (blob.digest, 40)], peer.ctx.forever, got.append, [])
+    assert not got
+
+
+def test_nothing_can_be_addressed_to_a_peer_that_is_not_a_member_yet():
+    ctx = running().hosts[0].peer.ctx
+    signed = ctx.sign(wire.Letter(1, -1, 0, encode(wire.Give()), None))
+    for message in wire.Parcel(-1, signed), wire.Routed(-1, signed):
+        with pytest.raises(Invalid):
+            wire.decode_message(encode(message))
+    with pytest.raises(Invalid):
+        wire.read_letter(signed)
+
+
+def test_an_attester_cannot_speak_through_the_owner_of_a_tile():
+    swarm = running()
+    owner, liar = swarm.hosts[:2]
+    relayed, false = swarm.sent(Attestation), Attestation(owner.peer.ctx.view.height, 0, 0, bytes(32))
+    swarm.feed(owner, fx.Received(1, wire.Routed(2, liar.peer.ctx.sign(false))))
+    assert not relayed
+
+
+def test_a_copy_of_its_signature_does_not_hide_a_wrong_input():
+    swarm = running(options={"floats": 64, "local_steps": 8})
+
+    def checkers():
+        heights = filter(None, (host.peer._height for host in swarm.hosts))
+        return [height._cell.checker for height in heights if height._cell.checker.confirmed]
+
+    assert swarm.run_until(checkers, 10)
+    checker = checkers()[0]
+    stage, liar = checker._stage, min(checker.confirmed)
+    spec = gradients.due(stage.view, liar, stage.model.state_hash)
+    given = spec.statement(stage.height, 0, stage.grid.columns, b"a" * 32)
+    wrong = stage.view.domain.sign(swarm.hosts[liar].identity, liar, bytes(8), given)
+    checker.review([replace(wrong, body=encode(replace(given, digest=b"b" * 32))), wrong])
+    notes = [effect for effect in stage.ctx.effects if isinstance(effect, fx.Note)]
+    assert [note.fields["peer"] for note in notes if note.event == "suspect"] == [liar]
+
+
+def test_an_error_that_names_a_file_in_another_encoding_is_logged(tmp_path):
+    home, reason = Home(tmp_path), b"no file caf\xe9".decode(errors="surrogateescape")
+    with closing(EventLog(home.events_file)) as log:
+        log.write("skipped", {"reason": reason})
+    home.trouble_file.touch()
+    home.report_trouble(reason)
+    assert recent_events(home.events_file)[0]["reason"] == home.trouble() == r"no file caf\udce9"
