@@ -32,7 +32,7 @@ from swarmgrad.protocol.consensus import outbox, voter
 from swarmgrad.protocol.disputes import juror
 from swarmgrad.protocol.net import courier, fetch, serving, sources
 from swarmgrad.protocol.rules import cases, juries
-from swarmgrad.protocol.step import audit_policy, auditor, cell, column, gather, slices, speculation, tiles
+from swarmgrad.protocol.step import audit_policy, auditor, cell, column, gather, slices, tiles
 
 _HOME = Case(floats=4_000_000, hostile=0.15)
 _FAR = replace(_HOME, floats=10_000, mbit=(0, 0), delay_ms=(40, 40), gradient_seconds=(1.5, 2.5))
@@ -80,7 +80,7 @@ def edit(function: Callable[..., object], old: str, new: str) -> Switch:
 
 
 WAITS, LINKS = ["silent", "churn"], ["silent", "unpunishable", "nat"]
-AHEAD, AUDITS = [*WAITS, "round-trips"], ["drift", IDLE_DRIFT]
+AUDITS = ["drift", IDLE_DRIFT]
 MECHANISMS: dict[str, tuple[list[str], list[Switch]]] = {
     "hurry": (WAITS, [skip(gather.Gather, "hurry")]),
     "silence": (WAITS, [put(gather, "SILENCE", 1e9)]),
@@ -89,8 +89,10 @@ MECHANISMS: dict[str, tuple[list[str], list[Switch]]] = {
     "early-fallback": (WAITS, [edit(cell.Cell.review, "self._arm_fallback(0)", "pass")]),
     "suspect-attesters": (WAITS, [put(tiles, "SUSPECT_PATIENCE", tiles.ATTESTER_PATIENCE)]),
     "kept-plans": ([*WAITS, "stall"], [skip(height.Height, "_flowing_plan")]),
-    "running-ahead": (AHEAD, [skip(speculation.Speculation, "consider")]),
-    "next-leader": (AHEAD, [edit(voter.Voter.send_vote, "stage.router.to(leader, signed)", "pass")]),
+    "next-leader": (
+        [*WAITS, "round-trips"],
+        [edit(voter.Voter.send_vote, "stage.router.to(leader, signed)", "pass")],
+    ),
     "relay-allowance": (["nat"], [skip(gather.Gather, "_detour", 0)]),
     "early-detours": (["nat"], [edit(outbox.Outbox._report, "detour or not any", "detour or False and any")]),
     "relay-failures": (

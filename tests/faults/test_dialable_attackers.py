@@ -69,9 +69,7 @@ def test_a_jury_behind_nat_gets_the_exhibits_of_an_accuser_behind_nat(monkeypatc
 
     monkeypatch.setattr(juries, "_draw", behind_nat)
     monkeypatch.setattr(juries, "JURY_VOTES", 7)
-    monkeypatch.setattr(
-        Court, "accusations", lambda court, view: accusations(court, view) if court._ctx.me else []
-    )
+    monkeypatch.setattr(Court, "accusations", lambda court: accusations(court) if court._ctx.me else [])
     # Only the accuser may hold the input: owners and attesters would hand it out as well.
     monkeypatch.setattr(Server, "want", serving_evidence_only(Server.want))
     running = swarm("sign-flip", 1)

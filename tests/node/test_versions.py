@@ -58,10 +58,7 @@ def test_no_order_of_jobs_gives_a_wrong_version(past, seed, mapped_bytes, tmp_pa
         elif job == "pin":
             versions.pin(old)
         elif job == "recall":
-            # A preview may be stray, so whoever recalls the next step compares its hash.
-            ahead = versions.recall(step + 1)
-            assert ahead is None or digest(ahead.parameters.tobytes()) == ahead.state_hash
-            assert versions.recall(step + 2) is None
+            assert versions.recall(step + 1) is None, "a preview is of a block that may never commit"
             assert versions.recall(old).state_hash == past.at(old).state_hash()
         else:
             versions.preview(*aggregate(step + 1 if job == "preview" else 1000))
@@ -74,7 +71,7 @@ def test_two_buffers_take_turns_and_a_pin_spares_a_replay(past):
     versions, buffers = Versions(past.at(0), past, Precision(4, 4, 4)), []
     for step in range(1, 7):
         versions.preview(*aggregate(step))
-        buffers.append(versions.held(step).parameters)
+        buffers.append(versions._spare.parameters)
         if step == 4:
             versions.pin(3)
         versions.apply(*aggregate(step))

@@ -34,7 +34,7 @@ class FriendlyTile(BadTile):
     def sends(self, send):
         if isinstance(send.message, Inspect):
             tile = read_as(send.message.tile, Tile)
-            if self._has_ally(self.view_at(tile.height), tile.row, tile.column):
+            if self._has_ally(self.ctx.view, tile.row, tile.column):
                 self.hidden[tile.bundle] = tile.height
                 return [replace(send, to=[peer for peer in send.to if peer in self.allies])]
         if isinstance(send.message, Give) and send.blob and self._hides(send):

@@ -30,7 +30,7 @@ FAILING_PROPOSALS = Edit(
     "if candidate and free and",
     "if candidate and not (candidate.block.work and self._view.height % 8 == 0) and free and",
 )
-"""Every eighth step fails after the peers have looked ahead. That costs time, and breaks no promise."""
+"""Every eighth step fails after the peers have previewed it. That costs time, and breaks no promise."""
 LENIENT_AUDITS = Edit("protocol/rules/claims.py", "INNOCENT if right else", "INNOCENT if True else")
 """Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
 GRADIENT = "self._calculator.gradient(parameters, spec)"
@@ -146,10 +146,10 @@ def test_the_checker_catches(name, tmp_path):
     assert broken(run(mutant.trial, mutant.edits, tmp_path)) >= mutant.breaks
 
 
-def test_a_gradient_from_a_failed_proposal_is_thrown_away(tmp_path):
+def test_no_gradient_is_computed_on_a_failed_proposal(tmp_path):
     verdicts = run(trials.quiet, [FAILING_PROPOSALS], tmp_path)
     assert not broken(verdicts)
     assert {verdict.promise for verdict in verdicts if verdict.observations} >= {
-        "only-ahead",
+        "only-published",
         "signs-its-gradient",
     }

@@ -25,19 +25,19 @@ def test_nobody_computes_both_its_own_gradient_and_another_in_a_step_that_is_red
     assert checking and not checking & contributing
 
 
-def running_ahead(attack, steps):
-    """Gradients take most of a step, and the votes so long that each is begun on the proposal."""
+def slow_votes(attack, steps):
+    """Gradients take most of a step, and the votes take long too."""
     return Skirmish(attack, 40, steps, machines=[Profile(1, delay_seconds=0.06) for _ in range(40)])
 
 
-def test_those_who_ran_ahead_into_a_vetoed_step_send_their_gradients_again():
-    blocks = running_ahead("sign-flip", 4).run().checker.blocks
+def test_a_vetoed_step_is_redone_without_a_redraw():
+    blocks = slow_votes("sign-flip", 4).run().checker.blocks
     assert any(not block.work and block.step < 4 for block in blocks)
     assert not any(block.redraw for block in blocks)
 
 
-def test_an_auditor_that_runs_ahead_does_not_give_up_its_next_gradient_too():
-    skirmish, abstained = running_ahead(None, 12), defaultdict(set)
+def test_an_auditor_does_not_give_up_its_next_gradient_too():
+    skirmish, abstained = slow_votes(None, 12), defaultdict(set)
 
     def observe(host, effect):
         if isinstance(effect, Note) and effect.event == "abstained":

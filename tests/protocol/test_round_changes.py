@@ -32,7 +32,8 @@ def test_dead_leaders_are_replaced_while_the_gradients_are_made(mesh_peers):
         """The next two leaders, as soon as their turns are known and before they have said a word."""
         candidate = host.peer._height and host.peer._height.agreement.candidate
         leaders = [candidate.after.leader(round) for round in range(2)] if candidate and not hung else []
-        if leaders and candidate.signed.signer not in leaders:
+        undecided = leaders and candidate.block.height == swarm.checker.view.height
+        if undecided and candidate.signed.signer not in leaders:
             hung.append(candidate.after.height)
             for leader in leaders:
                 swarm.at(0, lambda leader=leader: swarm.pause(swarm.hosts[leader]))

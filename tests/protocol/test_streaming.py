@@ -149,7 +149,7 @@ def test_some_audits_ask_for_their_batch_only_after_the_target_has_signed(stream
 
     def watch(host, effect):
         if isinstance(effect, fx.Send) and isinstance(effect.message, Want):
-            part, height = merkle.part_named(effect.message.digest), host.peer._ahead or host.peer._height
+            part, height = merkle.part_named(effect.message.digest), host.peer._height
             if part and part.level == 0 and height and height.stage.step > 3:
                 signed = any(audit.found for audit in height.auditor._audits)
                 asked[height.auditor.plan.starts_early, signed] += 1

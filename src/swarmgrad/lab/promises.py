@@ -157,19 +157,20 @@ class Checker:
         def checked(statement: Statement) -> Signed:
             signed = sign(statement)
             if statement.slot is not None:
-                self._on_statement(host, signed, statement, signed.parent or peer.ctx.view.state.tip)
+                reached = statement.height <= peer.ctx.view.height
+                _expect(reached, f"host {host.number} signed work on top of an uncommitted block")
+                self._on_statement(host, signed, statement)
             return signed
 
         peer.ctx.sign = checked  # type: ignore[method-assign]
 
-    def _on_statement(self, host: Host, signed: Signed, statement: Statement, parent: bytes) -> None:
-        """Votes must agree across restarts and lost disks. The rest, only within a life and a parent."""
+    def _on_statement(self, host: Host, signed: Signed, statement: Statement) -> None:
+        """Votes must agree across restarts and lost disks. The rest, only within a life."""
         lasting = isinstance(statement, Vote) and host.number not in self.rolled_back
-        key = host.number, None if lasting else (signed.nonce, parent), type(statement), statement.slot
+        key = host.number, None if lasting else signed.nonce, type(statement), statement.slot
         first = self._signed[statement.height].setdefault(key, statement)
         _expect(first == statement, f"host {host.number} signed two versions of {type(statement).__name__}")
         if isinstance(statement, Vote):
-            _expect(signed.parent is None, f"host {host.number} voted on top of an uncommitted block")
             self._check_vote(host, statement)
 
     def _check_vote(self, host: Host, vote: Vote) -> None:

@@ -160,13 +160,12 @@ class Records:
         return next((blob.data for store in self._stores if (blob := store.read(digest))), None)
 
     def _tiles(self, view: View) -> defaultdict[tuple[int, int], list[TileRecord]]:
-        """By row and column, all that were made at this height, on top of the block that was committed."""
+        """By row and column, all that were made at this height."""
         codec, found = view.codec(), defaultdict(list)
         for store in self._stores:
             for signed in _headers(store, view.state.step + 1):
                 tile = read_as(signed, Tile)
-                placed = tile.height == view.height and signed.parent in (None, view.state.tip)
-                if placed and (bundle := store.read(tile.bundle)):
+                if tile.height == view.height and (bundle := store.read(tile.bundle)):
                     parts, carry = evidence.split(codec, bundle.data, len(tile.inputs))
                     inputs = [InputRecord(codec, *pair) for pair in zip(tile.inputs, parts, strict=True)]
                     found[tile.row, tile.column].append(TileRecord(codec, signed, tile, inputs, carry))

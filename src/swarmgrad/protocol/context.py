@@ -62,8 +62,6 @@ class Context:
         self.view = view
         self.me = NOBODY
         self.now = 0.0
-        self.ahead: View | None = None
-        """The view after a proposed block, while I work on the next height ahead of its commit."""
         self.committed_at = 0.0
         self.resumed_height = 0
         """The last block before I began to take part."""
@@ -71,8 +69,6 @@ class Context:
         """When I last saw a certificate within a height, which shows that a quorum is in touch."""
         self.checked_at = 0.0
         """When I last finished recomputing another peer's gradient."""
-        self.height_began = 0.0
-        """When my latest height began, or could have, had I been quick to apply the block before it."""
         self.effects: list[Effect] = []
         self.loopback: deque[tuple[Message, Blob | None]] = deque()
         self.random = random.Random(derive("choices", options.secret))
@@ -137,8 +133,7 @@ class Context:
         return FULL_EFFORT * max(self.pace.typical("gradient", 0), self.pace.last("gradient"))
 
     def sign(self, statement: Statement) -> Signed:
-        parent = self.ahead.state.tip if self.ahead and statement.height == self.ahead.height else None
-        return self.view.domain.sign(self.options.identity, self.me, self.nonce, statement, parent)
+        return self.view.domain.sign(self.options.identity, self.me, self.nonce, statement)
 
     def send(
         self,

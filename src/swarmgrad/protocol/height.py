@@ -19,11 +19,11 @@ from swarmgrad.protocol.consensus.pacemaker import (
 )
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.voter import Voter
-from swarmgrad.protocol.jobs import ModelState, WalRecord
+from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.leader import Leader
 from swarmgrad.protocol.rules import cases, ledger
 from swarmgrad.protocol.step.cell import Cell
-from swarmgrad.protocol.step.speculation import Speculation
+from swarmgrad.protocol.step.previewer import Previewer
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Entry, Phase, Signed
@@ -76,8 +76,8 @@ class Height:
         self,
         stage: Stage,
         record: WalRecord | None,
+        parent: Certificate | None,
         new_cell: Callable[[Callable[[], None]], Cell],
-        speculation: Speculation,
         aggregate_store: AggregateStore,
         recovery: Recovery,
         departures: Departures,
@@ -90,15 +90,15 @@ class Height:
         """`new_cell` is given what to call on a change, and `sitting_out` names who may not vote in a round.
 
         `ask` asks peers for what I lack, and `carry` keeps offering an accusation to later leaders.
-        `pending` gives the entries that I hold for the next block.
+        `pending` gives the entries that I hold for the next block, and `parent` committed the last one.
         """
-        self.stage, self._speculation, self._aggregate_store = stage, speculation, aggregate_store
+        self.stage, self._previewer, self._aggregate_store = stage, Previewer(stage), aggregate_store
         self._recovery, self._departures = recovery, departures
         self._sitting_out, self._ask, self._pending = sitting_out, ask, pending
         self._voter = Voter(stage, record, recovery.doubt, self._acceptable, self.touch)
         self.agreement = self._voter.agreement
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
-        self._leader = Leader(stage, self._voter, self._flowing_plan, carry)
+        self._leader = Leader(stage, parent, self._voter, self._flowing_plan, carry)
         self._cell = cell = new_cell(self.touch)
         self._slices, self.auditor = cell.slices, cell.auditor
         self._plan: tuple[Signed, Plan] | None = None
@@ -120,11 +120,6 @@ class Height:
         self.stage.close()
         self._cell.close()
 
-    def confirm(self, model: ModelState, parent: Certificate | None) -> None:
-        """The last block is committed, by the `parent` certificate, and is saved and applied."""
-        self._leader.parent, self._round_began, self.dirty = parent, self.stage.ctx.now, True
-        self.stage.confirm(model)
-
     def touch(self) -> None:
         self.dirty = True
 
@@ -133,7 +128,7 @@ class Height:
     ) -> None:
         stage, planner = self.stage, self._leader.planner
         place = stage.grid.place.get(signed.signer)
-        if place is None or signed.parent not in (None, stage.view.state.tip):
+        if place is None:
             return
         match statement:
             case Plan() | Proposal() | Vote() if statement.round > stage.round:
@@ -178,7 +173,7 @@ class Height:
         stage, round, opening = self.stage, announcement.round, announcement.opening
         if round > self._announced_round and signed.signer == stage.view.leader(round):
             stage.view.check_signed(signed)
-            if round > stage.round and opening and not stage.tentative:
+            if round > stage.round and opening:
                 self.agreement.on_certified(opening)
             if round == stage.round:
                 self._announced_round, self.dirty = round, True
@@ -221,7 +216,7 @@ class Height:
             case Push() if blob:
                 self._slices.on_push(sender, message, blob)
                 if self.agreement.candidate:
-                    self._speculation.consider(self.agreement.candidate)
+                    self._previewer.consider(self.agreement.candidate)
             case Push():
                 return
             case _:
@@ -368,15 +363,12 @@ class Height:
         if stage.round != self._round:
             self._enter_round()
         self._cell.review()
-        if stage.tentative:
-            self._leader.review()
-            return None
         candidate = self.agreement.candidate
         if candidate and (work := candidate.block.work) and not self._aggregate_store.saved(stage.step, work):
             hint = None if candidate.proposal.justification else self._slices.hint
             self._aggregate_store.secure(stage.step, work, self.touch, hint)
         if candidate:
-            self._speculation.consider(candidate)
+            self._previewer.consider(candidate)
         may_vote = self._recovery.may_vote(stage.round)
         self._pacemaker.expect(self._awaited(), self._cell.worked)
         if candidate and candidate.block.work:

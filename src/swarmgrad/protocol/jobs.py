@@ -174,10 +174,10 @@ class ModelState:
 
 
 @dataclass(frozen=True)
-class Preview(Job[bytes | None]):
-    """Compute the parameters after a proposed step, and their hash. None if my model is elsewhere.
+class Preview(Job[None]):
+    """Compute the parameters after a proposed step, unless my model is elsewhere.
 
-    `Contribute` may then start from them, and `Apply` of the same work only has to adopt them.
+    `Apply` of the same work then only has to adopt them. No other job may use them.
     """
 
     queue = Queue.MODEL

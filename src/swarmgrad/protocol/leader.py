@@ -59,6 +59,7 @@ class Leader:
     def __init__(
         self,
         stage: Stage,
+        parent: Certificate | None,
         voter: Voter,
         flowing: Callable[[], Plan | None],
         carry: Callable[[Signed], None],
@@ -68,7 +69,7 @@ class Leader:
         `carry` keeps offering an accusation to later leaders.
         """
         self._stage, self._voter, self._agreement, self._flowing = stage, voter, voter.agreement, flowing
-        self.parent: Certificate | None = None
+        self._parent = parent
         """The certificate that committed the last block."""
         self.planner = Planner(stage)
         self._complaints = Complaints(stage)
@@ -139,10 +140,7 @@ class Leader:
         stage, lock = self._stage, self._agreement.lock
         if stage.leader != stage.ctx.me:
             return
-        if stage.tentative:
-            if self._planned < stage.round:
-                self._plan()
-        elif self._proposed >= stage.round:
+        if self._proposed >= stage.round:
             # An earlier round's certificate has come after my proposal, so others will not vote for that.
             if lock and (candidate := self._agreement.candidate) and candidate.subject != lock.subject:
                 self.resign()
@@ -286,7 +284,7 @@ class Leader:
 
     def resign(self) -> None:
         ctx = self._stage.ctx
-        if self._resigned < self._stage.round and not self._stage.tentative:
+        if self._resigned < self._stage.round:
             self._resigned = self._stage.round
             self._agreement.time_out(lambda vote: ctx.send([ctx.me], ctx.sign(vote)))
 
@@ -313,7 +311,7 @@ class Leader:
         seconds = 0 if refused else stage.ctx.stopwatch.tick(stage.ctx.now)
         model = None if handover or stage.view.handing_over else stage.model
         block = Block(
-            stage.height, stage.round, state.tip, self.parent, beacon, state.step + (work is not None),
+            stage.height, stage.round, state.tip, self._parent, beacon, state.step + (work is not None),
             model.state_hash if model else None, model.checkpoint if model else None,
             work, redraw, entries, seconds, handover,
         )  # fmt: skip

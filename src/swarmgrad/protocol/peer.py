@@ -8,7 +8,6 @@ from functools import partial
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.consensus.agreement import Candidate
 from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.consensus.pacemaker import OUTLIER
 from swarmgrad.protocol.consensus.stage import Stage
@@ -35,7 +34,6 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.step.auditor import Auditor
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.contributor import Contributor
-from swarmgrad.protocol.step.speculation import Speculation
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
 from swarmgrad.protocol.sync.giving_way import rest_seconds
@@ -44,17 +42,15 @@ from swarmgrad.protocol.sync.replica import Replica
 from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.sync.sync import Sync
 from swarmgrad.protocol.types import messages as wire
-from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Block, Commit, Entry, Phase, Signed, decode_block
+from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Block, Commit, Phase, Signed, decode_block
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Certified, EntryBatch, NewRound, Presence, Proposal, Vote
+from swarmgrad.protocol.types.statements import Certified, EntryBatch, NewRound, Presence
 
 HEARTBEAT_SECONDS = 0.5
 REPLIES_PER_BEAT = 40
 """Requests of one peer that I answer between two heartbeats."""
 LAST_WORD_SECONDS = 3.0
 """How long proof of a lie delays my finish, since the last blocks' leaders may have kept it out."""
-AGREEING = Proposal, Vote, Certified, wire.Locked
-"""Messages that a tentative height does not take, since my disk has a record for one height only."""
 
 
 @dataclass(frozen=True)
@@ -75,10 +71,6 @@ class Peer:
         self._record = memory.record
         self._committed_at: float | None = None
         self._height: Height | None = None
-        self._ahead: Height | None = None
-        """The next height, which I have begun on a proposal and have yet to confirm."""
-        self._foreseen: tuple[tuple[bytes, ...], bytes] | None = None
-        """The slices that I have run ahead on at this height, and the hash that they gave."""
         self._begun = 0
         """The last height that I have taken part in."""
         self._finished = False
@@ -87,7 +79,7 @@ class Peer:
         """The last height whose first round I have announced as its leader."""
         self._early = Early()
         self._spare_copies = Early()
-        """Of what a height gets while it is tentative or behind, in case another takes its place."""
+        """Of what a height gets while it is behind, in case another takes its place."""
         self._entry_batch_due = False
         self._replies = Quota(REPLIES_PER_BEAT)
         self.fetcher, self._server, self._router = Fetcher(ctx), Server(ctx), Router(ctx)
@@ -101,7 +93,7 @@ class Peer:
         self._aggregate_store = AggregateStore(ctx, self.fetcher)
         self._court = Court(ctx, self.fetcher, self._entry_batch_changed)
         self._mempool = Mempool(ctx, self._entry_batch_changed)
-        self._departures = Departures(ctx, self._router, self._pending, self._reconsider)
+        self._departures = Departures(ctx, self._router, self._mempool.entries, self._reconsider)
         self._contributor = Contributor(ctx)
         self._sync = Sync(ctx, self._status)
         self._status_poll = StatusPoll(ctx, self._router, self._status)
@@ -122,10 +114,6 @@ class Peer:
         """When the host owes me a `Tick`."""
         return self.ctx.timers[0][0] if self.ctx.timers else None
 
-    @property
-    def _heights(self) -> list[Height]:
-        return [height for height in (self._height, self._ahead) if height]
-
     def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
         ctx = self.ctx
         ctx.now = now
@@ -135,8 +123,6 @@ class Peer:
                 self._receive(ctx.me, *ctx.loopback.popleft())
             elif self._height and self._height.dirty:
                 self._guarded(self._review, self._height)
-            elif self._ahead and self._ahead.dirty:
-                self._guarded(self._review, self._ahead)
             elif ctx.timers and ctx.timers[0][0] <= now and isinstance(event, fx.Tick):
                 _, _, scope, action = heapq.heappop(ctx.timers)
                 if scope.open:
@@ -172,7 +158,7 @@ class Peer:
                 self._puncher.link_changed(peer)
                 self._sync.say("hello", [peer])
                 self._neighbourhood.addresses.tell(peer)
-                for height in self._heights:
+                if height := self._height:
                     height.stage.outbox.repost(peer)
                     if peer == height.stage.leader:
                         height.stage.outbox.retell_leader(detour=False)
@@ -185,8 +171,8 @@ class Peer:
                 self._spare_copies.forget(peer)
                 self._sync.forget(peer)
                 self.fetcher.refused(peer)
-                for height in self._heights if peer in ctx.down else ():
-                    height.on_link_down(peer)
+                if self._height and peer in ctx.down:
+                    self._height.on_link_down(peer)
             case fx.PortOpen():
                 self._puncher.on_port(event)
             case fx.Need(digest):
@@ -232,7 +218,7 @@ class Peer:
             case Signed():
                 self._on_signed(sender, message, blob)
             case _ if isinstance(message, StepMessage):
-                if taker := self._taker(sender, message.height, message, message, blob):
+                if taker := self._taker(sender, message.height, message, blob):
                     taker.on_message(sender, message, blob)
             case wire.Routed():
                 self._router.relay(sender, message)
@@ -311,39 +297,25 @@ class Peer:
                 sender, signed, statement, stalled=height is None or neighbourhood.stalled
             ):
                 neighbourhood.update()
-        elif taker := self._taker(sender, statement.height, signed, statement, blob):
+        elif taker := self._taker(sender, statement.height, signed, blob):
             taker.on_statement(sender, signed, statement, blob)
 
-    def _taker(
-        self, sender: PeerId, number: int, message: wire.Message, content: object, blob: Blob | None
-    ) -> Height | None:
+    def _taker(self, sender: PeerId, number: int, message: wire.Message, blob: Blob | None) -> Height | None:
         """The height that takes a message now. Otherwise I keep it if I will soon need it."""
-        ctx, height, ahead = self.ctx, self._height, self._ahead
-        if height and number == height.stage.height and not height.stage.behind:
-            return height
-        agreeing, near = isinstance(content, AGREEING), sender in self._neighbourhood.wanted
+        ctx, height, near = self.ctx, self._height, sender in self._neighbourhood.wanted
         if height and number == height.stage.height:
-            if sender >= 0 and sender != ctx.me:
+            if height.stage.behind and sender >= 0 and sender != ctx.me:
                 self._spare_copies.keep(ctx.view, sender, number, message, blob, near=near)
             return height
-        parent = message.parent if isinstance(message, Signed) else None
-        taken = ahead and number == ahead.stage.height and not agreeing
-        if taken and ahead and parent == ahead.stage.view.state.tip:
-            return ahead
         if sender == ctx.me or number < ctx.view.height:
-            return ahead if taken else None
-        # A sender may be working ahead of its ledger, unless it votes or its signature says otherwise.
-        proven = agreeing or (isinstance(message, Signed) and not parent)
-        reached = (
-            number + (isinstance(content, Certified) and content.phase is Phase.PRECOMMIT) - (not proven)
-        )
+            return None
+        reached = number + (isinstance(message, Certified) and message.phase is Phase.PRECOMMIT)
         # The commit follows my precommit closely, and a peer that is one ahead has merely had it first.
         if reached > ctx.view.height + (height is not None and height.agreement.precommitted):
             self._sync.notice(sender, reached, chosen=near)
         if number <= ctx.view.height + 1 and sender >= 0:
-            store = self._spare_copies if taken else self._early
-            store.keep(ctx.view, sender, number, message, blob, near=near)
-        return ahead if taken else None
+            self._early.keep(ctx.view, sender, number, message, blob, near=near)
+        return None
 
     def _on_status(self, sender: PeerId, status: wire.Status) -> None:
         mine, served = self.ctx.view.height, self.ctx.serves(sender)
@@ -382,60 +354,32 @@ class Peer:
     def _rebuild(self) -> None:
         """Begin this height again with a model computed afresh."""
         if self._height and self.replica.rebuild():
-            self._drop_heights()
+            self._drop_height()
 
-    def _drop_heights(self) -> None:
+    def _drop_height(self) -> None:
         """Keep nothing of this height but my votes, so that it can begin again."""
         if self._height:
             self._record = self._height.agreement.record
             self._height.close()
         self._height, self._begun = None, 0
-        self._drop_ahead()
-        self._renew_nonce()
-
-    def _renew_nonce(self) -> None:
-        """What I sign from now on may differ from what I have signed, as after a restart."""
+        # What I sign from now on may differ from what I have signed, as after a restart.
         self.ctx.nonce = derive("nonce", self.ctx.nonce, self.ctx.options.secret)[:8]
-
-    def _run_ahead(self, candidate: Candidate, model: ModelState) -> None:
-        """Begin the next height on a proposal. Its work counts only if that block commits."""
-        ctx, view, state, work = self.ctx, candidate.after, candidate.after.state, candidate.block.work
-        steady = state.layout_since == ctx.view.state.layout_since and ctx.me in view.grid.place
-        trains = state.step < ctx.options.stop_at and not (view.handing_over or state.halted_at)
-        # A round takes far longer than the votes, also for a checker, which has timed none of its own.
-        free = not view.lineup
-        unrecorded = self._record is None or self._record.height < view.height
-        if work and steady and trains and free and unrecorded and self._contributor.gains_by_head_start:
-            self._foreseen = work.digests, model.state_hash
-            ctx.ahead, ctx.height_began = view, ctx.now
-            self._ahead = self._new_height(model)
-            self._send_entry_batch()
-            self._replay(self._early)
-
-    def _drop_ahead(self) -> None:
-        if self._ahead:
-            self._ahead.close()
-            self._ahead.auditor.cancel()
-        self._ahead = self.ctx.ahead = None
 
     def _new_height(self, model: ModelState) -> Height:
         stage = Stage(self.ctx, self._router, model, self._mempool.submit)
         return Height(
             stage,
             self._record,
+            self._chain.last.certificate if self._chain.last else None,
             partial(Cell, stage, self._contributor, self._court, self.fetcher, self._server),
-            Speculation(stage, self._run_ahead),
             self._aggregate_store,
             self._recovery,
             self._departures,
             sitting_out=self._status_poll.sitting_out,
             ask=partial(self._sync.say, "ask"),
             carry=self._court.carry,
-            pending=self._pending,
+            pending=self._mempool.entries,
         )
-
-    def _pending(self) -> list[Entry]:
-        return self._mempool.entries(self.ctx.view)
 
     def _replay(self, kept: Early) -> None:
         for sender, message, blob in kept.take():
@@ -509,11 +453,7 @@ class Peer:
         self._last_auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         if block.seconds:
             ctx.stopwatch.restart(ctx.now, exact=height is not None)
-        if self._ahead and self._ahead.stage.view.state.tip != ctx.view.state.tip:
-            self._drop_ahead()
-        if self._foreseen and self._foreseen[0] != (block.work and block.work.digests):
-            self._court.void(self._foreseen[1])
-        self._height = self._foreseen = ctx.ahead = None
+        self._height = None
         self._recovery.end()
         if ctx.me not in ctx.view.grid.voters:
             # Once newcomers are most of the voters, the median would be their own default.
@@ -533,7 +473,7 @@ class Peer:
         """Take part in the current height, once my ledger, my model and my standing allow it."""
         ctx, model, recovery = self.ctx, self.replica.current, self._recovery
         if model and self._height and self._height.stage.behind and not ctx.view.handing_over:
-            self._drop_heights()
+            self._drop_height()
         if not model and self._departures.pressing and recovery.done:
             # The patience for a slice is a share of the step.
             self.fetcher.hurry_all()
@@ -557,16 +497,8 @@ class Peer:
             ctx.reach(fx.Milestone.RESUMED, model.step, height=ctx.view.state.height)
             if not was_blank:
                 self._sync.say("tell", sorted(ctx.links))
-        if self._ahead and self._ahead.stage.model.state_hash != model.state_hash:
-            # My model is behind, or my memory has gone bad at some point.
-            self._drop_heights()
         self._begun = ctx.view.height
-        if self._ahead:
-            self._spare_copies = Early()
-        else:
-            ctx.height_began = ctx.committed_at
-        self._height, self._ahead = self._ahead or self._new_height(model), None
-        self._height.confirm(model, self._chain.last.certificate if self._chain.last else None)
+        self._height = self._new_height(model)
         stage = self._height.stage
         for proof in recovery.proofs():
             self._receive(NOBODY, proof, None)
@@ -613,15 +545,15 @@ class Peer:
 
     def _send_entry_batch(self) -> None:
         self._entry_batch_due = False
-        if self._height and self._height.stage.settled:
+        if self._height is None:
+            return
+        stage = self._height.stage
+        if stage.settled:
             self._height.touch()
-        for stage in (height.stage for height in self._heights):
-            entries = self._court.accusations(stage.view)[:2] + self._mempool.entries(stage.view)
-            ballots = self._court.juror.ballots()
-            if entries or ballots:
-                stage.outbox.tell_leader(
-                    EntryBatch(stage.height, tuple(entries), tuple(ballots[:MAX_ENTRIES]))
-                )
+        entries = self._court.accusations()[:2] + self._mempool.entries()
+        ballots = self._court.juror.ballots()
+        if entries or ballots:
+            stage.outbox.tell_leader(EntryBatch(stage.height, tuple(entries), tuple(ballots[:MAX_ENTRIES])))
 
     def _heartbeat(self) -> None:
         """The slow path that mends whatever a lost message has left undone."""

@@ -9,7 +9,7 @@ from math import ceil, inf
 import numpy as np
 from witness import Bowl
 
-from checker.history import HOLDING, Event, History, Life, read_events
+from checker.history import HOLDING, Event, History, read_events
 from checker.swarm import Swarm
 from checker.verdict import Verdict
 from swarmgrad.errors import Invalid
@@ -68,23 +68,11 @@ def _works(swarm: Swarm) -> Iterator[tuple[View, Work]]:
         yield from records.works()
 
 
-def _step_at(life: Life, time: float) -> int | None:
-    steps = [event["step"] for event in life.of(*HOLDING, "loaded") if event["time"] <= time]
-    return steps[-1] if steps else None
-
-
-def _only_ahead(history: History, notes: Notes) -> Verdict:
-    """Parameters that were never published come from a proposal, and are dropped once its step is decided."""
-    verdict, published = Verdict("only-ahead"), set(notes.hashes.values())
-    lives = {life.start["pid"]: life for life in history.each_life()}
-    first_use: dict[str, int | None] = {}
-    for note in sorted(notes.all, key=lambda note: note["time"]):
-        if note["parameters"] not in published and (life := lives.get(note["pid"])):
-            step = _step_at(life, note["time"])
-            verdict.expect(
-                step == first_use.setdefault(note["parameters"], step),
-                f"peer {life.peer} used unpublished parameters, and not to look ahead: {note}",
-            )
+def _only_published(notes: Notes) -> Verdict:
+    """No gradient is computed on a proposal's parameters, whether to send it or to check another's."""
+    verdict, published = Verdict("only-published"), set(notes.hashes.values())
+    for note in notes.all:
+        verdict.expect(note["parameters"] in published, f"a gradient on unpublished parameters: {note}")
     return verdict
 
 
@@ -125,7 +113,7 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
             fresh or resent,
             f"step {step} was applied before any peer had recomputed another's gradient",
         )
-    return [trained, audited] if rounds else [trained, _only_ahead(history, notes), audited]
+    return [trained, audited] if rounds else [trained, _only_published(notes), audited]
 
 
 def _rounds(swarm: Swarm, history: History, notes: Notes) -> Verdict:

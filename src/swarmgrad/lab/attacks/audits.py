@@ -34,7 +34,7 @@ class Echo(Attack):
         request = received.message
         if not isinstance(request, Inspect) or request.tile.signer in self.allies:
             return True
-        tile, view = read_as(request.tile, Tile), self.view_at(request.height)
+        tile, view = read_as(request.tile, Tile), self.ctx.view
         if tile.height == view.height:
             auditors = view.grid.tile_auditors(tile.row, tile.column, view.state.beacon)
             self.send(
@@ -62,8 +62,8 @@ class Blindfold(Shade):
         return super().inputs(packed, view) if view.leader(0) in self.allies else packed
 
     def sends(self, send: Send) -> Iterable[Send]:
-        if isinstance(plan := statement_in(send.message), Plan):
-            watchers = self.view_at(plan.height).audits.on_duty - self.allies
+        if isinstance(statement_in(send.message), Plan):
+            watchers = self.ctx.view.audits.on_duty - self.allies
             return [replace(send, to=[peer for peer in send.to if peer not in watchers])]
         return [send]
 
@@ -88,6 +88,6 @@ class BlindSpot(BadTile):
     def sends(self, send: Send) -> Iterable[Send]:
         if isinstance(send.message, Inspect):
             tile = read_as(send.message.tile, Tile)
-            if self._is_unwatched(self.view_at(tile.height), tile.row, tile.column):
+            if self._is_unwatched(self.ctx.view, tile.row, tile.column):
                 return [replace(send, to=[peer for peer in send.to if peer in self.allies])]
         return [send]

@@ -120,11 +120,6 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True):
         """What to send in place of an honest message."""
         return [send]
 
-    def view_at(self, height: int) -> View:
-        """The view that my work at a height rests on, which may be that of a mere proposal."""
-        ahead = self.ctx.ahead
-        return ahead if ahead and ahead.height == height else self.ctx.view
-
     def on_height(self) -> None:
         """Called as the peer begins work on each block."""
 
@@ -135,16 +130,14 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True):
 
     def tell_leaders(self, statement: Statement) -> None:
         """Sign a statement, and route it to this height's first two leaders."""
-        signed, view = self.ctx.sign(statement), self.view_at(statement.height)
+        signed, view = self.ctx.sign(statement), self.ctx.view
         for round in range(2):
             Router(self.ctx).to(view.leader(round), signed)
 
     def sign_as_twin(self, statement: Statement) -> Signed:
         """Sign as another process of mine would, so that a second version proves nothing."""
         ctx = self.ctx
-        view = self.view_at(statement.height)
-        parent = view.state.tip if view is ctx.ahead else None
-        return view.domain.sign(ctx.options.identity, ctx.me, ctx.random.randbytes(8), statement, parent)
+        return ctx.view.domain.sign(ctx.options.identity, ctx.me, ctx.random.randbytes(8), statement)
 
     def send_later(self, delay: float, send: Send) -> None:
         self.ctx.forever.after(delay, lambda: self._emit(send))

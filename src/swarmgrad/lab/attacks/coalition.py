@@ -353,7 +353,7 @@ class Coalition:
         """The part of an ally that holds all of these tiles."""
         for ally in self.allies.intersection(view.grid.column_members[column]):
             peer = self.simulation.hosts[ally].peer
-            for height in peer._heights if peer else ():
+            if height := peer._height if peer else None:
                 part = height._cell.columns.get(column)
                 if part and height.stage.view is view and all(name in part.tiles for _, name in tiles):
                     return part

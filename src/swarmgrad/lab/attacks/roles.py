@@ -100,9 +100,7 @@ class Hoard(_OwnTileLiar):
         )
 
     def sends(self, send: Send) -> Iterable[Send]:
-        if isinstance(send.message, Inspect) and self._has_friendly_attester(
-            self.view_at(send.message.height)
-        ):
+        if isinstance(send.message, Inspect) and self._has_friendly_attester(self.ctx.view):
             return [replace(send, to=[peer for peer in send.to if peer in self.allies])]
         return [] if isinstance(send.message, Give) else [send]
 
@@ -118,7 +116,7 @@ class Decoy(_OwnTileLiar):
 
     def _clean_version(self, tile: Tile) -> tuple[Signed, Blob] | None:
         ctx, signers = self.ctx, [given.signer for given in tile.inputs]
-        bundle, view = ctx.blobs.held(tile.bundle), self.view_at(tile.height)
+        bundle, view = ctx.blobs.held(tile.bundle), self.ctx.view
         if ctx.me not in signers or not bundle or not self.true_input or tile.height != view.height:
             return None
         given, carry = evidence.split(view.codec(), bundle.data, len(signers))
@@ -176,7 +174,7 @@ class Squat(Attack):
     def hears(self, received: Received) -> bool:
         ctx, signed, tile = self.ctx, received.message, statement_in(received.message)
         if isinstance(signed, Signed) and isinstance(tile, Tile) and ctx.seated:
-            view = self.view_at(tile.height)
+            view = self.ctx.view
             grid, beacon = view.grid, view.state.beacon
             column = tile.column % grid.columns
             for row in set(range(grid.rows)) - {tile.row}:

@@ -124,10 +124,10 @@ class Engine:
 
     def _origin(self, job: jobs.Contribute) -> Version | None:
         versions, step = self._versions, job.view.state.step
-        return versions.held(step) if versions and step >= versions.model.step else None
+        return versions.current if versions and step == versions.model.step else None
 
     def prepared(self, job: jobs.Contribute) -> jobs.Contribution | None:
-        """A step that was begun from a preview, or is tried again after a veto, needs no new gradient."""
+        """A step that is tried again after a veto, needs no new gradient."""
         version, last = self._origin(job), self._last
         same = version and last and last.spec == _spec_of(job, version)
         return last if same and last and len(last.inputs) == job.view.grid.columns else None
@@ -248,10 +248,9 @@ class Engine:
         return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [], clipped.residue)
 
     @perform.register
-    def _preview(self, job: jobs.Preview) -> bytes | None:
-        if self._versions is None or self._versions.model.step != job.step - 1:
-            return None
-        return self._versions.preview(job.work, job.slices)
+    def _preview(self, job: jobs.Preview) -> None:
+        if self._versions and self._versions.model.step == job.step - 1:
+            self._versions.preview(job.work, job.slices)
 
     @perform.register
     def _apply(self, job: jobs.Apply) -> jobs.ModelState | None:

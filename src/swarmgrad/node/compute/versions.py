@@ -42,15 +42,16 @@ class Versions:
         return version._replace(parameters=parameters)
 
     def held(self, step: int) -> Version | None:
-        versions = self.current, self._spare, self._pinned
+        """Only parameters that the ledger has committed, and never those of a preview."""
+        versions = (self.current, self._spare, self._pinned) if step <= self.model.step else ()
         return next((version for version in versions if version and version.step == step), None)
 
     def pin(self, step: int) -> None:
-        if step <= self.model.step and (version := self.held(step)):
+        if version := self.held(step):
             self._pinned = version
 
     def recall(self, step: int) -> Version | None:
-        """The parameters after a step, if this peer holds them, has previewed them or can replay them."""
+        """The parameters after a step, if this peer holds them or can replay them."""
         if step <= self.model.step and not self.held(step):
             # A replay needs a whole model's memory, so everything else makes way.
             self.model.settle()
@@ -59,11 +60,9 @@ class Versions:
                 self._pinned = Version(step, past.state_hash(), past.parameters)
         return self.held(step)
 
-    def preview(self, work: Work, slices: Sequence[Blob]) -> bytes | None:
-        if self._mapper.limit:
-            return None
-        if known := self._previewed(work):
-            return known.state_hash
+    def preview(self, work: Work, slices: Sequence[Blob]) -> None:
+        if self._mapper.limit or self._previewed(work):
+            return
         model, spare = self.model, self._spare
         self._spare = self._preview = None
         out = spare.parameters if spare and spare is not self._pinned else np.empty_like(model.parameters)
@@ -71,7 +70,6 @@ class Versions:
         preview = model.preview(codec, [blob.data for blob in slices], work.radii, out)
         self._spare = Version(model.step + 1, preview.state_hash, out)
         self._preview = work.digests, work.radii, preview
-        return preview.state_hash
 
     def apply(self, work: Work, slices: Sequence[Blob | None]) -> bool:
         """False if a slice is neither given nor intact on disk."""

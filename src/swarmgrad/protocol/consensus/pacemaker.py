@@ -108,7 +108,7 @@ class Pacemaker:
         if what in ROUND_TRIPS:
             return self._round_trip
         if self._own_seconds is None:
-            # Work that I had done ahead says nothing of how long the others need. After redraws, my own
+            # Work that I had ready says nothing of how long the others need. After redraws, my own
             # waits for tiles were already longer by their backoff, which must not count twice.
             worked = max(worked / backoff(self._stage, 0), ctx.pace.typical("step", 0) / 2)
             self._own_seconds = min(worked, OUTLIER * ctx.step_seconds)

@@ -22,7 +22,7 @@ class Signatures:
         """Check a signature, and report a second version of anything that may be signed only once."""
         if statement.slot is None:
             return self._view.check_signed(signed)
-        key = signed.signer, signed.nonce, signed.parent, type(statement), statement.slot
+        key = signed.signer, signed.nonce, type(statement), statement.slot
         first = self._signed.get(key)
         if first is None or first[0] != signed:
             self._view.check_signed(signed)

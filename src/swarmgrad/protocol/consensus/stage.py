@@ -27,10 +27,7 @@ class Stage:
         submit: Callable[[Entry], None],
     ) -> None:
         self.ctx, self.router, self.model = ctx, router, model
-        self.view = view = ctx.ahead or ctx.view
-        self.tentative = ctx.ahead is not None
-        """It began on a proposal. Until that is committed and saved, nothing is proposed or voted on."""
-        self._on_confirmation: list[Callable[[], None]] = []
+        self.view = view = ctx.view
         self.grid, self.height, self.step = view.grid, view.height, view.state.step + 1
         self.row, self.column = self.grid.place[ctx.me]
         self.columns = self.grid.columns_of(ctx.me)
@@ -87,15 +84,6 @@ class Stage:
             for column in columns
             if 2 * len(absent) >= len(column)
         )
-
-    def once_confirmed(self, action: Callable[[], None]) -> None:
-        self._on_confirmation.append(action) if self.tentative else action()
-
-    def confirm(self, model: ModelState) -> None:
-        """`model` has the hash that was foreseen, and names a checkpoint if one is due."""
-        self.model, self.tentative = model, False
-        while self._on_confirmation:
-            self._on_confirmation.pop(0)()
 
     def model_matches(self, block: Block) -> bool:
         mine = self.model.state_hash, self.model.checkpoint

@@ -42,9 +42,9 @@ class Voter:
 
     def _leaders(self, phase: Phase) -> list[PeerId]:
         """The next height's leader waits for nothing but the precommits, so it certifies those too."""
-        leader, ahead = self._stage.leader, self._stage.ctx.ahead
-        follows = phase is Phase.PRECOMMIT and ahead and ahead.leader(0) != leader
-        return [leader, ahead.leader(0)] if ahead and follows else [leader]
+        stage, candidate = self._stage, self.agreement.candidate
+        following = candidate.after.leader(0) if candidate and phase is Phase.PRECOMMIT else stage.leader
+        return [stage.leader, *stage.grid.voters.intersection({following} - {stage.leader})]
 
     def send_vote(self, vote: Vote) -> None:
         stage, collectors = self._stage, self._collector.collectors(vote)

@@ -1,6 +1,5 @@
 """My part in accusations: making them, and the jury duty and exhibits that follow from anybody's."""
 
-from collections import deque
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -14,9 +13,8 @@ from swarmgrad.protocol.disputes.juror import Juror, recomputation
 from swarmgrad.protocol.disputes.weighing import weigh
 from swarmgrad.protocol.jobs import SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.rules import cases, evidence, gradients, ledger
+from swarmgrad.protocol.rules import cases, evidence, ledger
 from swarmgrad.protocol.rules.claims import Claim, Expected
-from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Finding, Signed
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, Charge, Tile, read_as
@@ -29,7 +27,6 @@ class Court:
     def __init__(self, ctx: Context, fetcher: Fetcher, on_change: Callable[[], None]) -> None:
         self._ctx, self._on_change = ctx, on_change
         self._pending: list[Signed] = []
-        self._void: deque[bytes] = deque(maxlen=MAX_PENDING)
         self.caught: set[PeerId] = set()
         """Those whose gradients I have found wrong myself."""
         self.exhibits = Exhibits(ctx, fetcher)
@@ -69,32 +66,23 @@ class Court:
         return given.signer in self.caught and len(self._ctx.view.grid.voters) == 1
 
     def file(self, accusation: Accusation) -> None:
-        if not self._is_void(accusation):
-            self.carry(self._ctx.sign(accusation))
-
-    def void(self, state_hash: bytes) -> None:
-        """These parameters were foreseen but not committed, so no jury could check a gradient at them."""
-        self._void.append(state_hash)
-
-    def _is_void(self, accusation: Accusation) -> bool:
-        gradient = accusation.charge is Charge.GRADIENT
-        return gradient and gradients.disputed(accusation)[0].state_hash in self._void
+        self.carry(self._ctx.sign(accusation))
 
     def carry(self, signed: Signed) -> None:
         """Offer an accusation to every leader until one takes it."""
         self._pending = [*self._pending[1 - MAX_PENDING :], signed]
         self._on_change()
 
-    def accusations(self, view: View) -> list[Signed]:
-        """Those that the block after `view` could take, or else why I make none. The rest wait."""
+    def accusations(self) -> list[Signed]:
+        """Those that the next block could take, or else why I make none. The rest wait."""
         # Each peer has an order of its own, so that many who have found the same liars accuse them all.
         pending = sorted(self._pending, key=lambda signed: signed.digest)
         wanted = [*self.health.report(), *(pending if self.health.fit else ())]
-        return [signed for signed in wanted if self._admissible(view, signed)]
+        return [signed for signed in wanted if self._admissible(signed)]
 
-    def _admissible(self, view: View, signed: Signed) -> bool:
+    def _admissible(self, signed: Signed) -> bool:
         try:
-            ledger.check_entry(view, signed)
+            ledger.check_entry(self._ctx.view, signed)
         except Invalid:
             return False
         return True
@@ -108,7 +96,7 @@ class Court:
     def _is_live(self, signed: Signed) -> bool:
         state, made = self._ctx.view.state, read_as(signed, Accusation)
         limit = cases.CHALLENGE_BLOCKS if made.charge is Charge.WITHHOLDING else cases.LIMITATION_BLOCKS
-        moot = signed.digest in state.cases or made.statement.signer in state.banned or self._is_void(made)
+        moot = signed.digest in state.cases or made.statement.signer in state.banned
         return not moot and state.height - made.height < limit
 
     def _follow_up(self, challenge: Accusation, bundle: Blob) -> None:

@@ -118,11 +118,10 @@ class Juror:
     def _is_urgent(self, trial: _Trial) -> bool:
         return bool(trial.case.panels) and juries.is_urgent(self._ctx.view.state, trial.case)
 
-    def plan(self, *, one_gradient_fits: bool, auditing: bool, begun: bool = False) -> bool:
+    def plan(self, *, one_gradient_fits: bool, auditing: bool) -> bool:
         """Call as a height begins. Returns whether I give up my gradient, other than for `auditing`.
 
-        Where only `one_gradient_fits` in a step, an `auditing` peer has spent it, as has one that has
-        `begun` its own.
+        Where only `one_gradient_fits` in a step, an `auditing` peer has spent it.
         """
         view, trial = self._ctx.view, self._next()
         # After a veto my own gradient is ready, so there is time for another.
@@ -136,8 +135,7 @@ class Juror:
         on_rota = trial is not None and (
             self._overdue or (view.height + self._ctx.me) % _rota_blocks(view) == 0
         )
-        spent = auditing or begun
-        excused, self._overdue = on_rota and not spent, on_rota and spent
+        excused, self._overdue = on_rota and not auditing, on_rota and auditing
         self._may_work = excused or (trial is not None and self._is_urgent(trial))
         if excused or auditing:
             self._skipped = view.state.step

@@ -6,7 +6,6 @@ from functools import partial
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.rules import clock, ledger, membership
-from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import (
     MAX_ENTRIES,
     Confirmed,
@@ -35,9 +34,9 @@ class Mempool:
         self._refusal = ""
         self._knocked = (0, 0.0)
 
-    def _objection(self, entry: Entry, view: View | None = None) -> str:
+    def _objection(self, entry: Entry) -> str:
         try:
-            ledger.check_entry(view or self._ctx.view, entry)
+            ledger.check_entry(self._ctx.view, entry)
         except Invalid as error:
             return str(error)
         return ""
@@ -59,10 +58,10 @@ class Mempool:
             if grew:
                 self._on_change()
 
-    def entries(self, view: View) -> list[Entry]:
-        """Those that the block after `view` could take. It may be one ahead of my ledger."""
+    def entries(self) -> list[Entry]:
+        """Those that the next block could take."""
         self._waiting = [entry for entry in self._waiting if not self._objection(entry)]
-        return [entry for entry in (*self._own(), *self._waiting) if not self._objection(entry, view)]
+        return [entry for entry in self._own() if not self._objection(entry)] + self._waiting
 
     @property
     def holds_proof(self) -> bool:

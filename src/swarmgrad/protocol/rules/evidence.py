@@ -37,7 +37,6 @@ def outcome_of(clipped: Clipped) -> Outcome:
 def check_equivocation(view: View, proof: Equivocation) -> PeerId:
     first, second = proof.first, proof.second
     require((first.signer, first.nonce) == (second.signer, second.nonce), "not from the same process")
-    require(first.parent == second.parent, "statements on top of rival blocks")
     one, other = read(first), read(second)
     same_place = type(one) is type(other) and (one.height, one.slot) == (other.height, other.slot)
     require(same_place and one.slot is not None and one != other, "the statements do not conflict")

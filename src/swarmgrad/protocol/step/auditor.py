@@ -64,7 +64,7 @@ class Auditor:
             contributor.dominant,
             fetches_batches=ctx.data_share < 1,
             timed=ctx.gradient_seconds > 0,
-            overran=ctx.checked_at > ctx.height_began + OVERRUN_SHARE * ctx.gradient_seconds,
+            overran=ctx.checked_at > ctx.committed_at + OVERRUN_SHARE * ctx.gradient_seconds,
         )
         self._plan = audit_plan(view, self._me)
 
@@ -216,10 +216,6 @@ class Auditor:
         """Call when the height is over."""
         for audit in self._audits:
             audit.end()
-
-    def cancel(self) -> None:
-        """Call if the height was begun on a block that has not been committed."""
-        self._scope.close()
 
     def retire(self) -> None:
         """Call a block after `end`. Inputs that have still not come are being withheld."""

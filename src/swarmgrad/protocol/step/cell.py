@@ -1,7 +1,6 @@
 """The work of my place in the grid during one height: a gradient, tiles, a slice and audits."""
 
 from collections.abc import Callable
-from functools import partial
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.pacemaker import backoff
@@ -102,14 +101,7 @@ class Cell:
                 column.begin()
             contributor.begin(stage, auditing or judging, self._contributed, fit=self._health.fit)
         juror.work()
-        if stage.tentative:
-            # The last block may call me to a jury, of which the court learns only at its commit.
-            stage.once_confirmed(partial(self._judge, one_gradient_fits=one_gradient_fits and not judging))
         self.auditor.judging = one_gradient_fits and juror.busy and not auditing
-
-    def _judge(self, *, one_gradient_fits: bool) -> None:
-        self._juror.plan(one_gradient_fits=one_gradient_fits, auditing=False, begun=True)
-        self._juror.work()
 
     def _contributed(self) -> None:
         def arm() -> None:

@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
-from functools import partial
 from math import inf
 
 from swarmgrad.crypto.hashing import Blob
@@ -29,8 +28,6 @@ DOMINANCE = 4
 """A gradient that takes so many times the exchange is nearly all of a step."""
 MIN_DOMINANT_SECONDS = 0.5
 """It must also take this long. Shorter steps jitter by as much as an audit takes."""
-HEAD_START_FACTOR = 10
-"""A gradient of up to so many times the voting is begun on the proposal."""
 MAX_MISSES = 6
 """The steps that I may miss in a row before I shrink my batch. An audit or a trial can cost a few."""
 TIMELY_SHARE = 0.5
@@ -86,15 +83,6 @@ class Contributor:
         half_exchange = pace.typical("attest", 0) + pace.typical("agreement", inf)
         return self._seconds > max(DOMINANCE * 2 * half_exchange, MIN_DOMINANT_SECONDS)
 
-    @property
-    def gains_by_head_start(self) -> bool:
-        """The votes take a fair part of my gradient's time. Their block cannot be applied during it."""
-        pace = self._ctx.pace
-        # A newcomer has heard how long a step takes, and the votes are rarely under a twelfth of that.
-        return (
-            0 < self._seconds <= HEAD_START_FACTOR * pace.typical("agreement", pace.typical("step", 0) / 12)
-        )
-
     def begin(self, stage: Stage, auditing: bool, then: Callable[[], None], *, fit: bool = True) -> None:
         """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
         ctx, view, columns = self._ctx, stage.view, range(stage.grid.columns)
@@ -127,7 +115,7 @@ class Contributor:
                 self._misses -= 1
                 then()
 
-        def computed(result: Contribution | Unfinished | Failure | None, *, tentative: bool) -> None:
+        def computed(result: Contribution | Unfinished | Failure | None) -> None:
             if isinstance(result, Failure):
                 return skip(result)
             if isinstance(result, Unfinished):
@@ -137,9 +125,6 @@ class Contributor:
             if result and result.seconds:
                 ctx.pace.record("gradient", stage.elapsed / result.spec.effort)
                 ctx.reach(Milestone.COMPUTED, stage.step, effort=result.spec.effort, seconds=result.seconds)
-            if result is None and tentative and stage.scope.open:
-                # A trial's replay has taken the previewed parameters' memory.
-                stage.once_confirmed(partial(compute, tentative=False))
             if result and stage.scope.open:
                 stage.mark("gradient")
                 if stage.elapsed <= TIMELY_FACTOR * ctx.pace.typical(f"inputs to {stage.columns[-1]}", 0):
@@ -154,13 +139,9 @@ class Contributor:
         due = gradients.due(view, ctx.me, stage.model.state_hash)
         if self.last and (self.last.spec, len(self.last.inputs)) == (due, len(columns)):
             # The step is being redone, and the model's queue may be taken for as long as a round.
-            return computed(replace(self.last, seconds=0), tentative=False)
-
-        def compute(*, tentative: bool) -> None:
-            job = Contribute(view, ctx.me, due.effort, lambda: ctx.view.state.draw == view.state.draw)
-            stage.scope.run(job, partial(computed, tentative=tentative), even_if_closed=True)
-
-        return compute(tentative=stage.tentative)
+            return computed(replace(self.last, seconds=0))
+        job = Contribute(view, ctx.me, due.effort, lambda: ctx.view.state.draw == view.state.draw)
+        return stage.scope.run(job, computed, even_if_closed=True)
 
     def _rests(self, stage: Stage) -> bool:
         """A gradient holds up my model, and so my vote at the next height, which the swarm may need."""
@@ -172,15 +153,11 @@ class Contributor:
     def _debts(self, stage: Stage) -> Slices:
         """Those that this step accepts and that I still hold. I forget whatever is owed no longer."""
         view, me = stage.view, self._ctx.me
-        # The ledger decides that, and not a proposal that I may be running ahead on.
-        ledger = self._ctx.view.state
-        owed = unpaid(ledger.lanes, me)
+        owed = unpaid(view.state.lanes, me)
         self._sent = {
             (spec, column): blob
             for (spec, column), blob in self._sent.items()
-            if (spec.step, column) in owed
-            or spec.step in self._deferred
-            or (stage.tentative and spec.step == ledger.step + 1)
+            if (spec.step, column) in owed or spec.step in self._deferred
         }
         return {
             column: (spec, blob)

@@ -59,7 +59,7 @@ class Gather:
         self._stage, self._ctx, self._then = stage, (ctx := stage.ctx), then
         self.closed, self._doubtful = False, doubtful
         # A peer that was slow to apply the last block finds half of the others here at once.
-        self._start = max(ctx.height_began, ctx.now - ctx.step_seconds / 2)
+        self._start = max(ctx.committed_at, ctx.now - ctx.step_seconds / 2)
         self._fewest = fewest
         self._earliest = stage.started + earliest
         self._middle: float | None = None

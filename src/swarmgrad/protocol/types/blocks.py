@@ -52,7 +52,7 @@ class Record(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fiel
     pass
 
 
-class Signed(Record, tag="signed", frozen=True, omit_defaults=True):
+class Signed(Record, tag="signed", frozen=True):
     """A member's statement. The signature also covers the run's id."""
 
     signer: Annotated[PeerId, Meta(ge=0)]
@@ -60,13 +60,10 @@ class Signed(Record, tag="signed", frozen=True, omit_defaults=True):
     """Drawn at start-up. A peer restored from an old disk may contradict itself, but under another nonce."""
     body: bytes
     signature: Signature
-    parent: Digest | None = None
-    """The block that the statement builds on, if its signer had yet to see that block committed."""
 
     @property
     def digest(self) -> bytes:
-        kind = b"tentative" + self.parent if self.parent else b"statement"
-        return digest(kind + self.signer.to_bytes(8) + self.nonce + self.body)
+        return digest(b"statement" + self.signer.to_bytes(8) + self.nonce + self.body)
 
 
 class Phase(IntEnum):

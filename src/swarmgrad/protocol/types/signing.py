@@ -46,17 +46,10 @@ class Domain:
     def grant(self, invitation_key: bytes, issued: int = 0) -> bytes:
         return derive("invitation", self.run_id, invitation_key, issued)
 
-    def sign(
-        self,
-        identity: Identity,
-        signer: PeerId,
-        nonce: bytes,
-        statement: Statement,
-        parent: bytes | None = None,
-    ) -> Signed:
+    def sign(self, identity: Identity, signer: PeerId, nonce: bytes, statement: Statement) -> Signed:
         body = encode(statement)
-        signature = identity.sign(self.statement(Signed(signer, nonce, body, b"", parent)))
-        return Signed(signer, nonce, body, signature, parent)
+        signature = identity.sign(self.statement(Signed(signer, nonce, body, b"")))
+        return Signed(signer, nonce, body, signature)
 
     def apply(
         self, identity: Identity, address: str, invitation: tuple[Identity, bytes] | None, issued: int = 0

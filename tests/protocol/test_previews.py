@@ -1,8 +1,9 @@
-"""Beginning the next height on a proposal saves time, and a proposal that fails leaves no trace."""
+"""Nothing is computed or signed on a mere proposal, so one that fails leaves no trace."""
 
 from dataclasses import replace
 
 import pytest
+from msgspec import msgpack
 
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.promises import Checker
@@ -13,10 +14,10 @@ from swarmgrad.node.shell import Parts
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.consensus.agreement import Agreement
-from swarmgrad.protocol.rules import evidence
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Equivocation
-from swarmgrad.protocol.types.statements import Attestation, EntryBatch, Input, Tile, read
+from swarmgrad.protocol.types.blocks import encode
+from swarmgrad.protocol.types.messages import decode_message
+from swarmgrad.protocol.types.statements import Input, Tile
 
 
 def run(profiles, steps):
@@ -36,21 +37,16 @@ def early_gradients(requests):
     return [job for step, job in requests if isinstance(job, jobs.Contribute) and job.view.state.step > step]
 
 
-def test_a_quick_gradient_is_computed_during_the_votes_and_counted_once():
+def test_a_step_is_previewed_during_the_votes_but_no_gradient_is_begun():
     simulation, _, requests = run([Profile(gradient_seconds=0.05, delay_seconds=0.05) for _ in range(8)], 12)
-    assert len(early_gradients(requests)) >= 9
+    assert any(isinstance(job, jobs.Preview) for _, job in requests)
+    assert not early_gradients(requests)
     notes = [note for _, peer, note in simulation.notes if peer == 0 and note.event == "computed"]
     assert [note.fields["step"] for note in notes] == list(range(1, 13))
 
 
-def test_a_slow_gradient_does_not_hold_up_the_commit():
-    _, _, requests = run([Profile(gradient_seconds=2, delay_seconds=0.01) for _ in range(8)], 6)
-    assert any(isinstance(job, jobs.Preview) for _, job in requests)
-    assert not early_gradients(requests)
-
-
 def fail_first_rounds(monkeypatch, *, every):
-    """Nobody prevotes in the first round of some heights, after all have run ahead on its proposal."""
+    """Nobody prevotes in the first round of some heights, after all have previewed its proposal."""
     vote = Agreement.vote
 
     def picky(agreement):
@@ -61,29 +57,26 @@ def fail_first_rounds(monkeypatch, *, every):
     monkeypatch.setattr(Agreement, "vote", picky)
 
 
-def test_work_on_top_of_rival_blocks_is_no_equivocation(monkeypatch):
+def test_failed_proposals_make_nobody_sign_two_versions(monkeypatch):
     fail_first_rounds(monkeypatch, every=3)
     swarm, signed = WatchedSwarm(8, delay=0.05), {}
-    sent = [swarm.sent(kind) for kind in (Input, Tile, Attestation)]
+    sent = [swarm.sent(kind) for kind in (Input, Tile)]
     swarm.advance(10)
     for host, send, statement in (item for found in sent for item in found):
         if send.message.signer == host.number:
             key = host.number, type(statement), statement.height, statement.slot
             signed.setdefault(key, set()).add(send.message)
-    rivals = [pair for pair in signed.values() if len({read(version) for version in pair}) == len(pair) == 2]
-    assert any(isinstance(read(first), Tile) for first, _ in rivals)
-    for pair in rivals:
-        with pytest.raises(Invalid):
-            evidence.check_equivocation(swarm.checker.view, Equivocation(*pair))
+    assert any(block.round for block in swarm.checker.blocks)
+    assert signed and all(len(versions) == 1 for versions in signed.values())
     assert not swarm.noted("suspect") and not swarm.checker.view.state.banned
     assert all(bitmap.count(block.work.slices[0].contributors) == 8 for block in swarm.checker.blocks)
 
 
-def test_two_versions_on_top_of_one_proposal_are_equivocation(court):
-    view, parent = court.view, bytes(32)
-    versions = [read(court.tile(2, radius=radius)[0]) for radius in (1.0, 2.0)]
-    pair = [view.domain.sign(court.identities[2], 2, bytes(8), tile, parent) for tile in versions]
-    assert evidence.check_equivocation(view, Equivocation(*pair)) == 2
+def test_a_liar_cannot_pass_a_statement_off_as_work_on_another_block(court):
+    signed = court.tile(2)[0]
+    assert decode_message(encode(signed)) == signed
+    with pytest.raises(Invalid):
+        decode_message(encode([*msgpack.decode(encode(signed)), bytes(32)]))
 
 
 def test_a_liar_is_banned_and_no_accuser_pays_although_proposals_fail(monkeypatch):
@@ -92,17 +85,6 @@ def test_a_liar_is_banned_and_no_accuser_pays_although_proposals_fail(monkeypatc
     swarm.advance(20)
     state = swarm.checker.view.state
     assert state.banned == {9} and not state.suspended("accuser") and not state.cases
-
-
-def test_a_leader_gets_entries_before_the_commit_that_lets_it_propose():
-    swarm = WatchedSwarm(8, delay=0.05)
-    swarm.advance(4)
-    assert swarm.run_until(lambda: swarm.hosts[0].peer.ctx.ahead, 5)
-    entry_batches = swarm.sent(EntryBatch)
-    swarm.feed(swarm.hosts[0], fx.Issued(1))
-    swarm.advance(2)
-    assert swarm.checker.view.state.issued_invitations == 1
-    assert any(send.message.parent for _, send, _ in entry_batches)
 
 
 class Misled(Engine):
@@ -121,10 +103,8 @@ def test_a_wrong_preview_changes_nothing():
     profiles = [Profile(gradient_seconds=0.01, delay_seconds=0.05) for _ in range(6)]
     profiles[0].parts = Parts(engine=Misled)
     simulation, checker, requests = run(profiles, 16)
-    assert len(early_gradients(requests)) >= 12
+    assert sum(isinstance(job, jobs.Preview) for _, job in requests) >= 12
     assert not [note for _, _, note in simulation.notes if note.event in ("diverged", "suspect", "accused")]
     assert not checker.view.state.banned
-    # The commit corrects it only after the others have made their tiles, so its own row may miss the step.
-    others = [peer for row in checker.view.grid.row_members if 0 not in row for peer in row]
-    assert others and all(block.work.share_of(peer) == 1 for block in checker.blocks for peer in others)
+    assert all(block.work.share_of(peer) == 1 for block in checker.blocks[1:] for peer in range(6))
     assert not any(block.round for block in checker.blocks)
