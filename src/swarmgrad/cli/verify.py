@@ -8,7 +8,7 @@ from swarmgrad.cli.options import add_folder
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.retrial import Ban
 from swarmgrad.node.inspect.verification import verify
-from swarmgrad.node.migration.procedure import check_old_ledger
+from swarmgrad.node.migration.procedure import check_old_ledgers
 from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.terminal import say
 
@@ -21,15 +21,15 @@ def configure(parser: ArgumentParser) -> None:
 
 def run(arguments: Namespace) -> None:
     home = Home(arguments.home)
-    report, old = verify(home), check_old_ledger(home)
+    report, earlier = verify(home), check_old_ledgers(home)
     say(f"Run {report.name!r} ({report.run_id.hex()[:12]})")
     say(
         f"Checked the certificates, audits and verdicts of {report.blocks} blocks, with {report.steps} steps."
     )
     if home.run().checks_rounds:
         say("Checked that each round in those steps was confirmed by its checkers.")
-    if old:
-        say(f"Checked the certificates of {old.blocks} earlier blocks of format 3, with {old.steps} steps.")
+    for format_, steps, blocks in earlier:
+        say(f"Checked the certificates of {blocks} earlier blocks of format {format_}, with {steps} steps.")
     say(f"Checked every byte of {report.files} packs and data shards.")
     if report.replayed:
         say(f"Recomputed the state hashes of steps {_ranges(report.replayed)}.")

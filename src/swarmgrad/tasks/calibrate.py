@@ -88,9 +88,6 @@ def calibrate(
         _check_rounding(task, initial, trainable, _batch(seed, 0), seen)
     tell("the references that will test each machine")
     point = task.initial() if trained and task.portable_initial else initial
-    plain = gradients[0] if point is initial else _gradient(task, point, _batch(seed, 0))
-    point = _weathered(point, trainable)
-    probes = plain, _gradient(task, point, _batch(seed, 0))
     return Calibration(
         floats=len(initial),
         trainable=trainable,
@@ -99,8 +96,14 @@ def calibrate(
         radius_floor=radius * RADIUS_FLOOR,
         radius_cap=radius * RADIUS_CAP,
         suspend_gap=0.0 if task.bit_reproducible else TOLERANCE,
-        references=tuple(map(_reference, probes)),
+        references=references(task, point, seed, gradients[0] if point is initial else None),
     )
+
+
+def references(task: Task, point: Vector, seed: int, known: Summary | None = None) -> tuple[bytes, ...]:
+    """What `self_test` compares with. `known` saves computing the gradient at `point` itself."""
+    plain, trainable = known or _gradient(task, point, _batch(seed, 0)), len(point) - task.buffer_floats
+    return _reference(plain), _reference(_gradient(task, _weathered(point, trainable), _batch(seed, 0)))
 
 
 def self_test(task: Task, initial: Vector | None, calibration: Calibration, seed: int) -> None:

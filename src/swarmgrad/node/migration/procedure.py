@@ -1,27 +1,40 @@
-"""Migrating a folder: founding or following the successor of its old run, and checking the old ledger."""
+"""Migrating a folder: founding or following the successor of its old run, and checking the old ledgers."""
 
-from collections.abc import Sequence
-from contextlib import closing
+from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
+from pathlib import Path
 from typing import NamedTuple
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
-from swarmgrad.node.migration import successor
-from swarmgrad.node.migration.format3 import records
-from swarmgrad.node.migration.format3.folder import Folder
+from swarmgrad.node.migration.format3.successor import Format3
+from swarmgrad.node.migration.format4.successor import Format4
+from swarmgrad.node.migration.old_runs import ModelIsBehind, OldRun
 from swarmgrad.node.storage.store import EARLIER
-from swarmgrad.node.succession.checks import Knowledge, check_successor, predecessor
+from swarmgrad.node.succession.checks import check_successor, predecessor
 from swarmgrad.node.succession.swap import exclusive, is_pending, swap
 from swarmgrad.protocol.types.run import decode_run, format_of
 
+_READERS: dict[int, Callable[[Home, Path], OldRun]] = {Format3.format: Format3, Format4.format: Format4}
+
 
 class Checked(NamedTuple):
+    format: int
     steps: int
     blocks: int
 
 
+def _format(home: Home) -> int:
+    return format_of(bytes(home.run_blob().data))
+
+
+def _open(folder: Home, home: Home) -> closing[OldRun]:
+    """`folder` is `home`, or an earlier run that it keeps."""
+    return closing(_READERS[_format(folder)](folder, home.shards))
+
+
 def needs_migration(home: Home) -> bool:
-    return format_of(bytes(home.run_blob().data)) == records.FORMAT
+    return _format(home) in _READERS
 
 
 def migrate(home: Home, follow: bytes | None = None) -> bool:
@@ -33,48 +46,48 @@ def migrate(home: Home, follow: bytes | None = None) -> bool:
         if follow and follow != home.run_blob().data:
             follow_migration(home, follow)
         elif needs_migration(home):
-            _found(home)
+            with _open(home, home) as old:
+                run, first_checkpoint = old.successor()
+            swap(home, run.encode(), first_checkpoint)
         else:
             return resumed
     return True
-
-
-def _found(home: Home) -> None:
-    with closing(Folder(home.path)) as old:
-        state = successor.latest_state(old, home.shards, None)
-    if state is None:
-        raise UserError(f"{home.path} holds no model: add --follow with the run.bin of a migrated member")
-    swap(home, successor.found_successor(old, state, home.shards).encode(), successor.first_checkpoint(state))
 
 
 def follow_migration(home: Home, data: bytes) -> None:
     run = decode_run(data)
     if not needs_migration(folder := predecessor(home, run)):
         raise UserError("that run is not a migration: follow it with `swarmgrad join` and its invitation")
-    with closing(Folder(folder.path)) as old:
-        state = successor.latest_state(old, home.shards, run.calibration.floats)
-    held = successor.first_checkpoint(state) if state and state.step == run.start else ()
-    keys = [member.key for member in old.ledger.members]
-    check_successor(run, Knowledge(len(old.ledger.steps), keys, old.ledger.banned, held))
-    swap(home, data, held)
+    with _open(folder, home) as old:
+        known = old.knowledge(run)
+    check_successor(run, known)
+    swap(home, data, known.checkpoint)
 
 
 def migrate_together(homes: Sequence[Home]) -> None:
     """Give all of a swarm's folders the successor of the one whose ledger is longest."""
-    lengths = {home: check_old_ledger(home) or Checked(0, 0) for home in homes}
-    for first in sorted(homes, key=lengths.__getitem__, reverse=True):
-        migrate(first)
-        # A banned peer may have the last block without the last model.
-        if first.run().start >= lengths[first].steps:
+
+    def length(home: Home) -> tuple[int, int]:
+        newest = max(check_old_ledgers(home), default=Checked(0, 0, 0))
+        return newest.steps, newest.blocks
+
+    *others, first = sorted(homes, key=length)
+    # A peer that was killed or banned may have the last block without the last model.
+    for home in first, *reversed(others):
+        with suppress(ModelIsBehind):
+            migrate(home)
+            first = home
             break
+    migrate(first)
     for home in homes:
         migrate(home, bytes(first.run_blob().data))
 
 
-def check_old_ledger(home: Home) -> Checked | None:
-    """Check the certificates of the ledger of format 3, if the folder has one."""
+def check_old_ledgers(home: Home) -> list[Checked]:
+    """Check the certificates of each ledger of an earlier format in the folder."""
     folders = [home, *(Home(path.parent) for path in home.path.glob(f"{EARLIER}/*/{home.run_file.name}"))]
+    checked = []
     for folder in filter(needs_migration, folders):
-        with closing(Folder(folder.path)) as old:
-            return Checked(len(old.ledger.steps), old.ledger.height)
-    return None
+        with _open(folder, home) as old:
+            checked.append(Checked(old.format, old.steps, old.blocks))
+    return sorted(checked)

@@ -151,4 +151,4 @@ def decode(data: bytes, kind: Any) -> Any:
     try:
         return msgspec.msgpack.decode(data, type=kind)
     except msgspec.DecodeError as error:
-        raise Invalid(f"a record of format 3 is malformed: {error}") from error
+        raise Invalid(f"a record of an earlier format is malformed: {error}") from error

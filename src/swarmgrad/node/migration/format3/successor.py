@@ -17,9 +17,13 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
-from swarmgrad.node.migration import hf_shards
+from swarmgrad.node.migration.format3 import hf_shards
 from swarmgrad.node.migration.format3.folder import Folder, State
 from swarmgrad.node.migration.format3.ledger import Ledger
+from swarmgrad.node.migration.format3.records import FORMAT
+from swarmgrad.node.migration.old_runs import OldRun, check_reached
+from swarmgrad.node.home import Home
+from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.node.setup.founding import Charter, Inheritance, found
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.rates import learning_rate
@@ -35,6 +39,28 @@ IN_VECTOR = ("trained", "averaged")
 DEFAULT_BITS = {"input_bits": 3, "tile_bits": 3, "slice_bits": 4}
 """Format 3's own. A run that kept them gets today's."""
 OLD_ROUND_GAIN = 2
+
+
+class Format3(OldRun):
+    format = FORMAT
+
+    def __init__(self, home: Home, shards: Path) -> None:
+        self._home, self._shards, self._old = home, shards, Folder(home.path)
+        self.steps, self.blocks = len(self._old.ledger.steps), self._old.ledger.height
+
+    def close(self) -> None:
+        self._old.close()
+
+    def successor(self) -> tuple[Run, list[Blob]]:
+        state = _latest_state(self._old, self._shards, None)
+        check_reached(self._home, state.step if state else None, self.steps)
+        assert state
+        return _found(self._old, state, self._shards), _first_checkpoint(state)
+
+    def knowledge(self, successor: Run) -> Knowledge:
+        ledger, state = self._old.ledger, _latest_state(self._old, self._shards, successor.calibration.floats)
+        held = _first_checkpoint(state) if state and state.step == successor.start else ()
+        return Knowledge(self.steps, [member.key for member in ledger.members], ledger.banned, held)
 
 
 def _carried(kind: type[S], fields: dict[str, Any]) -> S:
@@ -63,7 +89,7 @@ def _members(ledger: Ledger) -> list[Member]:
     return [Member(old.key, old.bls_key, old.bls_proof, old.address) for old in ledger.members]
 
 
-def latest_state(old: Folder, shards: Path, floats: int | None) -> State | None:
+def _latest_state(old: Folder, shards: Path, floats: int | None) -> State | None:
     """`floats` is the length of the successor's vector, if that is known without loading the task."""
     task = cache(lambda: load_task(_charter(old, shards).task, Machine(Shelf(shards).path)))
     state = old.latest(lambda: task().initial())
@@ -99,11 +125,11 @@ def _with_every_buffer(parameters: Vector, task: Task) -> Vector:
     return whole
 
 
-def first_checkpoint(state: State) -> list[Blob]:
+def _first_checkpoint(state: State) -> list[Blob]:
     return checkpoints.initial(state.parameters, state.step, [state.moments])
 
 
-def found_successor(old: Folder, state: State, shards: Path) -> Run:
+def _found(old: Folder, state: State, shards: Path) -> Run:
     ledger = old.ledger
     absent = set(range(len(ledger.members))) - ledger.last_voters - ledger.banned
     banned, away = (tuple(map(PeerId, sorted(peers))) for peers in (ledger.banned, absent))

@@ -1,0 +1,59 @@
+"""The ledger and the models in a folder of format 4, whose packs and optimizer are the same as today's."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import cast
+
+from swarmgrad.crypto.keys import Verifier
+from swarmgrad.node.compute.engine import regenerate
+from swarmgrad.node.compute.history import PAGE, History
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.migration.format3.records import Commit, decode
+from swarmgrad.node.migration.format4 import ledger, records
+from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.model import Model
+from swarmgrad.protocol.types.blocks import Block
+from swarmgrad.protocol.types.run import Run
+
+
+def _commits(store: Store, start: int, page: int) -> Iterator[Commit]:
+    while rows := store.records(start, page):
+        yield from (decode(row, Commit) for row in rows)
+        start += len(rows)
+
+
+class _History(History):
+    """A history reads only a block's step, hashes, radii and slices, which the old records have too."""
+
+    def block(self, height: int) -> Block:
+        return next(self.blocks(height, 1))
+
+    def blocks(self, start: int, page: int = PAGE) -> Iterator[Block]:
+        commits = _commits(self._store, start, page)
+        return (cast(Block, decode(commit.block, records.Block)) for commit in commits)
+
+
+class Folder(Reader):
+    """It changes nothing. Opening it checks every certificate."""
+
+    def __init__(self, home: Home, shards: Path) -> None:
+        blob = home.run_blob()
+        # Today's run file has only gained fields, which have defaults.
+        self.run: Run = decode(bytes(blob.data), Run)
+        self.home, self.run_id, self._shards = home, blob.digest, shards
+        self.store = Store(home.path, readonly=True)
+        self.history = _History(self.store, self.run, lambda: regenerate(self.task, self.run))
+        self.state = ledger.genesis(self.run, self.run_id)
+        self.at_last_step, self.radii, verifier = self.state, tuple[float, ...](), Verifier()
+        for commit in _commits(self.store, 1, PAGE):
+            block, self.state = ledger.accept(self.state, commit, self.run_id, verifier)
+            if block.work:
+                self.at_last_step, self.radii = self.state, block.work.radii
+
+    def model(self, step: int) -> Model | None:
+        """The last one up to that step which the packs reach, checked against its hash if it has one yet."""
+        model = self.history.model_at(step, exactly=False)
+        if model and (model.step == self.run.start or self.history.publisher(model.step)):
+            self.check_published(model)
+        return model

@@ -1,0 +1,92 @@
+"""The run that continues a run of format 4 under today's rules.
+
+It keeps all that the founder chose and measured, apart from what depends on the parameters or on today's
+arithmetic. So peers that stopped at the same step found the same one without talking to each other.
+"""
+
+from contextlib import suppress
+from math import fsum, sqrt
+from pathlib import Path
+
+from msgspec.structs import astuple, replace
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import UserError
+from swarmgrad.node.compute import checkpoints
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.salvage import last_good_model
+from swarmgrad.node.migration.format4.folder import Folder
+from swarmgrad.node.migration.format4.records import FORMAT as OLD_FORMAT
+from swarmgrad.node.migration.old_runs import OldRun, check_reached
+from swarmgrad.node.succession.checks import Knowledge
+from swarmgrad.numeric.model import Model
+from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, PeerId, Run
+from swarmgrad.tasks.calibrate import references
+
+
+class Format4(OldRun):
+    format = OLD_FORMAT
+
+    def __init__(self, home: Home, shards: Path) -> None:
+        self._old = Folder(home, shards)
+        self.steps, self.blocks = self._old.state.step, self._old.state.height
+
+    def close(self) -> None:
+        self._old.close()
+
+    def successor(self) -> tuple[Run, list[Blob]]:
+        old = self._old
+        latest = old.model(self.steps)
+        check_reached(old.home, latest.step if latest else None, self.steps)
+        assert latest
+        model = last_good_model(old, latest, old.task)
+        blobs = _checkpoint(model)
+        run = replace(
+            old.run,
+            format=FORMAT,
+            calibration=self._calibration(model),
+            rules=replace(old.run.rules, planned_peers=self._planned_peers()),
+            checkpoint=blobs[0].digest,
+            founders=tuple(Member(*astuple(member)) for member in old.state.members),
+            origin=self._origin(model.step),
+        )
+        return run, [] if run.task.portable_initial and not run.start else blobs
+
+    def knowledge(self, successor: Run) -> Knowledge:
+        old, kept = self._old, self.steps
+        if successor.start < kept and (latest := old.model(kept)):
+            # Only the steps after a run has diverged may be given up.
+            with suppress(UserError):
+                kept = kept if last_good_model(old, latest, old.task) is latest else successor.start
+        model = old.model(successor.start) if successor.start <= self.steps else None
+        held = _checkpoint(model) if model and model.step == successor.start else ()
+        return Knowledge(kept, [member.key for member in old.state.members], old.state.banned, held)
+
+    def _planned_peers(self) -> int:
+        """Unused invitations lapse, so a run that has begun waits for nobody who has not come."""
+        return 1 if self.steps else self._old.run.rules.planned_peers
+
+    def _origin(self, step: int) -> Origin:
+        state = self._old.state
+        on_roll = set(range(len(state.members))) - state.off_roll
+        # Those who stop one by one within a step each see other absentees, but all saw the same last step.
+        present = (on_roll - self._old.at_last_step.away) or (on_roll - state.away)
+        groups = state.banned, on_roll - present, state.off_roll - state.banned
+        banned, absent, former = (tuple(map(PeerId, sorted(peers))) for peers in groups)
+        return Origin(self._old.run_id, step, banned, absent, former, state.dealt)
+
+    def _calibration(self, model: Model) -> Calibration:
+        old, first = self._old, self._old.run.calibration
+        point = old.task.initial() if model.step and old.run.task.portable_initial else model.parameters
+        try:
+            probes = references(old.task, point, old.run.seed)
+        except UserError as error:
+            advice = "or add --follow with the run.bin of a migrated member who holds all the data"
+            raise UserError(f"{error}, {advice}") from error
+        recent = old.radii and model.step == self.steps
+        radius = sqrt(fsum(each * each for each in old.radii)) if recent else first.radius
+        return replace(first, initial_digest=model.state_hash(), radius=radius, references=probes)
+
+
+def _checkpoint(model: Model) -> list[Blob]:
+    return checkpoints.initial(model.parameters, model.step, model.arrays[1:])

@@ -1,0 +1,44 @@
+"""What a migration needs of a run of an earlier format."""
+
+from abc import ABC, abstractmethod
+from typing import ClassVar
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import UserError
+from swarmgrad.node.home import Home
+from swarmgrad.node.succession.checks import Knowledge
+from swarmgrad.protocol.types.run import Run
+
+
+class OldRun(ABC):
+    """Opening one checks every certificate of its ledger, and changes nothing."""
+
+    format: ClassVar[int]
+    steps: int
+    """The ledger's last step."""
+    blocks: int
+
+    @abstractmethod
+    def successor(self) -> tuple[Run, list[Blob]]:
+        """The run that continues it, and the first checkpoint if that must be stored."""
+
+    @abstractmethod
+    def knowledge(self, successor: Run) -> Knowledge:
+        """What the folder has to check another member's successor against."""
+
+    @abstractmethod
+    def close(self) -> None: ...
+
+
+class ModelIsBehind(UserError):
+    pass
+
+
+def check_reached(home: Home, held: int | None, saved: int) -> None:
+    """A successor that started from an earlier model would lose the later steps for good."""
+    if held != saved:
+        model = "holds no model" if held is None else f"holds the model only up to step {held:,}"
+        raise ModelIsBehind(
+            f"{home.path} {model}, and its ledger has step {saved:,}: add --follow with the run.bin of a "
+            "migrated member, or first catch up with the earlier release"
+        )
