@@ -12,7 +12,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.numeric.aggregation import CENTERED_CLIPPING
 from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
 
-FORMAT = 4
+FORMAT = 5
 FULL_EFFORT = 8
 """A contribution covers `effort` eighths of a batch."""
 MAX_LOCAL_STEPS = 4096
