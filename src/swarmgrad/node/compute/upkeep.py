@@ -79,6 +79,8 @@ class Keeper:
             if most == len(lacking) or not self._history.holds(first + 1, reach):
                 break
             reach, source = first, self._history.published(step)
+            if source and step and source.missing() and not stripes.are_independent(self._run):
+                continue
             if source and (gain := len(lacking & source.held() if step else lacking)) > most:
                 best, most = source, gain
         return best

@@ -1,8 +1,9 @@
 """When each part of a checkpoint is taken.
 
-A stripe is one range of the parameters, with the same range of the optimizer's moments. The optimizer never
-mixes ranges, so a stripe from any step can be brought forward with the aggregates alone. A large checkpoint
-is therefore taken a few stripes a step, in the steps that lead up to it, and no step waits for all of it.
+A stripe is one range of the parameters, with the same range of the optimizer's moments. AdamW and SGD
+never mix ranges, so a stripe from any step can be brought forward with the aggregates alone. A large
+checkpoint is therefore taken a few stripes a step, in the steps that lead up to it, and no step waits for all
+of it.
 """
 
 from math import ceil
@@ -40,7 +41,14 @@ def _count(run: Run) -> int:
     return ceil(4 * run.calibration.floats / CHUNK_BYTES)
 
 
+def are_independent(run: Run) -> bool:
+    """Muon moves a whole matrix at once, so its stripes are of use only together, and from one step."""
+    return run.optimizer.name != "muon"
+
+
 def _per_step(run: Run) -> int:
+    if not are_independent(run):
+        return _count(run)
     return ceil(_count(run) / ceil(run.rules.checkpoint_steps / SPREAD))
 
 
