@@ -221,6 +221,8 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
     """The founder's version of each library that the task used. It is advice, and no peer is held to it."""
     step_seconds: Annotated[float, Meta(ge=0, le=1e12)] = 0
     """How long the organizer expects a step to take, for volunteers to see."""
+    nonce: bytes = b""
+    """Random, so that a second founding from the same key and file has another id. A migration has none."""
 
     @property
     def checks_rounds(self) -> bool:

@@ -17,15 +17,15 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
+from swarmgrad.node.home import Home
 from swarmgrad.node.migration.format3 import hf_shards
 from swarmgrad.node.migration.format3.folder import Folder, State
 from swarmgrad.node.migration.format3.ledger import Ledger
 from swarmgrad.node.migration.format3.records import FORMAT
 from swarmgrad.node.migration.old_runs import OldRun, check_reached
-from swarmgrad.node.home import Home
-from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.node.setup.founding import Charter, Inheritance, found
 from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.types.run import Member, Origin, PeerId, Rules, Run, TaskSpec

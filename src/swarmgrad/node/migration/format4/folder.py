@@ -33,6 +33,12 @@ class _History(History):
         commits = _commits(self._store, start, page)
         return (cast(Block, decode(commit.block, records.Block)) for commit in commits)
 
+    def checkpoint(self, step: int) -> Model | None:
+        """Those of a large model under Muon do not add up to their step, so replay starts before them."""
+        model = super().checkpoint(step)
+        block = self.publisher(step) if model and step > self._run.start else None
+        return None if model and block and model.state_hash() != block.state_hash else model
+
 
 class Folder(Reader):
     """It changes nothing. Opening it checks every certificate."""

@@ -1,7 +1,6 @@
 """As much of the state of a ledger of format 4 as its members, voters, bans and unused batches depend on."""
 
-import copy
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import NamedTuple, Self
 
@@ -113,9 +112,11 @@ class State:
 
     def draft(self) -> Self:
         """A copy that the next block may change. Only a finished state is asked for what is cached."""
-        values = {name: getattr(self, name) for name in self.__dataclass_fields__}
-        mutable = {k: copy.copy(v) for k, v in values.items() if isinstance(v, list | dict | set)}
-        return type(self)(**values | mutable)
+        twin = replace(self)
+        for name, value in vars(twin).items():
+            if isinstance(value, list | dict | set):
+                setattr(twin, name, value.copy())
+        return twin
 
     @property
     def off_roll(self) -> set[int]:
