@@ -2,6 +2,8 @@
 
 import math
 import shutil
+import sqlite3
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -9,6 +11,8 @@ from safetensors.numpy import load_file
 
 from swarmgrad.errors import Diverged
 from swarmgrad.node.compute.divergence import Watch
+from swarmgrad.node.inspect import offline
+from swarmgrad.node.storage.store import Store
 
 
 def test_two_exports_of_one_step_are_the_same_file_and_leave_nothing_else(collective, cli, tmp_path):
@@ -22,6 +26,67 @@ def test_two_exports_of_one_step_are_the_same_file_and_leave_nothing_else(collec
         contents.add((models / "m.safetensors").read_bytes())
     assert len(contents) == 1
     assert [path.name for path in models.iterdir()] == ["m.safetensors"]
+
+
+@pytest.fixture
+def trained(collective):
+    """The folder of a peer that has taken a run of 40 steps to its end."""
+    collective.found(steps=40, checkpoint_steps=16)
+    peer = collective.join("organizer")
+    assert peer.wait() == 0
+    return peer.home
+
+
+def test_an_export_says_when_its_step_is_not_the_runs_last(trained, cli, tmp_path):
+    assert "not the run's last" not in cli("export", trained, tmp_path / "m")
+    with closing(Store(trained)) as store:
+        store.truncate(36)
+    assert "not the run's last step, 40" in cli("export", trained, tmp_path / "m")
+
+
+@pytest.mark.parametrize("moment", ["task", "latest_model"])
+def test_an_export_beside_a_peer_that_prunes_is_of_its_latest_step(trained, cli, monkeypatch, moment):
+    """The newest checkpoint appears, and all before it goes, while the command is under way."""
+    (later := trained.parent / "later").mkdir()
+    for path in trained.glob("packs/checkpoint.32.*"):
+        path.rename(later / path.name)
+    original = getattr(offline.Reader, moment)
+
+    def prune(reader, *arguments):
+        for path in later.iterdir():
+            path.rename(trained / "packs" / path.name)
+        with closing(Store(trained)) as store:
+            store.delete_packs("checkpoint", 32)
+            store.delete_packs("aggregate", 33)
+        return getattr(original, "func", original)(reader, *arguments)
+
+    monkeypatch.setattr(offline.Reader, moment, property(prune) if moment == "task" else prune)
+    assert "Wrote step 40" in cli("export", trained, trained.parent / "m")
+
+
+def test_a_folder_that_has_lost_steps_replaces_no_later_export(trained, cli, tmp_path):
+    cli("export", trained, target := tmp_path / "m.safetensors")
+    good = target.read_bytes()
+    next(trained.glob("packs/aggregate.35.*")).unlink()
+    assert "holds step 40" in cli("export", trained, target, fails=True)
+    assert "has reached step 40" in cli("export", trained, tmp_path / "older")
+    shutil.rmtree(trained / "packs")
+    assert "none of the run's 40 steps" in cli("export", trained, tmp_path / "untrained", fails=True)
+    assert target.read_bytes() == good and not (tmp_path / "untrained").exists()
+
+
+@pytest.mark.parametrize(("height", "said"), [(1, "Wrote step 40"), (37, "has reached step 40")])
+def test_a_ledger_with_a_damaged_block_exports_what_it_can(trained, cli, tmp_path, height, said):
+    with closing(sqlite3.connect(trained / "ledger.sqlite")) as database, database:
+        database.execute("UPDATE ledger SET checksum = x'00' WHERE height = ?", (height,))
+    assert said in cli("export", trained, tmp_path / "m")
+
+
+def test_a_folder_between_two_runs_is_neither_exported_nor_verified(trained, cli, tmp_path):
+    (ready := trained / ".successor").mkdir()
+    shutil.copy(trained / "run.bin", ready)
+    assert "between two runs" in cli("export", trained, tmp_path / "m", fails=True)
+    assert "between two runs" in cli("verify", trained, fails=True)
 
 
 CLIFF = """

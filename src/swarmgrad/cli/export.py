@@ -2,7 +2,7 @@
 
 import json
 from argparse import ArgumentParser, Namespace
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import numpy as np
@@ -41,8 +41,8 @@ def run(arguments: Namespace) -> None:
         task = _task(reader)
         as_folder = target.suffix != ".safetensors" and task is not None and task.exports_folder
         _check_target(target, reader.home, as_folder=as_folder)
-        view = reader.view()
-        latest = reader.latest_model(view)
+        _, latest, saved_step = reader.latest()
+        _check_not_worse(target, reader, latest.step, saved_step)
         model = last_good_model(reader, latest, task)
     state_hash = model.state_hash().hex()
     parameters = model.parameters if arguments.last else model.averaged()
@@ -67,8 +67,24 @@ def run(arguments: Namespace) -> None:
         say("It holds the moving average of the parameters. --last writes those of the step itself.")
     if model is not latest:
         say(f"The run had diverged by step {latest.step}, so this is its last good step.")
-    if latest.step < view.state.step:
-        say(f"The ledger has reached step {view.state.step}, but this peer does not hold the later steps.")
+    if latest.step < saved_step:
+        say(f"The ledger has reached step {saved_step}, but this peer does not hold the later steps.")
+    elif latest.step < reader.run.steps:
+        say(f"That is not the run's last step, {reader.run.steps}. Other peers may hold later ones.")
+
+
+def _check_not_worse(target: Path, reader: Reader, step: int, saved_step: int) -> None:
+    """A folder that has lost steps must not pass off an untrained model, or replace a later export."""
+    advice = "let the peer catch up, or export from another member's folder"
+    if step == 0 < saved_step:
+        raise UserError(f"{reader.home.path} holds none of the run's {saved_step} steps: {advice}")
+    if (step < saved_step or step == reader.run.start) and target.is_file():
+        facts: dict[str, str] = {}
+        with suppress(SafetensorError), safe_open(target, "numpy") as file:
+            facts = file.metadata() or {}
+        held = facts.get("step", "")
+        if facts.get("run") == reader.run_id.hex() and held.isdecimal() and int(held) > step:
+            raise UserError(f"{target} holds step {held}, and this peer only step {step}: {advice}")
 
 
 def _task(reader: Reader) -> Task | None:

@@ -13,7 +13,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.storage.packs import Packs, check_packs
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.shelf import is_right
-from swarmgrad.node.storage.store import DATABASE, Store
+from swarmgrad.node.storage.store import DATABASE, EARLIER, Store
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.blocks import require
@@ -100,6 +100,10 @@ def _held_shards(home: Home, run: Run) -> dict[Path, bool]:
     return {path: is_right(name, path.read_bytes()) for path, name in paths.items() if path.exists()}
 
 
+def earlier_runs(home: Home) -> list[Home]:
+    return [Home(path.parent) for path in sorted(home.path.glob(f"{EARLIER}/*/{home.packs.name}"))]
+
+
 def check_files(home: Home, run: Run) -> int:
     """Hash every byte of every pack and data shard, and return how many files that was."""
     shards = _held_shards(home, run)
@@ -109,14 +113,17 @@ def check_files(home: Home, run: Run) -> int:
 
 
 def repair(home: Home, run: Run) -> int:
-    """Drop what is damaged, and log that the history has gaps. The peer fetches again what it needs."""
+    """Set aside what is damaged, and log that the history has gaps. The peer fetches again what it needs."""
+    is_source = any(run.founders[peer].key == home.identity().key for peer in run.rules.sources)
     with home.locked():
         wrong = [path for path, right in _held_shards(home, run).items() if not right]
         for path in wrong:
-            path.unlink()
+            # It may be the only copy of its other batches.
+            path.replace(path.with_suffix(".damaged")) if is_source else path.unlink()
         home.packs.mkdir(exist_ok=True)
         cast_suspicion(home.path / DATABASE)
-        count = len(wrong) + sum(mend() for _, mend in Packs(home.packs, readonly=False).menders())
+        stores = [Packs(folder.packs, readonly=False) for folder in (home, *earlier_runs(home))]
+        count = len(wrong) + sum(mend() for packs in stores for _, mend in packs.menders())
         with closing(EventLog(home.events_file)) as log:
             log.write("repaired", {"files": count})
     return count

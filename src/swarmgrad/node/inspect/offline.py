@@ -1,28 +1,58 @@
 """Reading a peer's folder without changing it, whether or not the peer is running."""
 
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
+from typing import NamedTuple
 
 from swarmgrad.crypto.keys import Verifier
-from swarmgrad.errors import UserError
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.engine import regenerate
 from swarmgrad.node.compute.history import History, latest_view
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.shelf import Shelf
-from swarmgrad.node.storage.store import Store
+from swarmgrad.node.storage.store import READY, Store
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import require
 from swarmgrad.tasks.base import Task
 
+TRIES = 5
+"""How often a running peer may prune what is being read."""
+
+
+class Latest(NamedTuple):
+    view: View
+    model: Model
+    saved_step: int
+    """The ledger's last. The model is behind it if a block or an aggregate is damaged or missing."""
+
+
+def refuse_unfinished_swap(home: Home) -> None:
+    if Home(home.path / READY).run_file.exists():
+        raise UserError(
+            f"{home.path} is between two runs: run the `init`, `join` or `migrate` that was interrupted again"
+        )
+
 
 class Reader:
     def __init__(self, home: Home, shards: Path | None = None) -> None:
         """`shards` is where the data is, if `home` is an earlier run that a folder keeps."""
         self._shards = shards or home.shards
+        refuse_unfinished_swap(home)
         self.home, self.run, self.run_id = home, home.run(), home.run_blob().digest
-        self.store = Store(home.path, readonly=True)
+        self._open()
+
+    def _open(self) -> None:
+        self.store = Store(self.home.path, readonly=True)
+        try:
+            refuse_unfinished_swap(self.home)
+            if self.home.run_blob().digest != self.run_id:
+                raise UserError(f"{self.home.path} has just moved to another run: try again")
+        except UserError:
+            self.store.close()
+            raise
         self.history = History(self.store, self.run, lambda: regenerate(self.task, self.run))
 
     @cached_property
@@ -30,13 +60,50 @@ class Reader:
         return Shelf(self._shards).load_task(self.run.task)
 
     def genesis(self) -> View:
-        if self.store.height():
-            matches = self.history.block(1).parent == self.run_id
-            require(matches, f"{self.home.run_file} is not the run file that the ledger began with")
+        parent = self.run_id
+        with suppress(Invalid):  # Whoever needs a damaged first block will meet it.
+            parent = self.history.block(1).parent if self.store.height() else parent
+        require(parent == self.run_id, f"{self.home.run_file} is not the run file that the ledger began with")
         return ledger.genesis(self.run, self.run_id, Verifier())
 
     def view(self) -> View:
         return latest_view(self.store, self.genesis())
+
+    def latest(self) -> Latest:
+        """As far as the folder can be read, even if its peer is adding and pruning steps meanwhile."""
+        try:
+            return self._latest_beside_peer()
+        except Invalid:
+            sound = self.store.sound_heights()
+            gap = next(height for height in range(1, len(sound) + 2) if height not in sound)
+            if gap > self.store.height():
+                raise
+        end = max(sound, default=0)
+        saved = self.history.block(end).step if end else self.run.start
+        self.store.gaps = (gap,)
+        view = self.view()
+        return Latest(view, self.latest_model(view), saved)
+
+    def _latest_beside_peer(self) -> Latest:
+        """The packs are listed after the ledger is read, so that the list is never the older of the two."""
+        view = self.view()
+        self._list_packs_again()
+        for _ in range(TRIES):
+            model, listed = None, self.history.checkpoint_steps()
+            with suppress(UserError):
+                if (model := self.latest_model(view)).step == view.state.step:
+                    return Latest(view, model, view.state.step)
+            later = self.view()
+            self._list_packs_again()
+            if set(listed) <= set(self.history.checkpoint_steps()):
+                break
+            view = later
+        del model
+        return Latest(view, self.latest_model(view), view.state.step)
+
+    def _list_packs_again(self) -> None:
+        self.store.close()
+        self._open()
 
     def latest_model(self, view: View) -> Model:
         """The last step that the stored aggregates reach, checked against the ledger's state hash.

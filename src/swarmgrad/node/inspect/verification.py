@@ -19,6 +19,7 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Work, parse, require
+from swarmgrad.protocol.types.run import FORMAT, format_of
 
 
 @dataclass
@@ -40,7 +41,24 @@ def verify(home: Home) -> Report:
     # The log is read before the store is opened, so a running peer can only have more than it claims.
     log = holdings.milestones(home)
     with closing(Reader(home)) as reader:
-        return _Verification(reader, log).run()
+        report = _Verification(reader, log).run()
+    for folder in holdings.earlier_runs(home):
+        try:
+            report.files += _check_earlier(folder)
+        except (Invalid, UserError) as error:
+            raise Invalid(f"the earlier run in {folder.path} is not whole: {error}") from error
+    return report
+
+
+def _check_earlier(folder: Home) -> int:
+    """Its ledger and its files, whose number is returned. Older formats have a reader of their own."""
+    blob = folder.run_blob()
+    require(folder.path.name.startswith(blob.digest.hex()[:12]), f"{folder.run_file} is damaged")
+    if format_of(bytes(blob.data)) != FORMAT:
+        return 0
+    with closing(Reader(folder)) as reader:
+        _Verification(reader, []).check_ledger()
+    return holdings.check_files(folder, reader.run)
 
 
 class _Verification:
@@ -55,13 +73,13 @@ class _Verification:
         self._pruned = 0
 
     def run(self) -> Report:
-        view = self._check_ledger()
+        view = self.check_ledger()
         self._check_log(view.state)
         self._report.files = holdings.check_files(self._reader.home, self._run)
         self._replay(view)
         return self._report
 
-    def _check_ledger(self) -> View:
+    def check_ledger(self) -> View:
         store, report, view = self._store, self._report, self._reader.genesis()
         founders = self._run.founders
         require(len({member.bls_key for member in founders}) == len(founders), "two founders share a key")

@@ -14,6 +14,8 @@ from swarmgrad.node.storage.records import CACHE, Records, move_aside
 DATABASE = "ledger.sqlite"
 EARLIER = "earlier"
 """The folder that keeps the runs which a peer's run has succeeded."""
+READY = ".successor"
+"""The folder of a run that is about to take the present one's place."""
 
 
 class Store:
@@ -138,7 +140,7 @@ class Store:
 
     def size(self) -> int:
         """Bytes on disk, with the log beside the store, earlier runs, and the room for mapped arrays."""
-        others = file_bytes(self._directory, "*") + file_bytes(self._directory, f"{EARLIER}/*/packs/*")
+        others = file_bytes(self._directory, "*") + file_bytes(self._directory, f"{EARLIER}/*/**/*")
         return self._packs.size() + self.mapper.limit + self.bundles.limit + others
 
     @disk_errors()
@@ -164,8 +166,8 @@ def file_bytes(directory: Path, pattern: str) -> int:
 
 def delete_earlier_history(directory: Path) -> None:
     """Earlier runs keep their ledgers and their evidence."""
-    for kind in "aggregate", "checkpoint", "initial":
-        for path in directory.glob(f"{EARLIER}/*/packs/{kind}.*"):
+    for pattern in "packs/aggregate.*", "packs/checkpoint.*", "packs/initial.*", "shards/*":
+        for path in directory.glob(f"{EARLIER}/*/{pattern}"):
             path.unlink(missing_ok=True)
 
 

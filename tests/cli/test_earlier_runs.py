@@ -1,0 +1,43 @@
+"""What a folder keeps of the runs that it has held."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from swarmgrad.node.storage.store import Store
+
+
+@pytest.fixture
+def home(collective):
+    """Of a peer that has taken a run of 12 steps to its end, and has founded a successor."""
+    collective.found(steps=12)
+    peer = collective.join("organizer")
+    assert peer.wait() == 0
+    (more := collective.folder / "more.toml").write_text('name = "test"\nsteps = 30\n')
+    collective.succeed("init", more, "--from", peer.home)
+    return peer.home
+
+
+def test_verify_checks_the_earlier_runs(home, cli, collective):
+    (earlier,) = home.glob("earlier/*")
+    assert "No fault found" in cli("verify", home)
+    for path in earlier / "run.bin", next(earlier.glob("packs/aggregate.5.*")):
+        sound = path.read_bytes()
+        path.write_bytes(sound[:100] + bytes([sound[100] ^ 1]) + sound[101:])
+        assert path.name in cli("verify", home, fails=True)
+        if path.suffix == ".pack":
+            assert collective.join("organizer", "--repair").wait() == 0
+        else:
+            path.write_bytes(sound)
+        assert "No fault found" in cli("verify", home)
+    with closing(sqlite3.connect(earlier / "ledger.sqlite")) as database, database:
+        database.execute("UPDATE ledger SET checksum = x'00' WHERE height = 5")
+    assert "record 5" in cli("verify", home, fails=True)
+    (earlier / "ledger.sqlite").unlink()
+    assert "holds no ledger" in cli("verify", home, fails=True)
+
+
+def test_all_of_an_earlier_run_counts_towards_the_disk_limit(home):
+    with closing(Store(home, readonly=True)) as store:
+        assert store.size() == sum(path.stat().st_size for path in home.rglob("*") if path.is_file())
