@@ -21,7 +21,7 @@ def arrive(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> list[Ap
         patch.setattr(Mempool, "knock", lambda *_, **__: None)
         hosts = [swarm.join(Profile(dialable=dialable)) for _ in range(count)]
         swarm.advance(2, hosts)
-    return [host.peer.ctx.options.application for host in hosts]
+    return [h.peer.ctx.membership.application(h.address, h.peer.ctx.view.height) for h in hosts]
 
 
 def admit(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> None:

@@ -20,8 +20,8 @@ HASH = bytes(32)
 
 
 class Courtroom:
-    def __init__(self, peers):
-        simulation = Simulation([Profile() for _ in range(peers)])
+    def __init__(self, peers, **options):
+        simulation = Simulation([Profile() for _ in range(peers)], **options)
         self.identities = [host.identity for host in simulation.hosts]
         self.view = ledger.genesis(simulation.run, simulation.run_id, FakeVerifier())
         self._parent = None
@@ -118,6 +118,11 @@ def court():
 @pytest.fixture
 def large_court():
     return Courtroom(200)
+
+
+@pytest.fixture
+def rounds_court():
+    return Courtroom(20, options={"floats": 300, "local_steps": 8})
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import claims, evidence
+from swarmgrad.protocol.rules import bounds, claims, evidence
 from swarmgrad.protocol.rules.claims import check
 from swarmgrad.protocol.types.blocks import Equivocation, Finding, Phase, encode
 from swarmgrad.protocol.types.signing import Domain
@@ -115,7 +115,7 @@ def test_an_ally_cannot_sign_a_tile_that_is_dear_or_impossible_to_try(court):
     given = court.input(3)[0]
     for inputs, reason in [
         ((given,) * (3 * court.view.grid.columns + 4), "impossible tile"),
-        ((replace(given, body=bytes(evidence.MAX_INPUT_BYTES + 1)),), "oversized input"),
+        ((replace(given, body=bytes(bounds.MAX_INPUT_BYTES + 1)),), "oversized statement"),
         # Wrong today and right once peer 20 has joined, which would make its honest accuser a liar.
         ((replace(given, signer=20),), "stranger's input"),
     ]:
@@ -131,7 +131,7 @@ def test_a_liar_cannot_pad_its_input_until_no_block_could_hold_it(court):
     with pytest.raises(Invalid, match="malformed"):
         read(replace(signed, body=padded))
     largest = Input(1 << 48, 1 << 48, 1 << 48, 1024, 8, OTHER, bytes(16), OTHER)
-    assert len(encode(largest)) <= evidence.MAX_INPUT_BYTES
+    assert len(encode(largest)) <= bounds.MAX_INPUT_BYTES
 
 
 def test_an_attester_answers_only_for_the_tile_that_it_signed(court):

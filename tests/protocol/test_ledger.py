@@ -73,7 +73,8 @@ class Chain:
         ticket = FakeIdentity(derive("ticket", ticket or len(self.identities)))
         self.identities.append(newcomer)
         grant = self.identities[inviter].sign(self.view.domain.grant(ticket.key))
-        return self.view.domain.apply(newcomer, "somewhere:1", (ticket, grant) if invited else None)
+        shown = self.view.domain.apply(newcomer, "", (ticket, grant) if invited else None)
+        return self.view.domain.application_with(newcomer, "somewhere:1", shown.invitation, self.view.height)
 
 
 @pytest.fixture(params=[0, 1])

@@ -1,7 +1,7 @@
 """What another member sends or names is taken only for what it has been checked to be."""
 
 import random
-from contextlib import closing
+from contextlib import closing, nullcontext
 
 import pytest
 from msgspec.structs import replace
@@ -9,14 +9,16 @@ from msgspec.structs import replace
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
+from swarmgrad.lab.attacks import BUILT_IN, Attack
+from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.events import EventLog, recent_events
 from swarmgrad.node.home import Home
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.rules import gradients
+from swarmgrad.protocol.rules import admission, gradients, ledger
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.statements import Attestation
+from swarmgrad.protocol.types.statements import Attestation, Claim, EntryBatch
 
 
 def running(peers=7, **options):
@@ -99,3 +101,62 @@ def test_an_error_that_names_a_file_in_another_encoding_is_logged(tmp_path):
     home.trouble_file.touch()
     home.report_trouble(reason)
     assert recent_events(home.events_file)[0]["reason"] == home.trouble() == r"no file caf\udce9"
+
+
+def test_what_a_guest_shows_cannot_get_it_a_seat_and_a_request_for_one_goes_stale():
+    swarm = running(rules={"absence_blocks": 16})
+    shown, asked = swarm.sent(wire.Apply), swarm.sent(wire.Submit)
+    swarm.join(Profile())
+    assert swarm.run_until(lambda: asked, 10)
+    before, application = swarm.hosts[0].peer.ctx.view, asked[0][2].entry
+    with pytest.raises(Invalid, match="stale"):
+        ledger.check_entry(before, next(sent.application for host, _, sent in shown if host.number == 7))
+    for blocks, stale in (1, False), (20, True):
+        state = before.state.draft()
+        state.height += blocks
+        with pytest.raises(Invalid, match="stale") if stale else nullcontext():
+            admission.admit(before, state, application)
+
+
+def test_a_banned_member_gets_the_ledger_up_to_its_ban_and_no_further():
+    swarm = running(hostile=[1], attack="sign-flip")
+    host = swarm.hosts[0]
+    assert swarm.run_until(lambda: swarm.noted("banned", host), 30)
+    ban = swarm.noted("banned", host)[0]["height"]
+    swarm.advance(5)
+    sent = swarm.sent(object)
+    swarm.feed(host, fx.LinkUp(1))
+    for height in 1, ban, ban + 1, host.peer.ctx.view.height:
+        for mode in "ask", "follow":
+            swarm.feed(host, fx.Received(1, wire.Status(mode, height)))
+            swarm.wait(0.05)
+    swarm.advance(2)
+    got = [message for who, send, message in sent if who is host and 1 in send.to]
+    assert {type(message) for message in got} <= {wire.Status, wire.Apply, wire.Commits}
+    assert {page.start + len(page.commits) - 1 for page in got if isinstance(page, wire.Commits)} == {ban}
+    assert 1 in swarm.hosts[1].peer.ctx.view.state.banned
+
+
+class PaddedClaims(Attack):
+    """Sends wrong gradients, and tells each column member a wrong claim that no batch has room for."""
+
+    def gradient(self, honest, scene):
+        return -honest if scene.step > 3 else honest
+
+    def statement(self, statement):
+        if isinstance(statement, Claim):
+            result, padding = statement.result, bytes(1 << 18)
+            wrong = replace(
+                result, outcome=replace(result.outcome, norm=0), residues=padding, timings=padding
+            )
+            self.send_later(0.001, fx.Send(self.victims, self.sign_as_twin(replace(statement, result=wrong))))
+        return statement
+
+
+def test_a_padded_claim_does_not_silence_its_accusers(monkeypatch):
+    monkeypatch.setitem(BUILT_IN, "padded", PaddedClaims)
+    swarm = WatchedSwarm(7, hostile=[1], attack="padded")
+    batches = swarm.sent(EntryBatch)
+    swarm.advance(20)
+    assert swarm.checker.view.state.banned == {1}
+    assert max(len(encode(batch)) for *_, batch in batches) < 1 << 14

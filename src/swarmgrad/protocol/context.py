@@ -3,18 +3,24 @@
 import heapq
 import itertools
 import random
+import traceback
 from collections import deque
 from collections.abc import Callable, Iterable
+from contextlib import nullcontext
 from dataclasses import dataclass
+from math import inf
 from typing import Any, TypeVar
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.crypto.keys import Identity
+from swarmgrad.errors import Invalid, describe
 from swarmgrad.protocol.blobs import BlobCache
+from swarmgrad.protocol.containment import OWN_TROUBLE, Failed, own_state
 from swarmgrad.protocol.detector import FailureDetector
 from swarmgrad.protocol.effects import (
     Effect,
     Milestone,
+    Mishap,
     Note,
     Perform,
     Reached,
@@ -28,7 +34,7 @@ from swarmgrad.protocol.pace import Pace
 from swarmgrad.protocol.rules.clock import Stopwatch
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed
-from swarmgrad.protocol.types.messages import Apply, CallBack, Lack, Message, Refusal, Status, Want
+from swarmgrad.protocol.types.messages import Apply, CallBack, Commits, Lack, Message, Refusal, Status, Want
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, Statement
 
@@ -36,6 +42,8 @@ R = TypeVar("R")
 _FOR_ANYBODY = Status | Want | Lack | Apply | Refusal | CallBack
 """What a stranger may be sent, besides the run file. Its key may be in a later ledger than mine."""
 NOBODY = PeerId(-1)
+MISHAP_SECONDS = 10.0
+"""The least time between two reports of errors that I have survived. A member may cause any number."""
 
 
 @dataclass(frozen=True)
@@ -91,6 +99,7 @@ class Context:
         self.nonce = derive("nonce", options.secret)[:8]
         self.timers: list[tuple[float, int, Scope, Callable[[], None]]] = []
         self._order = itertools.count()
+        self._mishap_due = -inf
         self.blobs = BlobCache()
         self.forever = Scope(self)
         self.submit: Callable[[Perform], None] = lambda request: self.effects.append(request)
@@ -103,7 +112,7 @@ class Context:
         return self.me in self.view.grid.place
 
     def serves(self, peer: PeerId) -> bool:
-        return peer >= 0 or peer in self.admitted
+        return (peer >= 0 and peer not in self.view.state.banned) or peer in self.admitted
 
     @property
     def data_share(self) -> float:
@@ -150,16 +159,19 @@ class Context:
         for peer in to:
             if peer == self.me:
                 self.loopback.append((message, blob))
-            elif peer in self.links and (self.serves(peer) or self._is_public(message, blob)):
+            elif peer in self.links and (self.serves(peer) or self._is_open_to(peer, message, blob)):
                 peers.append(peer)
-            elif relay and peer not in self.links:
+            elif relay and peer not in self.links and self.serves(peer):
                 distant.append(peer)
         if peers:
             self.effects.append(Send(peers, message, blob, urgency, expires))
         if distant:
             self.relay(Send(distant, message, blob, urgency, expires))
 
-    def _is_public(self, message: Message, blob: Blob | None) -> bool:
+    def _is_open_to(self, peer: PeerId, message: Message, blob: Blob | None) -> bool:
+        """To one that I do not serve."""
+        if isinstance(message, Commits):
+            return message.start + len(message.commits) <= self.view.state.banned_at.get(peer, 0) + 1
         return blob.digest == self.view.domain.run_id if blob else isinstance(message, _FOR_ANYBODY)
 
     def some_links(self, count: int) -> list[PeerId]:
@@ -191,6 +203,24 @@ class Context:
 
     def note(self, event: str, **fields: Any) -> None:
         self.effects.append(Note(event, fields))
+
+    def attempt(self, work: Callable[..., object], *arguments: object) -> None:
+        """Do a piece of work that others' bytes may have reached, and go on if it fails."""
+        try:
+            work(*arguments)
+        except OWN_TROUBLE:
+            raise
+        except Invalid as error:
+            self.note("ignored", reason=str(error))
+        except Exception as error:
+            self.mishandled(error)
+
+    def mishandled(self, error: Exception) -> None:
+        if self.now >= self._mishap_due:
+            self._mishap_due = self.now + MISHAP_SECONDS
+            trace = "".join(traceback.format_exception(error))
+            fields = {"reason": describe(error), "type": type(error).__name__, "traceback": trace}
+            self.effects.append(Mishap("mishandled", fields, error))
 
     def sweep(self) -> None:
         """Forget what the last commit made useless."""
@@ -235,12 +265,21 @@ class Scope:
     def run(
         self, job: Job[R], then: Callable[[R], None] | None = None, *, even_if_closed: bool = False
     ) -> None:
-        """A job that has not begun is dropped with the scope. `even_if_closed` still reports one that has."""
+        """A job that has not begun is dropped with the scope. `even_if_closed` still reports one that has.
 
-        def finish(result: R) -> None:
+        If a foreign job fails, `then` gets None where that is among its results, and otherwise is not called.
+        """
+
+        def finish(result: Any) -> None:
+            if isinstance(result, Failed):
+                self._ctx.mishandled(result.error)
+                if not job.deferrable:
+                    return
+                result = None
             if job.deferrable and job.queue is Queue.MODEL:
                 self._ctx.checked_at = self._ctx.now
             if then and (self.open or even_if_closed):
-                then(result)
+                with own_state() if job.vital else nullcontext():
+                    then(result)
 
         self._ctx.submit(Perform(job, finish, lambda: self.open))

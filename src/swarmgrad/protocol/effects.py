@@ -91,6 +91,13 @@ class Note:
     fields: dict[str, Any]
 
 
+@dataclass(slots=True)
+class Mishap(Note):
+    """A line about an unexpected error that the peer has survived."""
+
+    error: Exception
+
+
 class Milestone(Enum):
     RESUMED = auto()
     """I have caught up, and take part."""

@@ -21,12 +21,12 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.voter import Voter
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.leader import Leader
-from swarmgrad.protocol.rules import cases, ledger
+from swarmgrad.protocol.rules import bounds, cases, ledger
 from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.previewer import Previewer
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.recovery import Recovery
-from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Entry, Phase, Signed
+from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Entry, Phase, Signed, require
 from swarmgrad.protocol.types.messages import (
     Abstain,
     Ask,
@@ -130,6 +130,7 @@ class Height:
         place = stage.grid.place.get(signed.signer)
         if place is None:
             return
+        require(bounds.is_lean(stage.view, statement), "a padded statement")
         match statement:
             case Plan() | Proposal() | Vote() if statement.round > stage.round:
                 self._keep_for_its_round(sender, signed, statement)

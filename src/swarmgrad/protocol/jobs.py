@@ -34,7 +34,11 @@ class Queue(Enum):
 class Job(Generic[R]):
     queue: ClassVar[Queue]
     deferrable: ClassVar[bool] = False
-    """Other jobs in its queue may go first."""
+    """Other jobs in its queue may go first. None is among its results."""
+    foreign: ClassVar[bool] = False
+    """It works on what other members have sent or chosen, so an error in it ends only the job."""
+    vital: ClassVar[bool] = False
+    """It changes my ledger or my model, so an error in taking its result ends the peer."""
 
 
 @dataclass(frozen=True)
@@ -71,6 +75,7 @@ class Recompute(Job[dict[int, Expected] | None]):
     """
 
     queue = Queue.MODEL
+    foreign = True
     deferrable = True
     spec: GradientSpec
     wanted: Sequence[int]
@@ -82,6 +87,7 @@ class Repeat(Job[bytes | Unfinished | None]):
     """Compute another peer's round, for its `Digests`. None as for `Recompute`."""
 
     queue = Queue.MODEL
+    foreign = True
     deferrable = True
     spec: GradientSpec
     columns: int
@@ -100,6 +106,7 @@ class Check(Job[Finding | Unsteady]):
     """`claims.check`. A tile or a slice that fails it is computed again at once."""
 
     queue = Queue.MATH
+    foreign = True
     claim: Claim
 
 
@@ -108,6 +115,7 @@ class Confirm(Job[Finding | Unsteady | None]):
     """Compute the gradient behind an input that has failed `Check` again. None as for `Recompute`."""
 
     queue = Queue.MODEL
+    foreign = True
     deferrable = True
     spec: GradientSpec
     claim: Claim
@@ -133,6 +141,7 @@ class Clipping:
 @dataclass(frozen=True)
 class ClipTile(Job[Clipping]):
     queue = Queue.MATH
+    foreign = True
     view: View
     row: int
     column: int
@@ -145,6 +154,7 @@ class RemakeTile(Job[Clipped | None]):
     """An attester's own copy of a tile, or None if that is not what the tile's bundle gives."""
 
     queue = Queue.MATH
+    foreign = True
     view: View
     tile: Tile
     bundle: Blob
@@ -155,12 +165,14 @@ class Join(Job[Blob]):
     """Make a bundle of its parts."""
 
     queue = Queue.MATH
+    foreign = True
     parts: list[Blob]
 
 
 @dataclass(frozen=True)
 class ClipSlice(Job[Clipping]):
     queue = Queue.MATH
+    foreign = True
     view: View
     recipe: Recipe
     tiles: list[Blob]
@@ -191,6 +203,7 @@ class Apply(Job[ModelState | None]):
     """Run the optimizer on a saved step. None if it is not the next, or a slice is not to be had."""
 
     queue = Queue.MODEL
+    vital = True
     step: int
     work: Work
     slices: list[Blob | None]
@@ -201,6 +214,7 @@ class Tidy(Job[None]):
     """Prune, and write the stripes that the last `Apply` took. The next one must wait for this."""
 
     queue = Queue.CHORES
+    vital = True
     keep_from: int
     """History from this step on must survive pruning."""
 
@@ -210,6 +224,7 @@ class Restore(Job[ModelState | list[bytes]]):
     """Load a checkpoint, or name the pieces that the disk lacks: none, if it lacks only an aggregate."""
 
     queue = Queue.MODEL
+    vital = True
     step: int
     manifest: bytes
 
@@ -238,6 +253,7 @@ class SaveRecord(Job[None]):
 @dataclass(frozen=True)
 class SaveCommits(Job[None]):
     queue = Queue.DISK
+    vital = True
     commits: list[Commit]
     view: View
     """After the last of them."""

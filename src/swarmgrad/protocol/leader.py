@@ -53,6 +53,16 @@ def _dated(case: Case) -> int:
     return min(accusation.height, evidence.subject_of(accusation).height)
 
 
+def fitting(entries: Iterable[Entry]) -> list[Entry]:
+    """Those for which one batch has room. A leader would refuse a larger one, with all that is in it."""
+    chosen, room = [], ENTRY_BATCH_BYTES_PER_PEER // 2
+    for entry in entries:
+        if (size := len(encode(entry))) <= room:
+            chosen.append(entry)
+            room -= size
+    return chosen
+
+
 class Leader:
     """Every peer has one, since reports for a round can arrive before the round does."""
 
@@ -101,25 +111,26 @@ class Leader:
 
     def on_entry_batch(self, signed: Signed, entry_batch: EntryBatch) -> None:
         stage, known = self._stage, self._entry_batches.setdefault(signed.signer, {})
-        full = (
+        full = sum(known.values()) + len(signed.body) > ENTRY_BATCH_BYTES_PER_PEER
+        if (
             len(known) >= ENTRY_BATCHES_PER_PEER
-            or sum(known.values()) + len(signed.body) > ENTRY_BATCH_BYTES_PER_PEER
-        )
-        if full or signed.digest in known:
+            or signed.digest in known
+            or (full and not entry_batch.ballots)
+        ):
             return
         stage.signatures.verify(signed, entry_batch)
         known[signed.digest] = len(signed.body)
-        for entry in entry_batch.entries[:ENTRIES_PER_PEER]:
+        for ballot in entry_batch.ballots:
+            self._on_ballot(signed.signer, ballot)
+        for entry in () if full else entry_batch.entries[:ENTRIES_PER_PEER]:
             try:
                 if entry not in self._entries:
                     ledger.check_entry(stage.view, entry)
             except Invalid:
-                # An honest peer checks its entries against the same view, so I am done with this one.
+                # An honest peer checks its entries against the same view, so I take no more of these.
                 known[signed.digest] = ENTRY_BATCH_BYTES_PER_PEER
                 return
             self._entries[entry] = None
-        for ballot in entry_batch.ballots:
-            self._on_ballot(signed.signer, ballot)
 
     def offer(self, entries: Iterable[Entry]) -> None:
         """Entries that I have checked myself."""

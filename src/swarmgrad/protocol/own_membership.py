@@ -37,10 +37,10 @@ class OwnMembership:
         known = self._ctx.me in self._ctx.view.state.offering if self.punches is None else self.punches
         return known and not self.address
 
-    def application(self, address: str) -> Application | None:
+    def application(self, address: str, height: int) -> Application | None:
         given = self._ctx.options.application
         return given and self._ctx.view.domain.application_with(
-            self._ctx.options.identity, address, given.invitation
+            self._ctx.options.identity, address, given.invitation, height
         )
 
     @property

@@ -1,7 +1,7 @@
 """One peer, as a state machine: `handle(event, now)` returns what to send, store and compute."""
 
 import heapq
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -11,12 +11,14 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.consensus.pacemaker import OUTLIER
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.containment import OWN_TROUBLE, own_state
 from swarmgrad.protocol.context import NOBODY, Context, Options
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.evidence_backfill import EvidenceBackfill
 from swarmgrad.protocol.disputes.mempool import Mempool
 from swarmgrad.protocol.height import Height, ModelInDoubt, StepMessage
 from swarmgrad.protocol.jobs import ModelState, WalRecord
+from swarmgrad.protocol.leader import fitting
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.net.courier import Courier
 from swarmgrad.protocol.net.early import Early
@@ -105,7 +107,8 @@ class Peer:
         self._neighbourhood: Neighbourhood = Neighbourhood(ctx, self._court, self._loader, self._puncher)
         self._evidence_backfill = EvidenceBackfill(ctx, self._court.exhibits, self._neighbourhood.update)
         tail = [decode_block(commit.block) for commit in memory.tail]
-        self.replica = Replica(ctx, self.fetcher, self._aggregate_store, tail, self._begin, self._is_abreast)
+        begin = partial(ctx.attempt, self._begin)
+        self.replica = Replica(ctx, self.fetcher, self._aggregate_store, tail, begin, self._is_abreast)
         last = memory.tail[-1] if memory.tail else None
         self._chain = Chain(ctx, last, self._end_height, self._saved)
 
@@ -117,26 +120,19 @@ class Peer:
     def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
         ctx = self.ctx
         ctx.now = now
-        self._guarded(self._dispatch, event)
+        ctx.attempt(self._dispatch, event)
         while True:
             if ctx.loopback:
                 self._receive(ctx.me, *ctx.loopback.popleft())
             elif self._height and self._height.dirty:
-                self._guarded(self._review, self._height)
+                ctx.attempt(self._review, self._height)
             elif ctx.timers and ctx.timers[0][0] <= now and isinstance(event, fx.Tick):
                 _, _, scope, action = heapq.heappop(ctx.timers)
                 if scope.open:
-                    self._guarded(action)
+                    ctx.attempt(action)
             else:
                 effects, ctx.effects = ctx.effects, []
                 return effects
-
-    def _guarded(self, action: Callable[..., None], *arguments: object) -> None:
-        """What a stranger sent may be found wanting long after it came, in a timer or a job's callback."""
-        try:
-            action(*arguments)
-        except Invalid as error:
-            self.ctx.note("ignored", reason=str(error))
 
     def _dispatch(self, event: fx.Event) -> None:
         ctx = self.ctx
@@ -187,12 +183,13 @@ class Peer:
                 ctx.membership.issued = event
                 self._entry_batch_changed()
             case fx.Start():
-                ctx.stopwatch.restart(ctx.now, exact=False)
-                self._loader.start()
-                self._neighbourhood.update()
-                self._court.review()
-                self.replica.advance()
-                self._evidence_backfill.search()
+                with own_state():
+                    ctx.stopwatch.restart(ctx.now, exact=False)
+                    self._loader.start()
+                    ctx.attempt(self._neighbourhood.update)
+                    ctx.attempt(self._court.review)
+                    self.replica.advance()
+                    self._evidence_backfill.search()
                 self._heartbeat()
 
     def _receive(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
@@ -210,6 +207,10 @@ class Peer:
                 self.ctx.note("ignored", reason=str(error))
             elif author == sender:
                 neighbourhood.rejected(sender, str(error))
+        except OWN_TROUBLE:
+            raise
+        except Exception as error:
+            self.ctx.mishandled(error)
 
     def _route(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
         ctx, height = self.ctx, self._height
@@ -323,7 +324,8 @@ class Peer:
         if status.mode != "tell" and self._may_reply(sender):
             if status.mode == "hello" or status.height > mine:
                 self._sync.say("tell", [sender])
-            if served and (status.mode == "follow" or (status.mode == "ask" and status.height < mine)):
+            reads = served or status.height <= self.ctx.view.state.banned_at.get(sender, -1)
+            if reads and (status.mode == "follow" or (status.mode == "ask" and status.height < mine)):
                 if status.height + 1 >= mine or self._server.allow_page(sender, status.height):
                     self._sync.send_commits(sender, status.height)
             elif served and status.height == mine and (height := self._height):
@@ -353,8 +355,9 @@ class Peer:
 
     def _rebuild(self) -> None:
         """Begin this height again with a model computed afresh."""
-        if self._height and self.replica.rebuild():
-            self._drop_height()
+        with own_state():
+            if self._height and self.replica.rebuild():
+                self._drop_height()
 
     def _drop_height(self) -> None:
         """Keep nothing of this height but my votes, so that it can begin again."""
@@ -394,21 +397,22 @@ class Peer:
 
     def _commit(self, commits: Sequence[Commit]) -> bool:
         ended = self._height
-        if not self._chain.extend(commits):
-            return False
+        with own_state():
+            if not self._chain.extend(commits):
+                return False
         ctx, view = self.ctx, self.ctx.view
         if ended:
             self._announce(ended.stage.leader)
         ctx.effects.append(fx.Expire(fx.expiry(view.height, planned=False)))
-        self._court.exhibits.keep()
+        ctx.attempt(self._court.exhibits.keep)
         ctx.sweep()
         self.fetcher.sweep()
         self._router.refill()
         self._courier.on_commit()
-        self._loader.review()
-        self._court.review()
-        self._neighbourhood.update()
-        self._guest_admission.on_commit()
+        ctx.attempt(self._loader.review)
+        ctx.attempt(self._court.review)
+        ctx.attempt(self._neighbourhood.update)
+        ctx.attempt(self._guest_admission.on_commit)
         self._early.expire(view.height)
         self._spare_copies.expire(view.height)
         self._review_departures()
@@ -436,7 +440,7 @@ class Peer:
         """Returns the height's marks, which are none if I took no part in it."""
         ctx, height, marks = self.ctx, self._height, {}
         if self._last_auditor:
-            self._last_auditor.retire()
+            ctx.attempt(self._last_auditor.retire)
         if height:
             marks = height.stage.marks | {"commit": height.stage.elapsed}
             if block.work and marks["commit"] and (self._committed_at is not None or block.step == 1):
@@ -449,7 +453,7 @@ class Peer:
                 ctx.pace.record("step", seconds)
             if block.work and "proposal" in marks:
                 ctx.pace.record("agreement", marks["commit"] - marks["proposal"])
-            height.close(block)
+            ctx.attempt(height.close, block)
         self._last_auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         if block.seconds:
             ctx.stopwatch.restart(ctx.now, exact=height is not None)
@@ -458,8 +462,8 @@ class Peer:
         if ctx.me not in ctx.view.grid.voters:
             # Once newcomers are most of the voters, the median would be their own default.
             self._status_poll.adopt_pace()
-        self._court.exhibits.record(ctx.view.news, self._evidence_backfill.attempted)
-        self._loader.keep_evidence()
+        ctx.attempt(self._court.exhibits.record, ctx.view.news, self._evidence_backfill.attempted)
+        ctx.attempt(self._loader.keep_evidence)
         self.replica.learn(block)
         if block.work:
             self._contributor.learn(block.work)
@@ -550,7 +554,7 @@ class Peer:
         stage = self._height.stage
         if stage.settled:
             self._height.touch()
-        entries = self._court.accusations()[:2] + self._mempool.entries()
+        entries = fitting(fitting(self._court.accusations())[:2] + self._mempool.entries())
         ballots = self._court.juror.ballots()
         if entries or ballots:
             stage.outbox.tell_leader(EntryBatch(stage.height, tuple(entries), tuple(ballots[:MAX_ENTRIES])))

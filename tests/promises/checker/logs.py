@@ -198,7 +198,8 @@ def progress(history: History) -> Verdict:
     verdict = Verdict("progress")
     last = history.last_step
     verdict.expect(last > 0, "no honest peer applied any step")
-    crashes = history.crashes + [f"peer {peer}: {event['reason']}" for peer, event in history.of("failed")]
+    errors = [*history.of("failed"), *history.of("mishandled")]
+    crashes = history.crashes + [f"peer {peer}: {event['reason']}" for peer, event in errors]
     verdict.expect(not crashes, f"peers crashed: {crashes}")
     for peer, lives in history.lives.items():
         if peer not in history.down and not lives[-1].of("departed"):

@@ -26,6 +26,7 @@ from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
+from swarmgrad.protocol.containment import result_of
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.peer import RecoveredState
 from swarmgrad.protocol.rules import ledger
@@ -80,6 +81,8 @@ class Simulation:
         self.cut = self._wires.cut
         """Pairs (a, b) for which what a sends to b is lost."""
         self.stop_at = steps
+        self.strict = True
+        """An error that a real peer would log and survive is raised, so that no test passes over it."""
         for profile in profiles:
             self._add(profile)
         self._shards = tempfile.TemporaryDirectory()
@@ -233,6 +236,8 @@ class Simulation:
                 entry = effect.job.deferrable, next(self._job_order), effect
                 heapq.heappush(host.queues[effect.job.queue], entry)
                 self._work(host, effect.job.queue)
+            case fx.Mishap() if self.strict:
+                raise effect.error
             case fx.Note():
                 self.notes.append((self.now, host.number, effect))
             case fx.Expire():
@@ -281,7 +286,7 @@ class Simulation:
     def _finish(self, host: Host, request: fx.Perform) -> None:
         try:
             worker = host.shelf if request.job.queue is jobs.Queue.DATA else host.engine
-            result = worker.perform(request.job) if worker else None
+            result = result_of(request.job, worker.perform) if worker else None
         except OSError:
             self._clock.later(host, RETRY_SECONDS, self._finish, host, request)
         else:

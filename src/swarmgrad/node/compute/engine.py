@@ -21,6 +21,7 @@ from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Clipped
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol import jobs
+from swarmgrad.protocol.containment import own_state
 from swarmgrad.protocol.rules import cases, claims, evidence, gradients, ledger
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.state import Case
@@ -207,7 +208,8 @@ class Engine:
 
     def _at_origin(self, spec: GradientSpec, work: Callable[[Vector], R]) -> R | None:
         """Do some work on the parameters that a gradient started from, if I hold them."""
-        version = self._versions.recall(spec.step - 1) if self._versions else None
+        with own_state():
+            version = self._versions.recall(spec.step - 1) if self._versions else None
         if version is None or version.state_hash != spec.state_hash:
             return None
         result = work(version.parameters)

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 from swarmgrad.errors import DiskError
+from swarmgrad.protocol.containment import result_of
 from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.jobs import Job, Queue
 
@@ -68,7 +69,7 @@ class Workers:
     def _attempt(self, request: Perform) -> None:
         while request.wanted() and not self._stopped:
             try:
-                return self._call(self._done, request, self._perform(request.job))
+                return self._call(self._done, request, result_of(request.job, self._perform))
             except DiskError as error:
                 # With a full disk the peer is merely slow: it confirms nothing until the write succeeds.
                 self._stuck.add(request.job.queue)

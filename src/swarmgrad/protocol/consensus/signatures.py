@@ -7,8 +7,8 @@ from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Signed
 from swarmgrad.protocol.types.statements import Statement
 
-REMEMBERED_PER_SIGNER = 64
-"""Statements of one signer that I keep in a height, to compare later ones with."""
+REMEMBERED_PER_SIGNER, REMEMBERED_BYTES = 64, 32 << 10
+"""Statements of one signer that I keep in a height, to compare later ones with. A larger one counts more."""
 
 
 class Signatures:
@@ -28,7 +28,9 @@ class Signatures:
             self._view.check_signed(signed)
             if first and first[1] != statement:
                 self._submit(Equivocation(first[0], signed))
-            if first is None and self._remembered.spend(signed.signer):
+            if first is None and self._remembered.spend(
+                signed.signer, 1 + len(signed.body) // REMEMBERED_BYTES
+            ):
                 self._signed[key] = signed, statement
         return None
 

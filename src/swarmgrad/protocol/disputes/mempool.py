@@ -73,7 +73,7 @@ class Mempool:
         if ctx.me == NOBODY:
             return (
                 [application]
-                if (application := ctx.membership.application(ctx.membership.address))
+                if (application := ctx.membership.application(ctx.membership.address, ctx.view.height))
                 and not ctx.membership.leaving
                 else []
             )

@@ -1,9 +1,9 @@
-"""Whom I serve besides members: guests that have shown an application which my ledger would take."""
+"""Whom I serve besides members: guests that have shown that my ledger would admit them."""
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.effects import LinkUp
-from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules import admission
 from swarmgrad.protocol.types.blocks import Application
 from swarmgrad.protocol.types.messages import MAX_REASON, Apply, Refusal
 from swarmgrad.protocol.types.run import PeerId
@@ -17,8 +17,8 @@ class GuestAdmission:
 
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
-        self._application = ctx.membership.application("")
-        """Strangers see it, so it has no address."""
+        self._application = ctx.membership.application("", 0)
+        """Strangers see it, so it has no address, and a height at which none of them can have me seated."""
         self._keys: dict[PeerId, bytes] = {}
         self._shown: dict[PeerId, Application] = {}
         self._spent = 0
@@ -59,7 +59,7 @@ class GuestAdmission:
             # One that has just joined is about to get its number, and an open run has no secrets.
             known = any(member.key == application.member.key for member in ctx.view.state.members)
             if not known and ctx.view.run.rules.admission != "open":
-                ledger.check_entry(ctx.view, application)
+                admission.check_applicant(ctx.view, ctx.view.state, application)
             ctx.admitted.add(guest)
         except Invalid as error:
             ctx.admitted.discard(guest)

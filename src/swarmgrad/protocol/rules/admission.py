@@ -12,7 +12,8 @@ SPARE_WITHDRAWALS = 1000
 """The withdrawals allowed beyond the cap on invitations. Every peer keeps their keys for good."""
 
 
-def admit(view: View, state: State, application: Application) -> list[LedgerEvent]:
+def check_applicant(view: View, state: State, application: Application) -> None:
+    """That its author could join, whether or not it has asked to yet."""
     member, invitation, verifier = application.member, application.invitation, view.verifier
     known = any(member.key == other.key or member.bls_key == other.bls_key for other in state.members)
     require(not known, "this key is a member already")
@@ -22,13 +23,20 @@ def admit(view: View, state: State, application: Application) -> list[LedgerEven
     else:
         require(view.run.rules.admission == "open", "this run admits peers by invitation only")
         membership.check_room_on_probation(state)
-    message = view.domain.application(member)
+    message = view.domain.application(member, application.height)
     require(verifier.verify(member.key, message, application.signature), "a forged application")
     require(
         verifier.verify_possession(member.key, member.bls_key, member.bls_proof), "no proof of the BLS key"
     )
 
-    peer = PeerId(len(state.members))
+
+def admit(view: View, state: State, application: Application) -> list[LedgerEvent]:
+    check_applicant(view, state, application)
+    # The seat of a volunteer who never asked for it, or has long gone, would count against the quorum.
+    oldest = max(1, state.height - view.run.rules.absence_blocks)
+    require(oldest <= application.height <= state.height, "a stale application")
+
+    member, invitation, peer = application.member, application.invitation, PeerId(len(state.members))
     if invitation:
         _count_issued(view, state, invitation.issued)
         state.invitations.add(invitation.key)

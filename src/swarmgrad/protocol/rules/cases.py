@@ -147,6 +147,7 @@ def _ban(state: State, peer: PeerId, reason: str, case: Case | None) -> list[Led
     if peer in state.banned:
         return []
     state.banned.add(peer)
+    state.banned_at[peer] = state.height
     return [LedgerEvent("banned", peer, reason, case)]
 
 

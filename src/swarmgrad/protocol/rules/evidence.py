@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.numeric.codec import Clipped, Codec
-from swarmgrad.protocol.rules import carries, gradients
+from swarmgrad.protocol.rules import bounds, carries, gradients
 from swarmgrad.protocol.rules.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.radius import pack_lengths
 from swarmgrad.protocol.rules.view import View
@@ -24,9 +24,6 @@ from swarmgrad.protocol.types.statements import (
     read_as,
     tile_seed,
 )
-
-MAX_INPUT_BYTES = 160
-"""No encoding of an `Input` is longer. A tile with a longer one could outgrow the block that accuses it."""
 
 
 def outcome_of(clipped: Clipped) -> Outcome:
@@ -68,15 +65,17 @@ def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
     require(subject.column < subject.columns, "no such column")
     require(accusation.gross or accusation.charge is Charge.GRADIENT, "only a gradient can be uncomputable")
     require(accusation.recipe is None or accusation.charge is Charge.SLICE, "a needless recipe")
-    if isinstance(subject, Input) and not view.run.calibration.exact:
-        read_as(signed, Input)  # A checker's digest is no evidence where honest machines differ.
+    if isinstance(subject, Input) and not view.run.checks_rounds:
+        read_as(signed, Input)  # Only a run of checked rounds has checkers.
     if isinstance(subject, Tile):
         require(accusation.suspect < len(subject.inputs) <= 3 * subject.columns + 3, "an impossible tile")
-        require(all(len(given.body) <= MAX_INPUT_BYTES for given in subject.inputs), "an oversized input")
         # Otherwise the tile would be wrong today and right after a join, which would frame its accuser.
         require(all(given.signer < len(view.state.members) for given in subject.inputs), "a stranger's input")
     if isinstance(subject, Recipe):
         require(len(subject.tiles) * subject.columns <= len(view.state.members), "an impossible slice")
+        needed = set(exhibits(view, accusation))
+        require(len(needed) == len(dict(needed)), "one exhibit of two sizes")
+    require(bounds.is_lean(view, read(signed)), "an oversized statement")
     view.check_signed(signed)
     if accusation.attestation is None:
         return (signed.signer,)

@@ -201,6 +201,8 @@ class State(Struct, kw_only=True):
     """The last rest of each owner that its column has certified as failing."""
 
     banned: set[PeerId] = set()
+    banned_at: dict[PeerId, int] = {}
+    """The block of each ban in this ledger, which is the last that its member may read."""
     suspensions: dict[Role, dict[PeerId, Suspension]] = {}
     cases: dict[bytes, Case] = {}
     judged: dict[PeerId, int] = {}

@@ -14,7 +14,7 @@ from swarmgrad.protocol.jobs import Clipping, ClipSlice, SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.serving import Server
-from swarmgrad.protocol.rules import carries, confirmations, radius, speeds
+from swarmgrad.protocol.rules import bounds, carries, confirmations, radius, speeds
 from swarmgrad.protocol.rules.attesters import Attesters
 from swarmgrad.protocol.rules.evidence import recipe_for
 from swarmgrad.protocol.rules.grid import Grid
@@ -66,7 +66,7 @@ def well_formed(stage: Stage, signed: Signed, tile: Tile) -> bool:
     keeps = (tile.outcome.residue is not None) == carries.are_kept(grid.columns)
     if not (keeps and stage.view.state.carries.admits(signed.signer, tile.row, tile.column, tile.carry)):
         return False
-    if len(tile.timings) != 2 * len(tile.inputs):
+    if len(tile.timings) != bounds.TIMING_BYTES * len(tile.inputs) or not bounds.is_lean(stage.view, tile):
         return False
     senders = {given.signer for given in tile.inputs}
     allowed = stage.view.dues.senders(tile.row, tile.column) - stage.view.benched

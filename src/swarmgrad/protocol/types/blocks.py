@@ -10,7 +10,7 @@ from msgspec import Meta, Struct
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.run import Member, PeerId
+from swarmgrad.protocol.types.run import Member, MemberId, PeerId
 
 T = TypeVar("T")
 
@@ -55,7 +55,7 @@ class Record(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fiel
 class Signed(Record, tag="signed", frozen=True):
     """A member's statement. The signature also covers the run's id."""
 
-    signer: Annotated[PeerId, Meta(ge=0)]
+    signer: MemberId
     nonce: Annotated[bytes, Meta(min_length=8, max_length=8)]
     """Drawn at start-up. A peer restored from an old disk may contradict itself, but under another nonce."""
     body: bytes
@@ -82,6 +82,11 @@ class Certificate(Record, frozen=True):
     round: Count
     signers: Bitmap
     signature: BlsSignature
+
+    def __post_init__(self) -> None:
+        """No signature covers the bitmap's length, and the ledger would keep any padding for good."""
+        if self.signers.endswith(b"\0"):
+            raise ValueError("a padded list of signers")
 
 
 class Outcome(Record, frozen=True):
@@ -154,14 +159,14 @@ class Equivocation(Record, tag="equivocation", frozen=True):
 class Lapse(Record, tag="lapse", frozen=True):
     """A majority of an owner's column has signed that it fails to deliver at this height."""
 
-    owner: PeerId
+    owner: MemberId
     certificate: Certificate
 
 
 class Confirmed(Record, tag="confirmed", frozen=True):
     """Enough of a trainer's line have repeated its round of this step, and got these inputs."""
 
-    trainer: PeerId
+    trainer: MemberId
     state_hash: Digest
     digests: Digests
     certificate: Certificate
@@ -181,6 +186,8 @@ class Application(Record, tag="application", frozen=True):
     member: Member
     signature: Signature
     invitation: Invitation | None
+    height: Count = 0
+    """At which its author was ready for a seat. No ledger takes one of height 0, which guests show."""
 
 
 Entry = Signed | Verdict | Equivocation | Lapse | Confirmed | Application

@@ -36,8 +36,8 @@ class Domain:
     def lapse(self, height: int, owner: PeerId) -> bytes:
         return derive("lapse", self.run_id, height, owner)
 
-    def application(self, member: Member) -> bytes:
-        return derive("application", self.run_id, member.key, member.bls_key, member.address.encode())
+    def application(self, member: Member, height: int) -> bytes:
+        return derive("application", self.run_id, member.key, member.bls_key, member.address.encode(), height)
 
     def use(self, member: Member) -> bytes:
         """What an invitation's key signs. The address is left to the newcomer, who has yet to try it."""
@@ -54,16 +54,18 @@ class Domain:
     def apply(
         self, identity: Identity, address: str, invitation: tuple[Identity, bytes] | None, issued: int = 0
     ) -> Application:
-        """A request to join. `invitation` is the one-time key with the inviter's signature on it."""
+        """What a guest shows. `invitation` is the one-time key with the inviter's signature on it."""
         used = None
         if invitation:
             key, grant = invitation
             used = Invitation(key.key, grant, key.sign(self.use(member_of(identity, address))), issued)
         return self.application_with(identity, address, used)
 
-    def application_with(self, identity: Identity, address: str, used: Invitation | None) -> Application:
+    def application_with(
+        self, identity: Identity, address: str, used: Invitation | None, height: int = 0
+    ) -> Application:
         member = member_of(identity, address)
-        return Application(member, identity.sign(self.application(member)), used)
+        return Application(member, identity.sign(self.application(member, height)), used, height)
 
 
 def member_of(identity: Identity, address: str) -> Member:

@@ -31,7 +31,7 @@ from swarmgrad.protocol.types.blocks import (
     encode,
     parse,
 )
-from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, Address, Name, PeerId
+from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, FULL_EFFORT, Address, MemberId, Name, PeerId
 
 Columns = Annotated[int, Meta(ge=1, le=MAX_COLUMNS)]
 Eighths = Annotated[int, Meta(ge=1, le=FULL_EFFORT)]
@@ -52,7 +52,7 @@ class Certified(Record, tag="certified", frozen=True):
     certificate: Certificate
     audit: Certificate | None
     """The AUDITED certificate of the same block, if it is a step and the phase is a later one."""
-    origin: PeerId
+    origin: Annotated[PeerId, Meta(ge=-1, le=1 << 20)]
     """Who made it. Only a hint for relays."""
 
     @property
@@ -163,18 +163,18 @@ class Complaint(Statement, frozen=True):
 
     version: Count
     """A later one withdraws the earlier."""
-    owners: Annotated[tuple[tuple[PeerId, BlsSignature], ...], Meta(max_length=MAX_ENTRIES)]
+    owners: Annotated[tuple[tuple[MemberId, BlsSignature], ...], Meta(max_length=MAX_ENTRIES)]
 
 
 class AuditNote(Statement, frozen=True):
     """I was drawn, as my ticket shows, and I recomputed this peer's gradient and found it right."""
 
     ticket: BlsSignature
-    target: PeerId
+    target: MemberId
 
 
 class RoundResult(Record, frozen=True):
-    trainer: Annotated[PeerId, Meta(ge=0)]
+    trainer: MemberId
     effort: Eighths
     draw: Draw
     digests: Digests
