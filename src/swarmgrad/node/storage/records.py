@@ -1,7 +1,9 @@
 """The SQLite half of a peer's store: the ledger by height, and small records by name."""
 
 import errno
+import os
 import sqlite3
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -37,6 +39,7 @@ _NO_LOCKS = "vfs=unix-none"
 _SUSPECT = ".suspect"
 _CACHE_KIB = 256
 _LOG_HEADER_BYTES = 32
+_TRIAL_BYTES = 1 << 16
 _MAX_INTEGER = 2**63 - 1
 _ERRNO_OF = {
     sqlite3.SQLITE_FULL: errno.ENOSPC,
@@ -219,9 +222,17 @@ class Records:
             raise
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            if primary_code == sqlite3.SQLITE_IOERR and not self._readonly:
+                _try_writing(self._path.parent)
             if primary_code in _ERRNO_OF:
                 raise OSError(_ERRNO_OF[primary_code], str(error), str(self._path)) from error
             raise self._damage(f"{self._path} is damaged ({str(error)!r:.80})") from error
+
+
+def _try_writing(directory: Path) -> None:
+    """Raises the true error. SQLite hides a quota, or no room for its index of the log, in an I/O error."""
+    with tempfile.TemporaryFile(dir=directory) as file:
+        file.write(os.urandom(_TRIAL_BYTES))
 
 
 def cast_suspicion(path: Path) -> None:
