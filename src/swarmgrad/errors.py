@@ -44,6 +44,16 @@ class DiskError(OSError):
         return "check the disk"
 
 
+def is_out_of_memory(error: Exception) -> bool:
+    """PyTorch has a type of its own for a device's memory, and only a sentence for the host's."""
+    return (
+        isinstance(error, MemoryError)
+        or (isinstance(error, OSError) and error.errno == errno.ENOMEM)
+        or type(error).__name__ == "OutOfMemoryError"
+        or (isinstance(error, RuntimeError) and "DefaultCPUAllocator" in str(error))
+    )
+
+
 def describe(error: BaseException) -> str:
     """One line for a person. An error that swarmgrad did not word is named by its type."""
     if isinstance(error, DiskError):

@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -93,6 +94,10 @@ class Task(ABC):
     @abstractmethod
     def loss(self, parameters: Vector) -> float:
         """The loss on held-out data."""
+
+    def evaluating(self) -> AbstractContextManager[object]:
+        """Within this, `loss` and `metrics` leave nothing in a cache that could change a later gradient."""
+        return nullcontext()
 
     def metrics(self, parameters: Vector) -> dict[str, float]:
         """The held-out loss under "loss", and any other figures to show, such as an accuracy."""

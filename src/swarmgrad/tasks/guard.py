@@ -5,7 +5,8 @@ from an unseeded source, would make its honest peer look like a liar.
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 import numpy as np
 
@@ -39,9 +40,13 @@ def guard(task: Task, allowed: Call) -> None:
         with seeded_generators(seed):
             return gradient(parameters, seed, *rest)
 
+    @contextmanager
+    def held_out() -> Iterator[None]:
+        with seeded_generators(HELD_OUT), task.evaluating():
+            yield
+
     checked = seeded_gradient if task.lenient else _Watch(task, allowed, seeded_gradient)
-    held_out = seeded_generators(HELD_OUT)
-    vars(task).update(gradient=checked, loss=held_out(task.loss), metrics=held_out(task.metrics))
+    vars(task).update(gradient=checked, loss=held_out()(task.loss), metrics=held_out()(task.metrics))
     if folder := allowed.folder:
         vars(task).update(
             {name: folder.reading()(vars(task)[name]) for name in ("gradient", "loss", "metrics")}

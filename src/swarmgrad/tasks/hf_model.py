@@ -178,11 +178,7 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         # Grouped products take another path on each kind of device.
         self._model.set_experts_implementation("eager" if exact else self._usual_experts)
 
-    @property
-    def _may_be_trained(self) -> bool:
-        return bool(self._options.model)
-
-    def _probe(self, parameters: Vector, *, rounded: bool) -> Tensor:
+    def _probe(self, parameters: Vector, *, exact: bool) -> Tensor:
         """At the embeddings of held-out text. That has passed through every layer, and takes no memory."""
         window, inputs = torch.from_numpy(self._corpus.held_out(1)[:, : 1 + PROBED_TOKENS]), []
 
@@ -190,15 +186,18 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
             inputs.append(output.detach().requires_grad_())
             return inputs[-1].clone()
 
-        self.set_arithmetic(exact=rounded)
-        with (
-            self.model_at(parameters) as model,
-            model.get_input_embeddings().register_forward_hook(keep),
-            torch.enable_grad(),
-            ExactMode() if rounded else nullcontext(),
-        ):
-            loss = self.window_loss(model, torch.where(window < 0, ~window, window).to(self.device))
-            return torch.autograd.grad(loss, inputs[0])[0]
+        self.set_arithmetic(exact=exact)
+        try:
+            with (
+                self.model_at(parameters) as model,
+                model.get_input_embeddings().register_forward_hook(keep),
+                torch.enable_grad(),
+                ExactMode() if exact else nullcontext(),
+            ):
+                loss = self.window_loss(model, torch.where(window < 0, ~window, window).to(self.device))
+                return torch.autograd.grad(loss, inputs[0])[0]
+        finally:
+            self.set_arithmetic(exact=True)
 
     def recompute_activations(self, wanted: bool) -> None:
         model = self._model

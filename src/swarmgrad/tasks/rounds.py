@@ -6,6 +6,7 @@ other gradient. docs/local-steps.md describes it.
 
 import math
 from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager
 from functools import cached_property
 from pathlib import Path
 
@@ -107,6 +108,9 @@ class Rounds(Task):
 
     def loss(self, parameters: Vector) -> float:
         return self.inner.loss(parameters)
+
+    def evaluating(self) -> AbstractContextManager[object]:
+        return self.inner.evaluating()
 
     def metrics(self, parameters: Vector) -> dict[str, float]:
         return self.inner.metrics(parameters)

@@ -84,10 +84,6 @@ class TextTask(LanguageModelTask[ByteTransformer]):
         corpus = Corpus(setup, options.context + 1)
         super().__init__(setup, lambda: ByteTransformer(options, setup.seed), corpus, options)
 
-    @property
-    def _may_be_trained(self) -> bool:
-        return False
-
     def logits(self, model: ByteTransformer, tokens: Tensor) -> Tensor:
         return model.forward(tokens)
 

@@ -16,15 +16,15 @@ import torch
 from torch import Tensor, nn
 
 from swarmgrad.crypto.hashing import Buffer, derive
-from swarmgrad.errors import Inexact, UserError
+from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Role, TensorSpec
+from swarmgrad.tasks.accuracy import require_accurate, require_own_failure
 from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
 from swarmgrad.tasks.device_memory import Footprint
 from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.exact import ExactMode
-from swarmgrad.tasks.exact.compute import using
 from swarmgrad.tasks.exact.device_test import prove
-from swarmgrad.tasks.exact.unrounded import UnroundedKernels
+from swarmgrad.tasks.exact.plain import CacheSafeMode, PlainMode
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.torch_random import seeded
 from swarmgrad.tasks.torch_roles import find_roles
@@ -34,8 +34,6 @@ from swarmgrad.tasks.workspace import Workspace
 
 Model = TypeVar("Model", bound=nn.Module)
 SAME_VERSIONS = "use the founder's files and library versions"
-MOST_ERROR, MOST_STRETCH = 0.5, 1.25
-"""Of an exact gradient, against float32's. journal/exact-arithmetic.md has those of several models."""
 
 
 @dataclass(frozen=True)
@@ -79,6 +77,7 @@ class TorchTask(Task, Generic[Model]):
         self._model = self._build_on_cpu().to(self.device)
         self._untouched = True
         self._exact = False
+        self._mode: Callable[[], ExactMode] = ExactMode
         self._footprint = Footprint(self.device, self.recompute_activations)
         self._slots = find_slots(self._model)
         if not any(slot.trainable for slot in self._slots.values()):
@@ -138,24 +137,20 @@ class TorchTask(Task, Generic[Model]):
             prove(self.device)
 
     def test_accuracy(self, parameters: Vector) -> None:
-        if self._exact and self._may_be_trained:
-            plain, exact = (self._probe(parameters, rounded=rounded) for rounded in (False, True))
-            error, size, own = (float(x.norm()) for x in (exact - plain, plain, exact))
-            # Any rounding turns the first gradients of a very deep network, but leaves their length.
-            if error > MOST_ERROR * size > 0 and not 1 / MOST_STRETCH < own / size < MOST_STRETCH:
-                share = error / size
-                raise Inexact(f"this model magnifies their rounding, which leaves them {share:.0%} off")
+        if self._exact:
+            require_accurate(self._probe, parameters, len(parameters) - self.buffer_floats)
 
-    @property
-    def _may_be_trained(self) -> bool:
-        """Only training makes weights that magnify rounding."""
-        return True
-
-    def _probe(self, parameters: Vector, *, rounded: bool) -> Tensor:
-        """A gradient, with or without the rounding of exact products."""
-        with nullcontext() if rounded else using(UnroundedKernels()):
+    def _probe(self, parameters: Vector, *, exact: bool) -> Tensor:
+        """A gradient, in exact arithmetic or in PyTorch's own."""
+        self._mode = ExactMode if exact else PlainMode
+        try:
             gradient = self.gradient(parameters, bytes(32), 1)
+        finally:
+            self._mode = ExactMode
         return torch.tensor(gradient[: len(gradient) - self.buffer_floats])
+
+    def evaluating(self) -> AbstractContextManager[object]:
+        return CacheSafeMode() if self._exact else nullcontext()
 
     def recompute_activations(self, wanted: bool) -> None:
         """Save memory by activation checkpointing, or stop that, if the task can without changing a bit."""
@@ -175,8 +170,22 @@ class TorchTask(Task, Generic[Model]):
     def _add_gradient(self, point: Tensor, seed: bytes, share: float, out: Sequence[Tensor] | None) -> None:
         """A tensor's gradient leaves the device as soon as it is made, if its part of `out` is not there.
 
-        Without `out` this takes one pass, and keeps nothing.
+        `out` holds zeros. Without it this takes one pass, and keeps nothing.
         """
+        add = partial(self._add_passes, point, seed, share, out)
+        if out and self._exact and self._mode is ExactMode:
+            require_own_failure(add, out)
+        else:
+            add(self._mode() if self._exact else nullcontext())
+
+    def _add_passes(
+        self,
+        point: Tensor,
+        seed: bytes,
+        share: float,
+        out: Sequence[Tensor] | None,
+        arithmetic: AbstractContextManager[object],
+    ) -> None:
         entries = self._with_role("trained", "averaged") if out else ()
         gradients = {e.name: part.view(e.shape) for e, part in zip(entries, out or (), strict=True)}
         with self._holding(point), ExitStack() as hooks:
@@ -187,11 +196,7 @@ class TorchTask(Task, Generic[Model]):
                 else:
                     hook = weight.register_post_accumulate_grad_hook(partial(_hand_over, total))  # type: ignore[no-untyped-call]
                     hooks.enter_context(hook)
-            with (
-                seeded(seed, self.device),
-                torch.enable_grad(),
-                ExactMode() if self._exact else nullcontext(),
-            ):
+            with seeded(seed, self.device), torch.enable_grad(), arithmetic:
                 for part in islice(self._loss_parts(seed, share), None if out else 1):
                     torch.autograd.backward(part)
             before = self._views(point)

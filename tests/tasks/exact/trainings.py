@@ -81,14 +81,14 @@ MODELS = {
 }
 PINNED_STEPS = 3
 PINNED = {
-    "text": "95d6b2630e384c4d",
-    "text-relu": "6bf8ad14dd90d9ae",
-    "gpt2": "59ecb64b0ee6194c",
-    "llama": "0a3e9d13dfec16e7",
-    "qwen2": "1b5845dedd6f8c39",
-    "qwen3": "46dc16de114b16c4",
-    "qwen3-moe": "824239ca7a2b12dc",
-    "shapes": "510867e262906ffa",
+    "text": "0908406592bf6805",
+    "text-relu": "462effaeeb409f7f",
+    "gpt2": "5212952ac778f844",
+    "llama": "9ed0a9c4475501d2",
+    "qwen2": "73ff9173d88d004d",
+    "qwen3": "7c69b09339d850f4",
+    "qwen3-moe": "8343b3e8fcb9b7e6",
+    "shapes": "a3622888c77dea62",
 }
 
 

@@ -1,6 +1,5 @@
 """Asks the task for gradients, and never takes one failure or one odd result at its word."""
 
-import errno
 import gc
 import math
 import time
@@ -11,7 +10,7 @@ from functools import partial
 import numpy as np
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.errors import DiskError, UserError, describe
+from swarmgrad.errors import DiskError, UserError, describe, is_out_of_memory
 from swarmgrad.node.compute.divergence import diverged, is_finite
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol.jobs import Unsteady
@@ -155,17 +154,7 @@ def _once(compute: Callable[[], Vector]) -> Vector | Failure:
     except (UserError, DiskError):
         raise
     except Exception as error:
-        if _is_out_of_memory(error):
+        if is_out_of_memory(error):
             return Failure(describe(MemoryError()), for_memory=True)
         return Failure(f"the task raised {type(error).__name__}: {error}")
     return gradient if is_finite(gradient) else Failure(NOT_FINITE)
-
-
-def _is_out_of_memory(error: Exception) -> bool:
-    """PyTorch has a type of its own for a device's memory, and only a sentence for the host's."""
-    return (
-        isinstance(error, MemoryError)
-        or (isinstance(error, OSError) and error.errno == errno.ENOMEM)
-        or type(error).__name__ == "OutOfMemoryError"
-        or (isinstance(error, RuntimeError) and "DefaultCPUAllocator" in str(error))
-    )

@@ -1,7 +1,6 @@
 """Attention, one block of 64 positions at a time, so that a kernel need never hold all the scores."""
 
 import math
-from collections.abc import Callable
 from typing import NamedTuple
 
 import torch
@@ -31,17 +30,9 @@ class Attention(NamedTuple):
     dropout: Dropout
 
 
-class Products(NamedTuple):
-    """The two places where attention rounds."""
-
-    dots: Callable[[Tensor, Tensor, float], Tensor]
-    """Of each row with each column, times a scale."""
-    mix: Callable[[Tensor, Tensor], Tensor]
-
-
-def forward(call: Attention, products: Products) -> tuple[Tensor, Tensor, Tensor]:
+def forward(call: Attention) -> tuple[Tensor, Tensor, Tensor]:
     """The output, and for each query its highest score and the sum of its weights relative to that one."""
-    scores, kept = _scores(call, products), _kept(call)
+    scores, kept = _scores(call), _kept(call)
     top = torch.full_like(scores[..., :1], LOWEST)
     mass, output = torch.zeros_like(top), torch.zeros_like(call.query)
     for part, keep, values in zip(
@@ -53,22 +44,22 @@ def forward(call: Attention, products: Products) -> tuple[Tensor, Tensor, Tensor
         earlier, top = top, torch.maximum(top, part.amax(-1, keepdim=True))
         weights, fade = exp(part - top), exp(earlier - top)
         mass = mass * fade + (weights * 2.0**24).int().sum(-1, keepdim=True).float() * 2.0**-24
-        output = output * fade + products.mix(weights * keep, values)
+        output = output * fade + _mix(weights * keep, values)
     mass = mass.clamp(min=1)  # Less only for a query that may see no key.
     return output * mass.reciprocal(), top[..., 0], mass[..., 0]
 
 
 def backward(
-    call: Attention, products: Products, slope: Tensor, top: Tensor, mass: Tensor, drift: Tensor
+    call: Attention, slope: Tensor, top: Tensor, mass: Tensor, drift: Tensor
 ) -> tuple[Tensor, Tensor, Tensor]:
     """The gradients of query, key and value. `drift` is the dot product of each output with its `slope`."""
     kept = _kept(call)
-    weights = exp(_scores(call, products) - top[..., None]) * mass.reciprocal()[..., None]
-    score_slopes = weights * (products.dots(slope, call.value, 1.0) * kept - drift[..., None])
+    weights = exp(_scores(call) - top[..., None]) * mass.reciprocal()[..., None]
+    score_slopes = weights * (_dots(slope, call.value, 1.0) * kept - drift[..., None])
     return (
-        products.mix(score_slopes, call.key) * call.scale,
-        products.mix(score_slopes.mT, call.query) * call.scale,
-        products.mix((weights * kept).mT, slope),
+        _mix(score_slopes, call.key) * call.scale,
+        _mix(score_slopes.mT, call.query) * call.scale,
+        _mix((weights * kept).mT, slope),
     )
 
 
@@ -77,8 +68,8 @@ def _dots(rows: Tensor, columns: Tensor, scale: float) -> Tensor:
     return (rows @ columns.mT) * (row_unit * scale) * column_unit.mT
 
 
-def _scores(call: Attention, products: Products) -> Tensor:
-    scores = products.dots(call.query, call.key, call.scale)
+def _scores(call: Attention) -> Tensor:
+    scores = _dots(call.query, call.key, call.scale)
     if call.bias is not None:
         scores = scores + call.bias
     if call.causal:
@@ -102,6 +93,3 @@ def _mix(weights: Tensor, values: Tensor) -> Tensor:
         block, column_unit = snap(block, -2, COLUMN_LENGTH)
         y += ((part * unit.reciprocal()).round() @ block) * unit * column_unit
     return y
-
-
-ROUNDED = Products(_dots, _mix)

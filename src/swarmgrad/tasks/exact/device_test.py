@@ -64,7 +64,8 @@ def _products(device: torch.device) -> Iterable[Tensor]:
         yield from _with_gradients(functional.linear, *operands)
     # A row with one value rotates into nothing but the largest int8, which makes the sums as large as any.
     spikes = torch.eye(64, device=device).repeat(1, 32)
-    yield spikes @ spikes.T
+    yield spikes * 0.5 @ spikes.T
+    yield (whole := (_wild(device, 9, 70) * 999).round()) @ whole.T
     yield _wild(device, 20, 70) * 1e-17 @ (_wild(device, 70, 20) * 1e12)
     level = torch.rand(2, 20, 300, device=device) + 30  # Sums just under 2^24.
     yield from (level @ level.mT, _wild(device, 2, 20, 300) @ level.mT)
@@ -116,11 +117,11 @@ CASES: dict[str, tuple[Case, str]] = {
     "rounding": (_rounding, "16baae52a481f56b"),
     "random numbers": (_random_numbers, "8a9d928e33fb0f31"),
     "elementary functions": (_functions, "f84e2985f52dc517"),
-    "sums": (_sums, "1ea1e25dad3f5d73"),
-    "matrix products": (_products, "5d61dd6baf089e9b"),
+    "sums": (_sums, "089c80848cf91e0f"),
+    "matrix products": (_products, "a16d786436c9c0fe"),
     "attention": (_attention, "0fc527865b35a320"),
     "losses": (_losses, "60a598f6ed9e7453"),
-    "norms and convolutions": (_layers, "9da392239fc2e13a"),
+    "norms and convolutions": (_layers, "b7b3facf2731bbd7"),
 }
 
 

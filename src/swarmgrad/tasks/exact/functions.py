@@ -66,6 +66,19 @@ def total(x: Tensor, dim: int) -> Tensor:
     return counts.sum(dim, keepdim=True).float() * unit
 
 
+def totals(x: Tensor, places: Tensor, count: int) -> Tensor:
+    """For each of `count` places, the sum of the values of the row `x` that go there.
+
+    Each place has a unit of its own, so it owes nothing to larger values that go elsewhere.
+    """
+    finite = x.nan_to_num(0, 0, 0)
+    exponents = places.new_zeros(count).scatter_reduce_(0, places, (bits(finite) >> 23 & 255).long(), "amax")
+    units = ((exponents + (1023 - 157)) << 52).view(torch.float64)
+    counts = places.new_zeros(count).scatter_add_(0, places, (finite / units[places]).long())
+    # Zeros, infinities and NaNs give the same sum in any order.
+    return (counts * units).float().scatter_add_(0, places, x - finite)
+
+
 def sqrt(x: Tensor) -> Tensor:
     """Correctly rounded. Torch's own float32 root is not, on a CPU."""
     return x.double().sqrt().float()

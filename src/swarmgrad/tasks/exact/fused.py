@@ -124,15 +124,18 @@ def attention(
     *,
     scale: float | None = None,
     enable_gqa: bool = False,
+    rounded: bool = True,
 ) -> Tensor:
     scale, bias = 1 / math.sqrt(query.shape[-1]) if scale is None else scale, attn_mask
     if enable_gqa and key.shape[-3] != query.shape[-3]:
         key, value = (x.repeat_interleave(query.shape[-3] // x.shape[-3], -3) for x in (key, value))
-    query, key = _conditioned(query, key)
+    if rounded:
+        query, key = _conditioned(query, key)
     if bias is not None and bias.dtype == torch.bool:
         bias = query.new_zeros(bias.shape).masked_fill_(~bias, -math.inf)
     fits = (
-        key.shape == value.shape
+        rounded
+        and key.shape == value.shape
         and query.ndim == 4
         and (query.shape[:2], query.shape[3:]) == (key.shape[:2], key.shape[3:])
         and query.shape[3] <= LONGEST_SNAP
@@ -149,7 +152,14 @@ def attention(
     scores = query @ key.mT * scale
     if is_causal:
         scores = scores.masked_fill(scores.new_ones(scores.shape[-2:], dtype=torch.bool).triu(1), -math.inf)
-    return torch.dropout((scores if bias is None else scores + bias).softmax(-1), dropout_p, True) @ value
+    weights = torch._safe_softmax(scores if bias is None else scores + bias, -1)
+    return torch.dropout(weights, dropout_p, True) @ value
+
+
+def _unrounded_attention(*arguments: Any, **options: Any) -> Tensor | None:
+    """Without dropout, torch's own will do."""
+    drops = any(arguments[4:5]) or options.get("dropout_p")
+    return attention(*arguments, **options, rounded=False) if drops else None
 
 
 class _CrossEntropy(_Fused):
@@ -194,9 +204,9 @@ def rms_norm(x: Tensor, shape: list[int], weight: Tensor | None = None, eps: flo
     return y if weight is None else y * weight
 
 
-def batch_norm(*arguments: Any) -> Tensor:
-    """The last argument would allow cuDNN."""
-    return torch.native_batch_norm(*arguments[:-1])[0]
+def batch_norm(x: Tensor, *arguments: Any) -> Tensor | None:
+    """The last argument would allow cuDNN. Torch's native kernel divides by zero if `x` is empty."""
+    return torch.native_batch_norm(x, *arguments[:-1])[0] if x.numel() else None
 
 
 COMPOSITES: dict[str, Callable[..., Tensor | None]] = {
@@ -206,3 +216,8 @@ COMPOSITES: dict[str, Callable[..., Tensor | None]] = {
     "rms_norm": rms_norm,
     "batch_norm": batch_norm,
 }
+SAME_DRAWS: dict[str, Callable[..., Tensor | None]] = {
+    "dropout": dropout,
+    "scaled_dot_product_attention": _unrounded_attention,
+}
+"""For plain arithmetic that is to drop the same values as the exact one."""

@@ -15,7 +15,6 @@ class Kernels:
     """Every float tensor is float32, and none is empty."""
 
     name = "specification"
-    attention_products = attention.ROUNDED
 
     def curve(self, name: str, x: Tensor, factor: Tensor | None = None) -> Tensor:
         """One of `functions.CURVES` at `x`, times `factor`. Both are contiguous, and of one shape."""
@@ -54,7 +53,7 @@ class Kernels:
 
     def attend(self, call: Attention, output: Tensor, top: Tensor, mass: Tensor) -> None:
         """Write the results of `attention.forward`. `top` and `mass` are contiguous."""
-        results = attention.forward(call, self.attention_products)
+        results = attention.forward(call)
         for target, result in zip((output, top, mass), results, strict=True):
             target.copy_(result)
 
@@ -62,6 +61,6 @@ class Kernels:
         self, call: Attention, slope: Tensor, top: Tensor, mass: Tensor, drift: Tensor, out: list[Tensor]
     ) -> None:
         """Write the results of `attention.backward`."""
-        results = attention.backward(call, self.attention_products, slope, top, mass, drift)
+        results = attention.backward(call, slope, top, mass, drift)
         for target, result in zip(out, results, strict=True):
             target.copy_(result)

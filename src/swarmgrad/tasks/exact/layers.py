@@ -131,6 +131,8 @@ def log_softmax(x: Tensor, dim: int, _: object = None) -> Tensor:
 
 
 def log_sum_exp(x: Tensor, dims: Sizes, keepdim: bool = False) -> Tensor:
+    if not x.ndim:
+        return x.clone()
     for dim in dims:
         rows, shape = _rows_along(x, dim)
         top, sums = kernels_for(x).exp_sums(rows)

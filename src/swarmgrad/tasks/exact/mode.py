@@ -12,7 +12,7 @@ from torch._ops import OpOverload
 from torch.utils._python_dispatch import TorchDispatchMode, _get_current_dispatch_mode_stack
 
 from swarmgrad.errors import Inexact
-from swarmgrad.tasks.exact.fused import COMPOSITES
+from swarmgrad.tasks.exact.fused import COMPOSITES, SAME_DRAWS
 from swarmgrad.tasks.exact.operators import ANY_TYPE, FLOAT32, UNROUNDED, Operator
 
 
@@ -27,6 +27,10 @@ class ExactMode(TorchDispatchMode):
     def _should_skip_dynamo(cls) -> bool:
         return False  # Or the first operator spends seconds on importing the compiler.
 
+    def covers(self, arguments: object) -> bool:
+        """Whether a call with these arguments is to be exact."""
+        return True
+
     def __torch_dispatch__(self, op: OpOverload, types: object, args: Any = (), kwargs: Any = None) -> Any:
         try:
             return _exact_version(op)(*args, **(kwargs or {}))
@@ -39,7 +43,12 @@ class ExactMode(TorchDispatchMode):
 
 def is_exact() -> bool:
     """Whether this thread is within an ExactMode."""
-    return any(isinstance(mode, ExactMode) for mode in _get_current_dispatch_mode_stack())
+    return (mode := _innermost()) is not None and mode.covers(())
+
+
+def _innermost() -> ExactMode | None:
+    modes = reversed(_get_current_dispatch_mode_stack())
+    return next((mode for mode in modes if isinstance(mode, ExactMode)), None)
 
 
 @functools.cache
@@ -53,8 +62,9 @@ def _intercept_composites() -> torch.library.Library:
 
 
 def _composite(name: str, /, *args: Any, **kwargs: Any) -> Any:
-    if is_exact():
-        result = COMPOSITES[name](*args, **kwargs)
+    mode = _innermost()
+    if mode and (stand_in := (COMPOSITES if mode.covers((args, kwargs)) else SAME_DRAWS).get(name)):
+        result = stand_in(*args, **kwargs)
         if result is not None:
             return result
     return _break_up(getattr(torch.ops.aten, name).default, *args, **kwargs)

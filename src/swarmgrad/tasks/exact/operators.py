@@ -5,7 +5,7 @@ A stand-in has its operator's signature. It raises NotImplementedError for argum
 
 import functools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -85,6 +85,12 @@ def _reduction(reduce: Callable[[Tensor, Dims, bool], Tensor]) -> Operator:
     return call
 
 
+def _true_mean(x: Tensor, dims: Dims, keepdim: bool) -> Tensor:
+    """By a division, so that the mean of ones is one."""
+    sums = total(x, dims, keepdim)
+    return _divide(sums, x.numel() // sums.numel())
+
+
 def _variance_and_mean(
     x: Tensor, dims: Dims = None, *, correction: float | None = None, keepdim: bool = False
 ) -> tuple[Tensor, Tensor]:
@@ -107,14 +113,44 @@ def _norm(
 def _running_sums(x: Tensor, dim: int, *, dtype: object = None) -> Tensor:
     if dtype not in (None, torch.float32):
         raise NotImplementedError
-    counts, unit = functions.fixed_point(x, functions.peak(x, dim))
-    return counts.cumsum(dim).float() * unit
+    # In float64 and in a written order. One scale for a whole row would lose its small prefixes.
+    sums, span = x.double().movedim(dim, -1), 1
+    while span < (sums.shape[-1] if x.ndim else 0):
+        sums = torch.cat([sums[..., :span], sums[..., span:] + sums[..., :-span]], -1)
+        span *= 2
+    return sums.float().movedim(-1, dim).contiguous()
 
 
-def _scattered(shape: Sequence[int], values: Tensor, add: Callable[[Tensor, Tensor], Tensor]) -> Tensor:
-    """Zeros to which `add` has added `values`. As whole numbers, those that collide may come in any order."""
-    counts, unit = functions.fixed_point(values, functions.peak(values.reshape(-1), 0)[0])
-    return add(counts.new_zeros(shape), counts).float() * unit
+def _places(x: Tensor) -> Tensor:
+    return torch.arange(x.numel(), device=x.device).view(x.shape)
+
+
+def _spread(values: Tensor, places: Tensor) -> Tensor:
+    """A row with one of `values` for each of `places`."""
+    if values.numel() == places.numel():
+        return values.flatten()
+    return torch.broadcast_to(values, (1,) * values.ndim + places.shape).flatten()
+
+
+def _scattered(x: Tensor, values: Tensor, read: Callable[[Tensor], Tensor]) -> Tensor:
+    """Zeros like `x`, with `values` added at the places that `read` picks from such a tensor."""
+    places = read(_places(x))
+    return functions.totals(_spread(values, places), places.flatten(), x.numel()).view(x.shape)
+
+
+def _index_add(x: Tensor, dim: int, index: Tensor, values: Tensor, alpha: float = 1) -> Tensor:
+    return x + _scattered(x, _scaled(values, alpha), lambda places: places.index_select(dim, index))
+
+
+def _scatter_add(x: Tensor, dim: int, index: Tensor, values: Tensor) -> Tensor:
+    if not index.numel():
+        return x.clone()
+    return x + _scattered(x, _under(index, values), lambda places: places.gather(dim, index))
+
+
+def _under(index: Tensor, source: Tensor) -> Tensor:
+    """The part of a scatter's source that its index covers."""
+    return source[tuple(map(slice, index.shape))] if source.ndim else source
 
 
 def _embedding_backward(slope: Tensor, index: Tensor, rows: int, padding: int, by_frequency: bool) -> Tensor:
@@ -122,7 +158,7 @@ def _embedding_backward(slope: Tensor, index: Tensor, rows: int, padding: int, b
         raise NotImplementedError
     used, places = index.flatten().long().unique(return_inverse=True)  # type: ignore[no-untyped-call]
     slope = slope.reshape(len(places), -1)
-    sums = _scattered((len(used), slope.shape[1]), slope, lambda zeros, x: zeros.index_add_(0, places, x))
+    sums = _scattered(slope[: len(used)], slope, lambda every: every.index_select(0, places))
     sums.masked_fill_((used == padding)[:, None], 0)
     return slope.new_zeros(rows, slope.shape[1]).index_copy_(0, used, sums)
 
@@ -132,10 +168,10 @@ def _last_wins(x: Tensor, values: Tensor, read: Callable[[Tensor], Tensor]) -> T
 
     `read` picks from a tensor like `x` the places that are to be written.
     """
-    places = read(torch.arange(x.numel(), device=x.device).view(x.shape))
+    places = read(_places(x))
     order = torch.arange(places.numel(), device=x.device)
     last = order.new_zeros(x.numel()).scatter_reduce_(0, places.flatten(), order, "amax")
-    return torch.broadcast_to(values, (1,) * values.ndim + places.shape).flatten()[last[places]]
+    return _spread(values, places)[last[places]]
 
 
 def _index_put(
@@ -146,16 +182,16 @@ def _index_put(
         values = _last_wins(x, values, lambda places: torch.ops.aten.index(places, index))
     if not (accumulate and x.is_floating_point()):
         return put(x, index, values, accumulate)
-    return x + _scattered(x.shape, values.to(x.device), lambda zeros, counts: put(zeros, index, counts, True))
+    if x.dtype != torch.float32:
+        raise NotImplementedError
+    return x + _scattered(x, values.to(x.device), lambda places: torch.ops.aten.index(places, index))
 
 
 def _scatter(x: Tensor, dim: int, index: Tensor, source: Any, *, reduce: str | None = None) -> Tensor:
     if reduce:
         raise NotImplementedError
     if isinstance(source, Tensor) and index.numel() > 1:
-        source = _last_wins(
-            x, source[tuple(map(slice, index.shape))], lambda places: places.gather(dim, index)
-        )
+        source = _last_wins(x, _under(index, source), lambda places: places.gather(dim, index))
     return x.scatter(dim, index, source)
 
 
@@ -164,8 +200,7 @@ def _max_pool_backward(slope: Tensor, x: Tensor, *options: Any) -> Tensor:
     if max(kernel) <= min(stride or kernel) and max(dilation) == 1:  # No two windows overlap.
         moved: Tensor = torch.ops.aten.max_pool2d_with_indices_backward(slope, x, *options)
         return moved
-    add = lambda zeros, counts: zeros.scatter_add_(-1, winners.flatten(-2), counts)  # noqa: E731
-    return _scattered(x.flatten(-2).shape, slope.flatten(-2), add).view(x.shape)
+    return _scattered(x, slope, lambda places: places.flatten(-2).gather(-1, winners.flatten(-2)))
 
 
 def _sort(x: Tensor, dim: int = -1, descending: bool = False, *, stable: bool | None = None) -> Any:
@@ -174,7 +209,7 @@ def _sort(x: Tensor, dim: int = -1, descending: bool = False, *, stable: bool | 
 
 def _top(x: Tensor, count: int, dim: int = -1, largest: bool = True, ordered: bool = True) -> Any:
     """Torch's own breaks ties differently on each kind of device."""
-    return tuple(y.narrow(dim, 0, count).contiguous() for y in _sort(x, dim, largest))
+    return tuple(y.narrow(dim, 0, count).contiguous() if x.ndim else y for y in _sort(x, dim, largest))
 
 
 def _steps(out: Tensor, start: float, step: float) -> Tensor:
@@ -188,7 +223,14 @@ def _arange(*bounds: float, **options: Any) -> Tensor:
 
 
 def _linspace(start: float, end: float, count: int, **options: Any) -> Tensor:
-    return _steps(torch.empty(count, **options), float(start), float(end - start) / max(count - 1, 1))
+    out = torch.empty(count, **options)
+    start, end = (float(x) if out.is_floating_point() else int(x) for x in (start, end))
+    step = (end - start) / max(count - 1, 1)
+    _steps(out, start, step)
+    if not out.is_floating_point():  # Rounding down shows every last bit, and torch counts from both ends.
+        later = out[max(count // 2, 1) :]
+        later.copy_(_steps(later, end, -step).flip(0))
+    return out
 
 
 def _scaled(x: Tensor, factor: float) -> Tensor:
@@ -200,6 +242,15 @@ def _add_product(start: Tensor, a: Tensor, b: Tensor, *, beta: float = 1, alpha:
         return product(a, b, _scaled(start, beta) if beta else None)
     y = _scaled(product(a, b) if a.ndim == 2 else batched_product(a, b), alpha)
     return y + _scaled(start, beta) if beta else y
+
+
+def _distances(x: Tensor, y: Tensor) -> Tensor:
+    """Squares cancel here, so the points are centred, and get a finer product than stacks usually do."""
+    centre = mean(y, -2, keepdim=True)
+    x, y = (points.reshape(-1, *points.shape[-2:]) for points in (x - centre, y - centre))
+    dots = torch.stack([product(a, b.T) for a, b in zip(x, y, strict=True)])
+    squares = total(x * x, -1, keepdim=True) + total(y * y, -1)[:, None] - dots * 2
+    return curve("sqrt", squares.clamp(min=0)).view(*centre.shape[:-2], *dots.shape[1:])
 
 
 def _solve_triangular(
@@ -275,11 +326,12 @@ FLOAT32: dict[str, Operator] = {
     "mv": lambda a, b: product(a, b[:, None])[:, 0],
     "dot": lambda a, b: total(a * b),
     "bmm": batched_product,
+    "_euclidean_dist": _distances,
     "linalg_solve_triangular": _solve_triangular,
     "addmm": _add_product,
     "baddbmm": _add_product,
     "sum": _reduction(total),
-    "mean": _reduction(mean),
+    "mean": _reduction(_true_mean),
     "var_mean": _variance_and_mean,
     "var": lambda *args, **options: _variance_and_mean(*args, **options)[0],
     "std": lambda *args, **options: curve("sqrt", _variance_and_mean(*args, **options)[0]),
@@ -323,11 +375,7 @@ FLOAT32: dict[str, Operator] = {
     "avg_pool2d_backward": layers.average_pool_backward,
     "max_pool2d_with_indices_backward": _max_pool_backward,
     "embedding_dense_backward": _embedding_backward,
-    "index_add": lambda x, dim, index, values, alpha=1: (
-        x + _scattered(x.shape, _scaled(values, alpha), lambda zeros, y: zeros.index_add_(dim, index, y))
-    ),
-    "scatter_add": lambda x, dim, index, values: (
-        x + _scattered(x.shape, values, lambda zeros, y: zeros.scatter_add_(dim, index, y))
-    ),
+    "index_add": _index_add,
+    "scatter_add": _scatter_add,
 }
 """Stand-ins for float32 tensors that are not empty. On integers, torch's own operator is exact."""

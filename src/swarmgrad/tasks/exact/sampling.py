@@ -77,6 +77,7 @@ SAMPLERS: dict[str, Callable[..., Tensor]] = {
     "uniform": uniform,
     "normal_": lambda x, *spread, **options: x.copy_(normal(x, *spread, **options)),
     "bernoulli": bernoulli,
+    "bernoulli_": lambda x, p=0.5, **options: x.copy_(bernoulli(x, p, **options)),
     "rand": _filling(torch.empty, uniform),
     "rand_like": _filling(torch.empty_like, uniform),
     "randn": _filling(torch.empty, normal),
