@@ -116,13 +116,15 @@ def test_a_peer_starts_from_any_unreadable_record(chance, name, noise):
 
 @settings(deadline=None)
 @given(st.randoms(use_true_random=True))
-def test_a_damaged_ledger_is_cut_back_and_the_loss_is_remembered(chance):
+def test_a_damaged_ledger_keeps_every_sound_block_and_the_loss_is_remembered(chance):
     simulated = recording()[0]
     store = simulated.hosts[0].store.copy()
     store.rot(chance)
+    sound, end = store.sound_heights(), store.height()
     for _ in range(2):
         memory = remember(store, simulated.run, simulated.run_id, FakeVerifier())
-        assert memory.blank and memory.view.state.height == store.height() < simulated.hosts[0].store.height()
+        assert store.sound_heights() == sound and memory.view.state.height == store.height() < end
+        assert (memory.gaps.end, list(memory.gaps.blocks)) == (end, [memory.view.height]) or memory.blank
 
 
 @settings(deadline=None)

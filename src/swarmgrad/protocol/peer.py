@@ -2,7 +2,7 @@
 
 import heapq
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from swarmgrad.crypto.hashing import Blob, derive
@@ -38,6 +38,7 @@ from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
+from swarmgrad.protocol.sync.gaps import Gaps
 from swarmgrad.protocol.sync.giving_way import rest_seconds
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.sync.replica import Replica
@@ -65,6 +66,7 @@ class RecoveredState:
     record: WalRecord | None
     blank: bool
     """The disk was lost or damaged."""
+    gaps: Gaps = field(default_factory=Gaps)
 
 
 class Peer:
@@ -110,7 +112,7 @@ class Peer:
         begin = partial(ctx.attempt, self._begin)
         self.replica = Replica(ctx, self.fetcher, self._aggregate_store, tail, begin, self._is_abreast)
         last = memory.tail[-1] if memory.tail else None
-        self._chain = Chain(ctx, last, self._end_height, self._saved)
+        self._chain = Chain(ctx, last, self._end_height, self._saved, memory.gaps, self._commit)
 
     @property
     def deadline(self) -> float | None:
@@ -346,7 +348,8 @@ class Peer:
         record, height = self._record, self.ctx.view.height
         kept = (record.entry, record.lock) if record and record.height == height else ()
         proofs, seconds = tuple(proof for proof in kept if proof), self.ctx.step_seconds
-        return wire.Status("tell", height, proofs=proofs, blank=self._recovery.blank, step_seconds=seconds)
+        blank = self._recovery.blank or self._chain.mending
+        return wire.Status("tell", height, proofs=proofs, blank=blank, step_seconds=seconds)
 
     def _reconsider(self) -> None:
         if self._height:
@@ -570,9 +573,8 @@ class Peer:
         self._reachability.review()
         self._puncher.review()
         self._status_poll.doubt_answers(self._departures.noticed_at)
-        self._neighbourhood.watch(
-            self._recovery.complaint, self._status_poll.look_for, counting=self._departures.counting
-        )
+        complaint = self._chain.complaint or self._recovery.complaint
+        self._neighbourhood.watch(complaint, self._status_poll.look_for, counting=self._departures.counting)
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))
             self.replica.advance()

@@ -12,6 +12,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.checkpoints import Checkpoint
+from swarmgrad.node.storage.records import CACHE
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
@@ -21,11 +22,12 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.sync.gaps import Gaps
 from swarmgrad.protocol.types.blocks import Block, Commit, Work, decode_block, decode_commit, encode, parse
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 
-SNAPSHOT = "state-3"
+SNAPSHOT = f"{CACHE}3"
 """A cache of the ledger's state. A new layout of `State` takes a new name, and the ledger is replayed."""
 WAL_RECORD = "promises"
 PAGE = 256
@@ -135,18 +137,19 @@ def latest_view(store: Store, first: View) -> View:
 
 
 def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> RecoveredState:
-    """What a starting peer knows. A damaged ledger is cut back to its sound part, to be fetched again."""
+    """What a starting peer knows. Its view stops before a damaged block, which it fetches again."""
     if store.created:
         _mark_lost(store)
-    if store.suspect:
-        _cut_damage(store)
+    store.gaps = ()
+    gaps = _find_damage(store) if store.suspect else Gaps()
+    first = ledger.genesis(run, run_id, verifier)
     try:
-        view = latest_view(store, ledger.genesis(run, run_id, verifier))
-        start = History(store, run, lambda: None).height_of(stripes.first_step(run, view.state.checkpoint[0]))
-        tail = list(commits(store, start))
+        try:
+            view, tail = _view_and_tail(store, first)
+        except Invalid:
+            gaps = _find_damage(store)
+            view, tail = _view_and_tail(store, first)
     except Invalid as error:
-        if _cut_damage(store):
-            return remember(store, run, run_id, verifier)
         # Its checksums hold, so the rules have changed. Cutting it back would erase every copy at an upgrade.
         raise UserError(
             f"the stored ledger is whole, but this swarmgrad rejects it ({error}): install the run's version"
@@ -155,9 +158,21 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Recov
         record = parse(_WAL_RECORD, data) if (data := store.get(WAL_RECORD)) else None
     except Invalid:
         record = _mark_lost(store)
-    if record and record.height > view.height:
+    height = max(view.height, gaps.end + 1)
+    if record and record.height > height:
         record = _mark_lost(store)
-    return RecoveredState(view, tail, record, blank=record is not None and record.doubt >= view.height)
+    return RecoveredState(view, tail, record, record is not None and record.doubt >= height, gaps)
+
+
+def _view_and_tail(store: Store, first: View) -> tuple[View, list[Commit]]:
+    view, run = latest_view(store, first), first.run
+    start = History(store, run, lambda: None).height_of(stripes.first_step(run, view.state.checkpoint[0]))
+    tail = list(commits(store, start))
+    try:
+        store.get(SNAPSHOT)
+    except Invalid:
+        store.put(SNAPSHOT, encode(view.state))
+    return view, tail
 
 
 def _mark_lost(store: Store) -> WalRecord:
@@ -167,20 +182,18 @@ def _mark_lost(store: Store) -> WalRecord:
     return record
 
 
-def _cut_damage(store: Store) -> bool:
-    if (damaged := _first_damaged(store)) is not None:
+def _find_damage(store: Store) -> Gaps:
+    """No sound block is deleted, since nobody else may have it."""
+    store.gaps, sound = (), store.sound_heights()
+    end = max(sound, default=0)
+    if store.height() > end:
+        # No later block tells what the last one was.
         _mark_lost(store)
-        store.truncate(damaged)
-    return damaged is not None
+        store.truncate(end + 1)
 
+    def parent_of(height: int) -> bytes | None:
+        return decode_block(next(commits(store, height, 1)).block).parent if height in sound else None
 
-def _first_damaged(store: Store) -> int | None:
-    def sound(start: int, count: int) -> bool:
-        with suppress(Invalid):
-            return bool(store.records(start, count))
-        return False
-
-    pages = (start for start in range(1, store.height() + 1, PAGE) if not sound(start, PAGE))
-    return next(
-        (height for start in pages for height in range(start, start + PAGE) if not sound(height, 1)), None
-    )
+    blocks = {height: parent_of(height + 1) for height in range(1, end) if height not in sound}
+    store.gaps = tuple(blocks)
+    return Gaps(end, blocks) if blocks else Gaps()

@@ -1,12 +1,14 @@
 """My copy of the ledger: checking and saving blocks, and telling the log what they did."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
-from swarmgrad.protocol.jobs import SaveCommits
+from swarmgrad.protocol.jobs import ReadCommits, SaveCommits
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.sync.gaps import Gaps
 from swarmgrad.protocol.types.blocks import Block, Commit
 from swarmgrad.protocol.types.run import PeerId
 
@@ -22,8 +24,15 @@ class Chain:
         last: Commit | None,
         on_block: Callable[[Block], dict[str, float]],
         on_saved: Callable[[State, Commit], None],
+        gaps: Gaps,
+        commit: Callable[[Sequence[Commit]], object],
     ) -> None:
-        """`on_block` runs once the view has moved past the block, and returns my timings for it."""
+        """`on_block` runs once the view has moved past the block, and returns my timings for it.
+
+        The view starts before the first of `gaps`. The stored blocks beyond each go to `commit`.
+        """
+        self._gaps, self._commit = gaps, commit
+        self._stored: Sequence[Commit] = ()
         self._ctx, self._on_block, self._on_saved = ctx, on_block, on_saved
         self.last = last
         self._saved_height = ctx.view.state.height
@@ -31,7 +40,19 @@ class Chain:
 
     @property
     def durable(self) -> bool:
-        return self._saved_height == self._ctx.view.state.height
+        return self._saved_height == self._ctx.view.state.height and not self.mending
+
+    @property
+    def mending(self) -> bool:
+        """My disk has later blocks than my view, so I may neither vote nor say where the run stands."""
+        return self._ctx.view.state.height < self._gaps.end
+
+    @property
+    def complaint(self) -> str:
+        height = self._ctx.view.height
+        if not self.mending or height not in self._gaps.blocks:
+            return ""
+        return f"block {height} of my ledger is damaged, and no peer has sent a good copy yet"
 
     @property
     def anchored(self) -> bool:
@@ -44,6 +65,9 @@ class Chain:
         ctx, accepted = self._ctx, []
         for commit in commits[: self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height]:
             known = len(ctx.view.state.members)
+            foreign = self.mending and commits is not self._stored
+            if foreign and not self._gaps.is_filled_by(ctx.view.height, commit):
+                break
             try:
                 block, view = ledger.accept(ctx.view, commit, vouched=True)
             except Invalid:
@@ -61,10 +85,19 @@ class Chain:
         def saved(_: None) -> None:
             self._saved_height = state.height
             self._on_saved(state, accepted[-1])
+            if self.mending and state is ctx.view.state:
+                ctx.forever.run(ReadCommits(ctx.view.height), partial(self._go_on, ctx.view.height))
 
         if accepted:
             ctx.forever.run(SaveCommits(accepted, ctx.view), saved)
         return bool(accepted)
+
+    def _go_on(self, start: int, stored: list[Commit]) -> None:
+        if start == self._ctx.view.height and stored:
+            self._stored = stored
+            self._commit(stored)
+        elif start == self._ctx.view.height:
+            self._gaps = self._gaps._replace(blocks={start: None, **self._gaps.blocks})
 
     def _report(self, block: Block, round: int, marks: dict[str, float]) -> None:
         ctx, place = self._ctx, {"height": block.height, "step": block.step}

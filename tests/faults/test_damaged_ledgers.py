@@ -1,0 +1,55 @@
+"""A damaged block is fetched again, and the sound ones after it stay."""
+
+import pytest
+
+from swarmgrad.lab.simulator.fakes import _DAMAGED
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.types.blocks import Signed
+from swarmgrad.protocol.types.messages import Status, read_sent
+from swarmgrad.protocol.types.statements import Vote
+
+
+def alone_for_a_night(damaged):
+    """The last of four has trained on by itself, and stopped with these blocks damaged."""
+    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 4})
+    swarm.advance(12, swarm.hosts)
+    last, *others = swarm.hosts
+    for host in others:
+        swarm.feed(host, fx.Leave(False))
+        swarm.advance(6, [last])
+        swarm.crash(host)
+    swarm.advance(40, [last])
+    step = swarm.step_of(last)
+    swarm.crash(last)
+    end = last.store.height()
+    for height in damaged:
+        last.store._rows[height - 1] = _DAMAGED
+    return swarm, step, end
+
+
+@pytest.mark.parametrize("damaged", [[1], [10], [3, 4, 9]])
+def test_steps_that_one_peer_holds_outlast_damage_to_an_earlier_block(damaged):
+    swarm, step, end = alone_for_a_night(damaged)
+    for host in swarm.hosts:
+        swarm.start(host)
+    assert swarm.run_until(lambda: all(swarm.step_of(host) > step + 5 for host in swarm.hosts), 120)
+    assert swarm.hosts[0].store.sound_heights() >= set(range(1, end + 1))
+
+
+def test_a_peer_that_waits_for_a_block_keeps_the_rest_and_is_no_witness():
+    swarm, _, end = alone_for_a_night([10, 50])
+    last, said = swarm.hosts[0], []
+
+    def observe(host, effect):
+        if host is last and isinstance(effect, fx.Send):
+            said.append(read_sent(effect.message) if isinstance(effect.message, Signed) else effect.message)
+
+    swarm.observers.append(observe)
+    for host in swarm.hosts:
+        swarm.start(host)
+    swarm.wait(30)
+    assert last.store.sound_heights() == set(range(1, end + 1)) - {50}
+    assert "block 50 of my ledger is damaged" in swarm.noted("paused", last)[-1]["reason"]
+    assert {message.blank for message in said if isinstance(message, Status)} == {True}
+    assert not any(isinstance(message, Vote) for message in said)
