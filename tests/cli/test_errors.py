@@ -19,7 +19,6 @@ from msgspec.structs import replace
 
 from swarmgrad.cli.main import main
 from swarmgrad.errors import DiskError, UserError, describe
-from swarmgrad.node import copies
 from swarmgrad.node.compute import workers
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup import capacity
@@ -175,9 +174,10 @@ def test_a_peer_that_starts_or_runs_on_a_full_disk_says_so_and_carries_on(collec
 
     collective.found()
     shutil.copytree(collective.folder / "organizer", outside / "home")
-    copies.claim(Home(outside / "home"))
     fill()
-    peer = subprocess.Popen([*inside, "swarmgrad", "join", "--home", disk / "home"], stdout=-1, text=True)
+    peer = subprocess.Popen(
+        [*inside, "swarmgrad", "join", "--home", disk / "home", "--moved"], stdout=-1, text=True
+    )
     try:
         assert "free some space" in peer.stdout.readline()
         (outside / "filler").unlink()
@@ -195,5 +195,5 @@ def test_a_volunteer_learns_which_versions_the_founder_has(collective, cli):
     home = Home(collective.folder / "organizer")
     assert json.loads(cli("status", home.path, "--json"))["libraries"] == {"numpy": version("numpy")}
     home.save_run(replace(home.run(), libraries={"numpy": "1.0"}).encode())
-    told = collective.join("organizer").takes_part().output
+    told = collective.join("organizer", "--moved").takes_part().output
     assert f"The founder has numpy 1.0, and this machine has {version('numpy')}." in told

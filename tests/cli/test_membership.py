@@ -3,7 +3,6 @@
 import shutil
 from contextlib import closing
 
-from swarmgrad.node import copies
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.protocol.rules import roll
@@ -81,7 +80,6 @@ def test_an_organizer_restored_from_its_first_backup_waits_for_the_others_and_ca
     collective.join("member")
     assert organizer.takes_part().events("resumed")[0]["step"] >= saved
     organizer.advances()
-    assert not copies.is_copy(Home(home))
 
 
 def test_stopping_keeps_a_member_on_the_roll_and_leave_takes_it_off(collective):

@@ -87,7 +87,7 @@ def _prepare(home: Home, arguments: Namespace) -> None:
         # This key may have voted from a disk that is gone. Left without a ledger, the peer allows for that.
         home.save_run(data)
     elif new:
-        settle(home, data)
+        settle(home, data, fresh=True)
 
 
 def _is_founder(home: Home, run: Run) -> bool:

@@ -1,6 +1,8 @@
 """`swarmgrad init`: found a run, with the organizer as its only member."""
 
+import dataclasses
 import os
+import secrets
 import shlex
 from argparse import ArgumentParser, Namespace
 from pathlib import Path
@@ -10,7 +12,6 @@ from msgspec.structs import replace
 from swarmgrad.arguments import between
 from swarmgrad.cli.options import DEFAULT_HOME, add_addresses, add_home, home_at
 from swarmgrad.errors import UserError
-from swarmgrad.node import copies
 from swarmgrad.node.home import Home
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
@@ -66,8 +67,7 @@ def run(arguments: Namespace) -> None:
         with stages() as tell:
             founded, initial = found(charter, home.shards, founders, tell=tell)
         home.save_settings(capacity.with_disk_limit(settings, founded))
-        copies.claim(home)
-        settle(home, founded.encode(), initial)
+        settle(home, founded.encode(), initial, fresh=True)
         return _describe(founded, home, settings, charter.expected)
     with exclusive(old):
         if home != old:
@@ -78,7 +78,6 @@ def run(arguments: Namespace) -> None:
         home.save_settings(settings)
         with stages() as tell:
             founded = found_successor(old, home, charter, settings.address, arguments.without, tell)
-        copies.claim(home)
     return _describe(founded, home, settings, charter.expected)
 
 
@@ -106,7 +105,8 @@ def _charter(file: Path, home: Home, settings: Settings, earlier: Run | None = N
     dataset = charter.task.dataset
     epoch = f": an epoch is {dataset.batches:,} batches" if dataset else ""
     say(f"Prepared {len(charter.task.shard_names):,} data shards{epoch}. Calibrating the task.")
-    return charter
+    # Each founding gets its own id, also from the same key and file.
+    return dataclasses.replace(charter, nonce=secrets.token_bytes(16))
 
 
 def _describe(founded: Run, home: Home, settings: Settings, expected: Expectation) -> None:

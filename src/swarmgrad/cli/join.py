@@ -51,7 +51,7 @@ def configure(parser: ArgumentParser) -> None:
     add(
         "--temporary", action="store_true", help="accept a folder that a reboot empties, and so loses the key"
     )
-    add("--moved", action="store_true", help="this folder is a copy, and no other has run since it was made")
+    add("--moved", action="store_true", help="no other copy of this folder has run, and no member is ahead")
     add("--stay", action="store_true", help="after the last step, keep serving the model to latecomers")
     add("--dashboard", metavar="[HOST:]PORT", help="serve the read-only dashboard, on loopback by default")
     add("--tensorboard", type=Path, metavar="DIR", help="write TensorBoard logs there")

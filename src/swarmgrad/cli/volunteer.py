@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from swarmgrad.cli.enrolment import enrol
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.errors import DiskError, UserError, describe
-from swarmgrad.node import copies
 from swarmgrad.node.attendance import BREAK_POLL_SECONDS, Attendance
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.compute.workers import RETRY_SECONDS
@@ -39,8 +38,6 @@ def take_part(arguments: Namespace) -> NoReturn:
         arguments.invite = [sys.stdin.read(1 << 16)]
     if not arguments.returning:
         _once_there_is_room(lambda: enrol(arguments))
-    if arguments.moved:
-        copies.claim(home)
     keep_freed_memory()
     narrator = Narrator(sys.stdout, home.settings())
     observers: list[Callable[[Event], None]] = [narrator]
@@ -68,11 +65,10 @@ def take_part(arguments: Namespace) -> NoReturn:
                 stay=arguments.stay,
                 for_good=arguments.for_good,
                 breaks=breaks,
+                moved=arguments.moved,
             )
         )
         narrator.ctx = attendance.shell.peer.ctx
-        if attendance.shell.lone_copy:
-            say(copies.WAITING)
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, attendance.interrupt)
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:

@@ -35,7 +35,7 @@ def enlist(organizer: Home, home: Home) -> None:
     network = addresses.run_network(settings, reader.run)
     home.create_identity()
     home.save_settings(Settings(network=network, contacts=contacts, invitation=invitation, evaluate=False))
-    settle(home, bytes(organizer.run_blob().data))
+    settle(home, bytes(organizer.run_blob().data), fresh=True)
 
 
 async def attack(home: Home, parts: Parts) -> None:

@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable
 
 from swarmgrad.errors import UserError
-from swarmgrad.node import copies
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
@@ -17,6 +16,7 @@ from swarmgrad.protocol.context import NOBODY, Options
 from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules.membership import NO_ROOM_ON_PROBATION, changes_standing
 from swarmgrad.protocol.sync.chain import SECOND_LEDGER
+from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import Status, Want
 from swarmgrad.protocol.types.run import PeerId
@@ -59,10 +59,11 @@ class Attendance:
         stay: bool,
         for_good: bool = False,
         breaks: Breaks | None = None,
+        moved: bool = False,
     ) -> None:
         """It trains on past `leave_at` until its seat is gone: an idle seat would stall a small swarm."""
         self.shell = Shell(
-            home, Parts(peer=self._make_peer, observers=observers, on_outcome=self._on_outcome)
+            home, Parts(peer=self._make_peer, observers=observers, on_outcome=self._on_outcome), moved=moved
         )
         self._ctx, self._leave_at, self._stay = self._peer.ctx, leave_at, stay
         self._home, self._reported_at = home, time.monotonic()
@@ -83,8 +84,6 @@ class Attendance:
         elif isinstance(effect, fx.Reached):
             self._finished |= effect.milestone is fx.Milestone.FINISHED
             self._departed |= effect.milestone is fx.Milestone.DEPARTED
-            if effect.milestone is fx.Milestone.RESUMED:
-                copies.claim(self._home)
 
     @property
     def left_for_a_break(self) -> bool:
@@ -143,6 +142,13 @@ class Attendance:
             raise UserError(
                 "this peer has been banned: `swarmgrad verify` on any peer's folder shows the verdict, "
                 "and a new invitation with a new --home starts afresh"
+            )
+        if self._refusal == VOTED_ELSEWHERE:
+            self.shell.stop()
+            self.shell.marks.forfeit()
+            raise UserError(
+                f"{VOTED_ELSEWHERE}, so two copies of its folder have gone on: stop both, and agree with the "
+                "members which one is to found a successor with `swarmgrad init --from`"
             )
         if self._refusal == SECOND_LEDGER:
             raise UserError(f"{SECOND_LEDGER}: tell the other members, and join with a new --home")

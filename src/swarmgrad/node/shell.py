@@ -11,6 +11,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field, replace
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import psutil
@@ -18,13 +19,12 @@ import psutil
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import DiskError, Invalid, describe
-from swarmgrad.node import copies
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.evaluation import Evaluate, Evaluator
-from swarmgrad.node.compute.history import remember
 from swarmgrad.node.compute.workers import Workers
 from swarmgrad.node.events import Event, EventLog, recent_events
 from swarmgrad.node.home import Home
+from swarmgrad.node.marks import Marks
 from swarmgrad.node.memory import peak_resident_bytes
 from swarmgrad.node.net.addresses import split_address
 from swarmgrad.node.net.failures import LinkError
@@ -38,7 +38,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.selftest import check_arithmetic
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import Options
-from swarmgrad.protocol.jobs import CHUNK_BYTES, Job, Queue
+from swarmgrad.protocol.jobs import CHUNK_BYTES, Job, Queue, SaveRecord
 from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, decode_message
@@ -62,12 +62,15 @@ class Parts:
     """They get each event of the log, to show or record it."""
     on_outcome: Callable[[fx.Reached | fx.Refused], None] = lambda _: None
     """Gets what a command may act on, such as by stopping the peer."""
+    marks: Path | None = None
+    """Where the mark outside the peer's folder is kept, if not in this machine's memory."""
 
 
 class Shell:
     """Make it inside a running event loop."""
 
-    def __init__(self, home: Home, parts: Parts) -> None:
+    def __init__(self, home: Home, parts: Parts, *, moved: bool = False) -> None:
+        """`moved` is the owner's word that the folder is the latest."""
         self._loop, self._home, self._parts = asyncio.get_running_loop(), home, parts
         self.settings = settings = home.settings()
         identity, self._run_blob, run = home.identity(), home.run_blob(), home.run()
@@ -81,12 +84,9 @@ class Shell:
             self._scrubber = Scrubber(store)
             if damaged := self._scrubber.sample():
                 self._log.write("repaired", {"files": damaged})
-            memory = remember(store, run, run_id, Verifier())
+            self.marks = Marks(home, run_id, parts.marks)
+            memory = replace(self.marks.recall(store, run, Verifier()), owners_word=moved)
             opened.pop_all()
-        voters = [memory.view.state.members[peer].key for peer in memory.view.grid.voters]
-        self.lone_copy = voters == [identity.key] and copies.is_copy(home)
-        """Such a folder counts as lost, since it could vouch for itself."""
-        memory = replace(memory, blank=memory.blank or self.lone_copy)
         applied = [
             event["step"] for event in recent_events(home.events_file) if event.get("event") == "applied"
         ]
@@ -238,6 +238,7 @@ class Shell:
     def _on_milestone(self, reached: fx.Reached) -> None:
         match reached.milestone:
             case fx.Milestone.RESUMED:
+                self.marks.resumed(self.peer.recovery.unproven_through)
                 threading.Thread(target=self._scrubber.patrol, args=(self._repaired,), daemon=True).start()
             case fx.Milestone.APPLIED:
                 self._sample_load()
@@ -253,7 +254,10 @@ class Shell:
     def _perform(self, job: Job[Any]) -> Any:
         if job.queue is Queue.DATA:
             return self._shelf.perform(job)
-        return self.evaluator.measure() if isinstance(job, Evaluate) else self.engine.perform(job)
+        result = self.evaluator.measure() if isinstance(job, Evaluate) else self.engine.perform(job)
+        if isinstance(job, SaveRecord):
+            self.marks.voted(job.record)
+        return result
 
     def _done(self, request: fx.Perform, result: Any) -> None:
         self.feed(fx.Done(request, result))

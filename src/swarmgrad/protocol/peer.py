@@ -42,6 +42,7 @@ from swarmgrad.protocol.sync.gaps import Gaps
 from swarmgrad.protocol.sync.giving_way import rest_seconds
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.sync.replica import Replica
+from swarmgrad.protocol.sync.rivals import Rivals
 from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.sync.sync import Sync
 from swarmgrad.protocol.types import messages as wire
@@ -67,6 +68,10 @@ class RecoveredState:
     blank: bool
     """The disk was lost or damaged."""
     gaps: Gaps = field(default_factory=Gaps)
+    unproven: bool = False
+    """Nothing outside the disk shows that it is not an old copy."""
+    owners_word: bool = False
+    """My owner says that no other copy has run, and that nobody has a later block."""
 
 
 class Peer:
@@ -100,9 +105,17 @@ class Peer:
         self._departures = Departures(ctx, self._router, self._mempool.entries, self._reconsider)
         self._contributor = Contributor(ctx)
         self._sync = Sync(ctx, self._status)
+        self._rivals = Rivals(ctx)
         self._status_poll = StatusPoll(ctx, self._router, self._status)
-        self._recovery = Recovery(
-            ctx, self._status_poll, partial(self._sync.say, "hello"), self._reconsider, blank=memory.blank
+        self.recovery = Recovery(
+            ctx,
+            self._status_poll,
+            partial(self._sync.say, "hello"),
+            self._reconsider,
+            blank=memory.blank,
+            unproven=memory.unproven,
+            owners_word=memory.owners_word,
+            last_vote=memory.record.height if memory.record else 0,
         )
         self._loader = Loader(ctx, self.fetcher, lambda: self._neighbourhood.update())
         ctx.submit = self._loader.submit
@@ -113,6 +126,7 @@ class Peer:
         self.replica = Replica(ctx, self.fetcher, self._aggregate_store, tail, begin, self._is_abreast)
         last = memory.tail[-1] if memory.tail else None
         self._chain = Chain(ctx, last, self._end_height, self._saved, memory.gaps, self._commit)
+        self.recovery.see(last)
 
     @property
     def deadline(self) -> float | None:
@@ -198,7 +212,7 @@ class Peer:
         # A signed statement may only have been relayed. Its costly checks come after that of its signature.
         signed = message.signed if isinstance(message, wire.Parcel) else message
         author, neighbourhood = signed.signer if isinstance(signed, Signed) else sender, self._neighbourhood
-        if author in neighbourhood.ignored:
+        if author in neighbourhood.ignored and not isinstance(message, wire.Compare | wire.Rival):
             return
         try:
             self._route(sender, message, blob)
@@ -250,6 +264,8 @@ class Peer:
                 self._guest_admission.on_refusal(sender, message)
             case wire.CallBack() if ctx.serves(sender) and self._may_reply(sender):
                 ctx.effects.append(fx.Probe(sender, message.address))
+            case wire.Compare() | wire.Rival():
+                self._rivals.on_message(sender, message)
             case wire.Status():
                 self._on_status(sender, message)
             case wire.Commits() if message.start <= ctx.view.height:
@@ -261,6 +277,7 @@ class Peer:
                         self._sync.say("follow", [sender])
                 elif message.start + len(message.commits) > ctx.view.height:
                     self._neighbourhood.ignored.add(sender)
+                    self._rivals.on_stray(sender, message.commits[ctx.view.height - message.start])
 
     def _may_reply(self, sender: PeerId, author: PeerId | None = None) -> bool:
         """Charge one reply. What is relayed for an `author` has an account of its own."""
@@ -339,7 +356,7 @@ class Peer:
         if (height := self._height) and status.height == self.ctx.view.height:
             for proof in status.proofs:
                 height.agreement.on_certified(proof)
-        self._recovery.hear(peer, status)
+        self.recovery.hear(peer, status)
         self._reconsider()
 
     def _status(self) -> wire.Status:
@@ -348,7 +365,7 @@ class Peer:
         record, height = self._record, self.ctx.view.height
         kept = (record.entry, record.lock) if record and record.height == height else ()
         proofs, seconds = tuple(proof for proof in kept if proof), self.ctx.step_seconds
-        blank = self._recovery.blank or self._chain.mending
+        blank = self.recovery.blank or self._chain.mending
         return wire.Status("tell", height, proofs=proofs, blank=blank, step_seconds=seconds)
 
     def _reconsider(self) -> None:
@@ -379,7 +396,7 @@ class Peer:
             self._chain.last.certificate if self._chain.last else None,
             partial(Cell, stage, self._contributor, self._court, self.fetcher, self._server),
             self._aggregate_store,
-            self._recovery,
+            self.recovery,
             self._departures,
             sitting_out=self._status_poll.sitting_out,
             ask=partial(self._sync.say, "ask"),
@@ -461,7 +478,8 @@ class Peer:
         if block.seconds:
             ctx.stopwatch.restart(ctx.now, exact=height is not None)
         self._height = None
-        self._recovery.end()
+        self.recovery.end()
+        self.recovery.see(self._chain.last)
         if ctx.me not in ctx.view.grid.voters:
             # Once newcomers are most of the voters, the median would be their own default.
             self._status_poll.adopt_pace()
@@ -478,7 +496,7 @@ class Peer:
 
     def _begin(self) -> None:
         """Take part in the current height, once my ledger, my model and my standing allow it."""
-        ctx, model, recovery = self.ctx, self.replica.current, self._recovery
+        ctx, model, recovery = self.ctx, self.replica.current, self.recovery
         if model and self._height and self._height.stage.behind and not ctx.view.handing_over:
             self._drop_height()
         if not model and self._departures.pressing and recovery.done:
@@ -573,7 +591,7 @@ class Peer:
         self._reachability.review()
         self._puncher.review()
         self._status_poll.doubt_answers(self._departures.noticed_at)
-        complaint = self._chain.complaint or self._recovery.complaint
+        complaint = self._chain.complaint or self.recovery.complaint
         self._neighbourhood.watch(complaint, self._status_poll.look_for, counting=self._departures.counting)
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))

@@ -40,7 +40,8 @@ class Role(Struct, frozen=True):
     allies: tuple[int, ...]
     partitionable: bool
     """Emulating a link costs time, so only peers that need it get one."""
-    namespace: str = ""
+    namespace: str
+    marks: str
 
 
 class Orders(Struct, frozen=True):
@@ -121,7 +122,7 @@ async def _serve(role: Role, wait_for_start: Callable[[], None] | None) -> None:
         if isinstance(outcome, fx.Reached) and outcome.milestone is fx.Milestone.DEPARTED:
             shell.stop()
 
-    shell = Shell(home, replace(parts, on_outcome=stop_once_departed))
+    shell = Shell(home, replace(parts, on_outcome=stop_once_departed, marks=Path(role.marks)))
 
     def obey() -> None:
         orders = read_orders(home)

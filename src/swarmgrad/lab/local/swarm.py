@@ -6,7 +6,7 @@ import secrets
 import shutil
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
 
@@ -15,16 +15,18 @@ from msgspec import structs
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
-from swarmgrad.errors import UserError
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.lab.local import budget
 from swarmgrad.lab.local.plan import PLAN_FILE, Plan, plan_from, read_plan
 from swarmgrad.lab.local.process import Role
 from swarmgrad.lab.local.sites import Site
 from swarmgrad.node.home import Home
+from swarmgrad.node.marks import Marks
 from swarmgrad.node.migration.procedure import migrate_together
 from swarmgrad.node.settings import Contact, Pass, Settings
 from swarmgrad.node.setup.founding import Charter, found, settle
 from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
+from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import MAX_SOURCES, PeerId, Rules, Run
 from swarmgrad.protocol.types.signing import Domain, member_of
@@ -32,6 +34,8 @@ from swarmgrad.tasks.registry import default_optimizer, prepare_task, script_ste
 from swarmgrad.terminal import say
 
 PEERS, UNFINISHED = "peers", ".founding"
+MARKS = "marks"
+"""The peers' outer marks, which last for one launch. A copy of the whole folder is a swarm of its own."""
 DISK_THREADS = 16
 """Preparing a home is mostly waiting for fsync, which the disk can do for many homes at once."""
 
@@ -65,9 +69,22 @@ class Swarm:
         partitionable = any(fault.action == "partition" and number in fault.named for fault in scenario.event)
         allies = tuple(self.attackers) if attack else ()
         home = str(self.home(number).path.absolute())
-        return Role(
-            number, home, scenario.traits(number), attack, allies, partitionable, self.site.namespace(number)
-        )
+        marks, namespace = str((self.folder / MARKS).absolute()), self.site.namespace(number)
+        return Role(number, home, scenario.traits(number), attack, allies, partitionable, namespace, marks)
+
+    def _marks(self, number: int) -> Marks:
+        return Marks(self.home(number), self.run_blob.digest, self.folder / MARKS)
+
+    def vouch(self, *, founded: bool) -> None:
+        """A launcher that holds every folder can see that a peer has missed no block, and speaks for it."""
+        shutil.rmtree(self.folder / MARKS, ignore_errors=True)
+        if founded or self.site.holds_all:
+            heights = {number: _height(self.home(number)) for number in self.numbers}
+            longest = max(heights.values())
+            for number, height in heights.items():
+                marks = self._marks(number)
+                if (vote := marks.last_vote()) and max(height, vote.height) >= longest:
+                    marks.vouch()
 
     def configure(self, *, archive: bool) -> None:
         """Write every peer's settings for this launch."""
@@ -124,6 +141,7 @@ class Swarm:
         seed = secrets.token_bytes(32)
         grant = self._identity(0).sign(Domain(self.run_blob.digest).grant(Identity(seed).key))
         _make_home(self.home(number), self._key_seed(number), bytes(self.run_blob.data), ())
+        self._marks(number).vouch()
         self._save(number, _address(self.plan, self.site, number), Pass(seed, grant))
         self.numbers.append(number)
 
@@ -131,6 +149,12 @@ class Swarm:
 def _numbers(folder: Path) -> list[int]:
     homes = (path.parent.name for path in (folder / PEERS).glob("*/settings.json"))
     return sorted(int(name) for name in homes if name.isdecimal())
+
+
+def _height(home: Home) -> int:
+    with suppress(Invalid, UserError, OSError), closing(Store(home.path, readonly=True)) as store:
+        return store.height()
+    return 0
 
 
 def homes_in(folder: Path) -> list[Home]:
@@ -256,5 +280,6 @@ def open_swarm(options: argparse.Namespace, site: Site) -> Iterator[Swarm]:
             # They were migrated one by one, and had stopped at different steps.
             migrate_together(homes_in(folder))
         swarm = Swarm(folder, plan, site)
+        swarm.vouch(founded=earlier is None)
         swarm.configure(archive=options.archive)
         yield swarm

@@ -11,6 +11,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
+from swarmgrad.node.marks import Marks
 from swarmgrad.node.settings import Network
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.forecast import Expectation, Forecast
@@ -49,6 +50,8 @@ class Charter:
     """What follows the mean of the rounds, if there are any."""
     expected: Expectation = field(default_factory=Expectation)
     network: Network = "internet"
+    nonce: bytes = b""
+    """Random, unless several machines must found the same run, each by itself."""
 
     @property
     def swarms_optimizer(self) -> OptimizerSpec:
@@ -145,7 +148,7 @@ def found(
         precision, rules, blobs[0].digest, inviter,
         tuple(founders), origin,
         {} if by_each_member else loaded_versions(),
-        forecast.step_seconds(spec.local_steps, charter.steps, precision),
+        forecast.step_seconds(spec.local_steps, charter.steps, precision), nonce=charter.nonce,
     )  # fmt: skip
     return run, [] if task.portable_initial and not run.start else blobs
 
@@ -162,12 +165,21 @@ def _precision(given: Precision, spec: TaskSpec, calibration: Calibration) -> Pr
     return given.for_floats(calibration.floats, buffers=averaged, fitted=fitted)
 
 
-def settle(home: Home, run: bytes, initial: Sequence[Blob] = ()) -> None:
-    """Give a new peer its run file and an empty ledger. A ledger that is missing later was therefore lost."""
+def settle(
+    home: Home, run: bytes, initial: Sequence[Blob] = (), *, fresh: bool = False, draft: Home | None = None
+) -> None:
+    """Give a peer its run file and an empty ledger, in `draft` if they are to be moved in later.
+
+    `fresh` says that the key or the run has just been drawn at random, so that nobody can have voted with it.
+    """
+    marks, home = Marks(home, Blob.of(run).digest), draft or home
     store = Store(home.path)
     if initial:
         founded = decode_run(run)
         kind, number = ("checkpoint", founded.start) if founded.start_is_prunable else ("initial", 0)
         store.write_pack(kind, number, initial)
     store.close()
+    marks.begin(home.path)
+    if fresh:
+        marks.vouch()
     home.save_run(run)

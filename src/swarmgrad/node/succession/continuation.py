@@ -85,7 +85,7 @@ def found_successor(
     tell("saving the first state")
     if home == old:
         make_room(home, successor)
-    (swap if home == old else settle)(home, successor.encode(), first_checkpoint)
+    (swap if home == old else settle)(home, successor.encode(), first_checkpoint, fresh=True)
     return successor
 
 

@@ -36,10 +36,11 @@ def is_pending(home: Home) -> bool:
     return (home.path / READY).exists()
 
 
-def swap(home: Home, run: bytes, first_checkpoint: Sequence[Blob]) -> None:
+def swap(home: Home, run: bytes, first_checkpoint: Sequence[Blob], *, fresh: bool = False) -> None:
+    """`fresh` is as for `settle`."""
     draft = home.path / DRAFT
     shutil.rmtree(draft, ignore_errors=True)
-    settle(Home(draft), run, first_checkpoint)
+    settle(home, run, first_checkpoint, fresh=fresh, draft=Home(draft))
     install(home, Home(draft))
 
 

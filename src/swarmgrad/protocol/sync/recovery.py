@@ -10,7 +10,8 @@ from swarmgrad.protocol.rules.certificates import Forged
 from swarmgrad.protocol.rules.grid import majority, quorum, tolerated
 from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
 from swarmgrad.protocol.sync.status_poll import StatusPoll
-from swarmgrad.protocol.types.blocks import Phase
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Commit, Phase
 from swarmgrad.protocol.types.messages import Status
 from swarmgrad.protocol.types.run import PeerId, name_peers
 from swarmgrad.protocol.types.statements import Certified
@@ -19,6 +20,8 @@ ROUNDS_WITHOUT_ME = 3
 """After a known loss, this many more leaders get the chance to do without my vote."""
 PATIENCE_SECONDS = 2.0
 """How long I hold out for a quorum of witnesses, before I settle for the fewest that are safe."""
+WORD_SECONDS = 5.0
+"""How long members have to show me a later block, before I go by my owner's word that there is none."""
 FIRST_POLL_SECONDS, LAST_POLL_SECONDS = 0.05, 1.0
 LARGE_SAMPLE = 24
 RECKONINGS = 32
@@ -34,11 +37,13 @@ def fewest_witnesses(voters: int, faulty: int) -> int:
 
 
 class Recovery:
-    """No disk can show that it is not an old copy, so every start asks the swarm where it stands.
+    """Every start asks the swarm where it stands, and a disk that may be old is never its own witness.
 
-    A past life of mine may have voted up to one height past the answers. If my disk is lost or behind, I
-    sit out those heights. Where the others cannot do without me, I vote only behind a fence: a round that
-    enough of them have left, so that their locks, which I adopt, cover whatever I have forgotten.
+    A past life of mine may have voted up to one height past the answers. If my disk is lost, unproven or
+    behind, I sit out those heights. Where the others cannot do without me, I vote only behind a fence: a
+    round that enough of them have left, so that their locks, which I adopt, cover whatever I have forgotten.
+
+    An unproven disk is still a witness for others, or no swarm could resume after all its machines reboot.
     """
 
     def __init__(
@@ -49,10 +54,18 @@ class Recovery:
         on_change: Callable[[], None],
         *,
         blank: bool,
+        unproven: bool,
+        owners_word: bool,
+        last_vote: int,
     ) -> None:
-        """`greet` sends my status to neighbours, and asks for theirs."""
+        """`greet` sends my status to neighbours, and asks for theirs. `last_vote` is a height."""
         self._ctx, self._status_poll, self._greet, self._on_change = ctx, status_poll, greet, on_change
-        self._lost_disk = blank
+        self._lost_disk, self._suspect = blank, blank or unproven
+        self._owners_word, self._word_holds_at = owners_word, inf
+        self._last_vote = last_vote
+        self._cleared_after = inf
+        """Other voters have shown that no past life of mine can have voted after this height."""
+        self._needs_word = False
         self._boot_height = ctx.view.height
         self._first: dict[PeerId, Status] = {}
         self._forged: set[Certified] = set()
@@ -81,7 +94,34 @@ class Recovery:
         return self._doubt if self._lost_disk else 0
 
     @property
+    def unproven_through(self) -> int:
+        """Once I am done: the last height at which a start must not trust this disk."""
+        return self._doubt if self._suspect else 0
+
+    @property
+    def _trusted(self) -> bool:
+        """Whether I may be my own witness."""
+        height = self._ctx.view.height
+        return (
+            (not self._suspect and height >= self._last_vote) or height > self._cleared_after or self._vouched
+        )
+
+    @property
+    def _vouched(self) -> bool:
+        """My owner spoke of the ledger that I started with, and of no later one."""
+        return self._ctx.now >= self._word_holds_at and self._ctx.view.height == self._boot_height
+
+    @property
     def complaint(self) -> str:
+        if self._needs_word and not self.done:
+            if self._owners_word and self._ctx.view.height == self._boot_height:
+                return ""
+            fault = "its ledger was lost or is old" if self._lost_disk else "it may be an old copy"
+            return (
+                f"no other voter can speak for this folder, and {fault}: check that no other copy of it has "
+                f"run since and that no member is past step {self._ctx.view.state.step:,}, then stop this "
+                "peer and join with --moved"
+            )
         if not self._missing and not (self.blank and self._asking_since is not None):
             return ""
         if self._lost_disk:
@@ -100,32 +140,55 @@ class Recovery:
             retracted = known.height > max(status.height, self._ctx.view.height)
             if retracted or (known.blank and not status.blank):
                 self._first[peer] = status
+            if not self._ctx.seated:
+                self._try_to_clear()
+
+    def see(self, commit: Commit | None) -> None:
+        """Call with the last block of my ledger, at the start and whenever that changes."""
+        if commit and not self.done:
+            mine = self._ctx.me >= 0 and bitmap.contains(commit.certificate.signers, self._ctx.me)
+            # A mark on this machine knows nothing of a copy that has voted on another.
+            self._suspect |= mine and self._ctx.view.state.height > self._last_vote
+            self._try_to_clear()
+
+    def _try_to_clear(self) -> None:
+        """Weigh the present voters' answers early, since the seat that I get may be the only one."""
+        view = self._ctx.view
+        if self._suspect and self._cleared_after == inf and len(self._first) + 1 >= view.quorum:
+            level, sound = self._level()
+            groups = view.grid.voters, *membership.coming_voters(view, redraw=True)
+            if all(self._covers(group, level, sound, group is groups[0]) for group in groups):
+                self._cleared_after = view.height + 1
+
+    def _level(self) -> tuple[dict[PeerId, Status], list[PeerId]]:
+        """Those who were not ahead of where I am now, and which of them have their disks."""
+        level = {peer: said for peer, said in self._first.items() if said.height <= self._ctx.view.height}
+        return level, [peer for peer, said in level.items() if not said.blank]
 
     def try_finish(self, neighbours: set[PeerId], own: Status) -> bool:
         """Finish once enough voters are known not to have been ahead of where I am now."""
-        view = self._ctx.view
+        ctx, view = self._ctx, self._ctx.view
+        if self._owners_word and self._word_holds_at == inf:
+            self._word_holds_at = ctx.now + WORD_SECONDS
+            ctx.forever.after(WORD_SECONDS, self._on_change)
         if self._unweighed < len(self._missing) // RECKONINGS:
             return False
         self._unweighed = 0
-        level = {peer: said for peer, said in self._first.items() if said.height <= view.height}
+        level, sound = self._level()
         voters = view.grid.voters
-        if (
-            view.state.height == 0
-            and not self._lost_disk
-            and len(neighbours) >= LARGE_SAMPLE
-            and not view.meshed
-        ):
+        if view.state.height == 0 and self._trusted and len(neighbours) >= LARGE_SAMPLE and not view.meshed:
             # Nothing has been saved that I know of, and a thousand founders need not all poll each other.
             voters &= neighbours | {self._ctx.me}
-        sound = [peer for peer, said in level.items() if not said.blank]
         # If the others have committed this block, the voters that it seats may have gone on without them.
         coming = membership.coming_voters(view, redraw=self._may_be_redrawn([own, *level.values()], sound))
         if self._enough(voters, level, sound, coming):
             reached = max((said.height for peer, said in level.items() if peer in voters), default=0)
             # These voters cannot speak for heights before their layout.
             reached = max(reached, view.state.layout_since)
-            self._doubt = reached + 1 if self._lost_disk or self._boot_height < reached else 0
-            self.done = True
+            if view.height > self._cleared_after or (self._vouched and voters == {ctx.me}):
+                self._lost_disk = self._suspect = False
+            self._doubt = reached + 1 if self._suspect or self._boot_height < reached else 0
+            self._suspect, self.done = not self._trusted, True
         return self.done
 
     def _may_be_redrawn(self, statuses: list[Status], sound: Collection[PeerId]) -> bool:
@@ -146,7 +209,26 @@ class Recovery:
 
     def _witnesses(self, voters: frozenset[PeerId], sound: Collection[PeerId]) -> int:
         me = self._ctx.me
-        return len(voters.intersection(sound) - {me}) + (me in voters and not self._lost_disk)
+        return len(voters.intersection(sound) - {me}) + (me in voters and self._trusted)
+
+    def _covers(
+        self,
+        group: frozenset[PeerId],
+        heard: Collection[PeerId],
+        sound: Collection[PeerId],
+        seated: bool,
+        patient: bool = False,
+    ) -> bool:
+        count, missing = len(group), len(group.difference(heard, [self._ctx.me]))
+        witnesses, state = self._witnesses(group, sound), self._ctx.view.state
+        layout = state.layout if seated else state.next_layout or state.layout
+        needed = quorum(count) if patient else fewest_witnesses(count, tolerated(layout.hostile))
+        if layout.hostile and self._ctx.me in group and not (self._trusted or self._lost_disk):
+            # The faulty that are allowed for include an old disk. If mine is one, the others have one fewer.
+            needed -= 1
+        # Voters that may never be seated are held to the least that is safe.
+        answered = not seated or count - missing >= quorum(count)
+        return (witnesses > 0 and not missing) or (witnesses >= needed and answered)
 
     def _enough(
         self,
@@ -160,18 +242,10 @@ class Recovery:
         if self._asking_since is None:
             self._asking_since = ctx.now
         patient = ctx.now < self._asking_since + PATIENCE_SECONDS
-
-        def covered(group: frozenset[PeerId]) -> bool:
-            count, missing = len(group), len(group.difference(heard, [ctx.me]))
-            witnesses = self._witnesses(group, sound)
-            state = ctx.view.state
-            layout = state.layout if group is voters else state.next_layout or state.layout
-            needed = quorum(count) if patient else fewest_witnesses(count, tolerated(layout.hostile))
-            # Voters that may never be seated are held to the least that is safe.
-            answered = group is not voters or count - missing >= quorum(count)
-            return (witnesses > 0 and not missing) or (witnesses >= needed and answered)
-
-        lacking = [group for group in (voters, *coming) if not covered(group)]
+        groups = voters, *coming
+        lacking = [g for g in groups if not self._covers(g, heard, sound, g is voters, patient)]
+        forgetful = {ctx.me, *heard}.difference(sound)
+        self._needs_word = any(ctx.me in group and group <= forgetful for group in lacking)
         if not lacking:
             self._missing, self._asking_since = set(), None
             return True

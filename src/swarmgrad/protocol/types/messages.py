@@ -221,11 +221,26 @@ class Commits(Record, tag="commits", frozen=True):
     commits: Annotated[tuple[Commit, ...], Meta(max_length=MAX_COMMITS)]
 
 
+class Compare(Record, tag="compare", frozen=True):
+    """Our ledgers agree at height `common` and differ at `parted`. Do they agree half-way?"""
+
+    common: Count
+    parted: Count
+    block: Digest
+    """Mine at that height. If there is none between the two, I ask for your `Rival`."""
+
+
+class Rival(Record, tag="rival", frozen=True):
+    """A block of my ledger whose parent yours lacks."""
+
+    commit: Commit
+
+
 Message = (
     Signed | Certified | Routed | Abstain | Inspect | Part | Offer | Push | WantTile | Want | Give
     | Lack | WantHeader | Submit | Deposit | Kept
     | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
-    | Parcel | Returned | Meet
+    | Parcel | Returned | Meet | Compare | Rival
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | StatusReply] = msgspec.msgpack.Decoder(

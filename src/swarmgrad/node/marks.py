@@ -1,0 +1,185 @@
+"""Whether a peer's folder is known to hold its latest vote. This is the only place that decides it.
+
+A restored disk has the same bytes as one that was never touched, so a folder cannot vouch for itself. Each
+vote is marked twice before it leaves: beside the database, which shows a ledger that was lost, damaged or
+made for another key, and outside the disk, which shows a restore. Without the outer mark, as after a reboot,
+the folder is unproven, and only other voters or its owner can speak for it.
+"""
+
+import dataclasses
+import os
+import stat
+import struct
+import tempfile
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import psutil
+from msgspec.structs import replace
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.crypto.keys import Verifier
+from swarmgrad.errors import Invalid
+from swarmgrad.node.compute.history import ANY_HEIGHT, WAL_RECORD, remember
+from swarmgrad.node.home import Home
+from swarmgrad.node.storage.files import disk_errors, sync, sync_directory
+from swarmgrad.node.storage.store import DATABASE, Store
+from swarmgrad.protocol.jobs import WalRecord
+from swarmgrad.protocol.peer import RecoveredState
+from swarmgrad.protocol.types.blocks import encode, parse
+from swarmgrad.protocol.types.run import Run
+
+INNER = f"{DATABASE}.mark"
+"""It goes wherever the database goes."""
+_POSITION = struct.Struct("<4q")
+"""The inner mark is smaller than a sector and of one size, so it is rewritten in place and needs no room."""
+ORPHAN_SECONDS = 3600
+"""An outer mark whose folder has gone is kept for this long, since a restore may be under way."""
+_MEMORY = Path("/dev/shm")
+
+
+class Vote(NamedTuple):
+    """How far a voter has come. It only grows."""
+
+    height: int = 0
+    round: int = 0
+    prevoted: int = -1
+    precommitted: int = -1
+
+    @classmethod
+    def of(cls, record: WalRecord) -> "Vote":
+        return cls(record.height, record.round, record.prevoted, record.precommitted)
+
+
+class _Outer(NamedTuple):
+    vote: Vote
+    folder: tuple[int, int]
+    """The device and the inode, which tell the folder from a copy beside it."""
+    path: bytes
+    unproven_through: int
+    """Up to this height another copy may have voted."""
+
+
+_OUTER, _RECORD = msgspec.msgpack.Decoder(_Outer), msgspec.msgpack.Decoder(WalRecord)
+
+
+def machines_place() -> Path:
+    """A folder of this user's that no backup holds and no reboot keeps."""
+    if _MEMORY.is_dir():
+        return _MEMORY / f"swarmgrad-{os.getuid()}"
+    return Path(tempfile.gettempdir(), f"swarmgrad-{os.getuid()}-{psutil.boot_time():.0f}")
+
+
+class Marks:
+    """The marks of one key in one run. `place` holds the outer one, and is the machine's by default."""
+
+    def __init__(self, home: Home, run_id: bytes, place: Path | None = None) -> None:
+        self._home, self._run_id = home, run_id
+        self._name = derive("mark", run_id, home.identity().key)
+        self.outer = (place or machines_place()) / self._name[:16].hex()
+        self._vote, self._unproven_through = Vote(), ANY_HEIGHT
+
+    def begin(self, folder: Path) -> None:
+        """Bind the new, empty ledger in `folder` to this key and run."""
+        self._write_inner(folder, Vote())
+
+    def vouch(self) -> None:
+        """For a caller who knows that no other copy has voted, as when the key or the run is new."""
+        self.resumed(0)
+
+    @disk_errors()
+    def last_vote(self) -> Vote | None:
+        """By the inner mark, if that is sound and is this key's."""
+        with suppress(FileNotFoundError, struct.error):
+            vote = Vote(*_POSITION.unpack_from(mark := (self._home.path / INNER).read_bytes()))
+            return vote if mark == self._inner(vote) else None
+        return None
+
+    def recall(self, store: Store, run: Run, verifier: Verifier) -> RecoveredState:
+        """What a starting peer knows, and how far it may trust that."""
+        record = WalRecord(0)
+        with suppress(Invalid):
+            record = parse(_RECORD, store.get(WAL_RECORD) or encode(record))
+        inner, outer, self._vote = self.last_vote(), _read_outer(self.outer), Vote.of(record)
+        if inner is None or self._vote < max(inner, outer.vote if outer else inner):
+            # On disk, since a reboot would take the outer mark's evidence away.
+            store.put(WAL_RECORD, encode(replace(record, doubt=ANY_HEIGHT)))
+        memory = remember(store, run, self._run_id, verifier)
+        proven = outer and outer.folder == self._folder and outer.unproven_through < memory.view.height
+        self._sweep()
+        return dataclasses.replace(memory, unproven=not proven)
+
+    def resumed(self, unproven_through: int) -> None:
+        """Call before the first vote, with the last height at which another copy may have voted."""
+        self._unproven_through = unproven_through
+        self._write_outer()
+
+    def voted(self, record: WalRecord) -> None:
+        """Call once `record` is durable, and before its vote leaves."""
+        self._vote = Vote.of(record)
+        self._write_inner(self._home.path, self._vote)
+        self._write_outer()
+
+    @disk_errors()
+    def forfeit(self) -> None:
+        """This key has voted elsewhere, so the next start counts the folder as lost."""
+        (self._home.path / INNER).unlink(missing_ok=True)
+        sync_directory(self._home.path)
+
+    @property
+    def _folder(self) -> tuple[int, int]:
+        status = self._home.path.stat()
+        return status.st_dev, status.st_ino
+
+    def _inner(self, vote: Vote) -> bytes:
+        return _POSITION.pack(*vote) + derive("marked vote", self._name, _POSITION.pack(*vote))
+
+    @disk_errors()
+    def _write_inner(self, folder: Path, vote: Vote) -> None:
+        new = not (path := folder / INNER).exists()
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o644), "wb") as file:
+            file.write(self._inner(vote))
+            file.truncate()
+            file.flush()
+            sync(file.fileno())
+        if new:
+            sync_directory(folder)
+
+    def _write_outer(self) -> None:
+        mark = _Outer(self._vote, self._folder, bytes(self._home.path.absolute()), self._unproven_through)
+        draft = self.outer.with_suffix(f".{os.getpid()}")
+        with suppress(OSError):
+            self.outer.parent.mkdir(0o700, exist_ok=True)
+        if _is_private(self.outer.parent):
+            try:
+                draft.write_bytes(msgspec.msgpack.encode(mark))
+                draft.replace(self.outer)
+            except OSError:
+                # No mark is safe, but an outdated one would vouch for an old copy.
+                with disk_errors():
+                    self.outer.unlink(missing_ok=True)
+                    draft.unlink(missing_ok=True)
+
+    def _sweep(self) -> None:
+        with suppress(OSError):
+            for path in self.outer.parent.iterdir() if _is_private(self.outer.parent) else ():
+                old = path.stat().st_mtime < time.time() - ORPHAN_SECONDS
+                if old and not ((mark := _read_outer(path)) and os.path.exists(mark.path)):
+                    path.unlink()
+
+
+def _read_outer(path: Path) -> _Outer | None:
+    with suppress(OSError, Invalid):
+        return parse(_OUTER, path.read_bytes()) if _is_private(path.parent) else None
+    return None
+
+
+def _is_private(folder: Path) -> bool:
+    """Anybody may make a folder of that name first, and could then forge a mark or take one back."""
+    with suppress(OSError):
+        status = folder.lstat()
+        return stat.S_ISDIR(status.st_mode) and status.st_uid == os.getuid() and not status.st_mode & 0o077
+    return False

@@ -1,0 +1,119 @@
+"""Backups, lost files and reboots of a run's only voter, with the real commands."""
+
+import shutil
+
+import pytest
+
+from swarmgrad.node.home import Home
+from swarmgrad.node.marks import Marks
+
+
+def kill(*peers):
+    for peer in peers:
+        peer.process.kill()
+        peer.wait()
+
+
+def waits(peer):
+    """Whether it asks for its owner's word, and takes no part."""
+    peer.until(lambda: peer.events("resumed") or "--moved" in peer.output)
+    return not peer.events("resumed")
+
+
+def restore_in_place(backup, home):
+    """Like `rsync -a --delete`, it leaves alone the files that have not changed."""
+    for path in [path for path in home.rglob("*") if path.is_file()]:
+        kept = backup / path.relative_to(home)
+        if not (kept.exists() and kept.read_bytes() == path.read_bytes()):
+            path.unlink()
+    shutil.copytree(
+        backup, home, dirs_exist_ok=True, ignore=lambda _, names: [n for n in names if n == "key"]
+    )
+
+
+def reboot(folder):
+    home = Home(folder)
+    Marks(home, home.run_blob().digest).outer.unlink()
+
+
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_an_organizer_restored_in_place_waits_for_a_member_and_catches_up(collective, rebooted):
+    collective.found()
+    home = collective.folder / "organizer"
+    backup = shutil.copytree(home, collective.folder / "backup")
+    organizer = collective.join("organizer")
+    member = collective.join("member", *collective.invite()).takes_part()
+    member.advances()
+    kill(organizer, member)
+    saved = member.step
+    restore_in_place(backup, home)
+    if rebooted:
+        reboot(home)
+    organizer = collective.join("organizer")
+    assert waits(organizer)
+    collective.join("member")
+    assert organizer.takes_part().events("resumed")[0]["step"] >= saved
+    organizer.advances()
+
+
+def test_after_a_reboot_the_only_voter_needs_its_owners_word_once(collective):
+    collective.found(min_peers=1)
+    (organizer := collective.join("organizer")).advances()
+    kill(organizer)
+    reboot(organizer.home)
+    organizer = collective.join("organizer")
+    assert waits(organizer)
+    organizer.leave()
+    kill(collective.join("organizer", "--moved").takes_part())
+    organizer = collective.join("organizer")
+    assert not waits(organizer)
+    organizer.advances()
+
+
+def test_a_key_that_is_put_back_after_a_refused_join_does_not_begin_the_run_again(collective):
+    collective.found()
+    (invitation,) = collective.invite()
+    organizer = collective.join("organizer")
+    member = collective.join("member", invitation).takes_part()
+    assert collective.join("again", invitation).wait() == 2
+    member.advances()
+    kill(organizer, member)
+    again = collective.folder / "again"
+    shutil.copy(organizer.home / "key", again)
+    assert Marks(Home(again), Home(again).run_blob().digest).last_vote() is None
+    peer = collective.join("again")
+    peer.until(lambda: peer.events("paused") or peer.events("resumed"))
+    assert not peer.events("resumed")
+
+
+def test_founding_again_from_the_same_key_or_backup_gives_another_id(collective):
+    address, home, file = (
+        collective.address(),
+        collective.folder / "organizer",
+        collective.folder / "run.toml",
+    )
+    collective.found(address)
+    ids = [Home(home).run_blob().digest]
+    backup = shutil.copytree(home, collective.folder / "backup")
+    for _ in range(2):
+        collective.succeed("init", file, "--from", home)
+        ids.append(Home(home).run_blob().digest)
+        shutil.rmtree(home)
+        shutil.copytree(backup, home)
+    shutil.rmtree(home)
+    shutil.copytree(backup, home, ignore=lambda _, names: set(names) - {"key"})
+    collective.found(address)
+    assert len({*ids, Home(home).run_blob().digest}) == 4
+
+
+def test_a_successor_and_its_undoing_do_not_bless_a_copy(collective):
+    collective.found(min_peers=1)
+    home = collective.folder / "organizer"
+    backup = shutil.copytree(home, collective.folder / "backup")
+    (organizer := collective.join("organizer")).advances()
+    organizer.leave()
+    shutil.rmtree(home)
+    shutil.copytree(backup, home)
+    collective.succeed("init", collective.folder / "run.toml", "--from", home)
+    collective.succeed("init", "--undo", "--home", home)
+    assert waits(collective.join("organizer"))

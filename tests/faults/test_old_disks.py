@@ -1,0 +1,127 @@
+"""A disk that may be old is never its own witness."""
+
+from dataclasses import replace
+
+import pytest
+
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute.history import remember
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.types.blocks import Phase
+from swarmgrad.protocol.types.statements import Vote
+
+
+def reboot(swarm, hosts, **knowledge):
+    for host in hosts:
+        swarm.crash(host, power=True)
+    for host in hosts:
+        memory = remember(host.store, swarm.run, swarm.run_id, FakeVerifier())
+        swarm.start(host, replace(memory, **{"unproven": True} | knowledge))
+
+
+def waits_for_its_owner(swarm, host):
+    step = swarm.step
+    swarm.wait(30)
+    return swarm.step == step and "--moved" in swarm.noted("paused", host)[-1]["reason"]
+
+
+@pytest.mark.parametrize(("peers", "down"), [(2, 0), (3, 0), (4, 1), (7, 2), (20, 6)])
+def test_a_swarm_resumes_unaided_after_all_its_machines_reboot_twice(peers, down):
+    swarm = WatchedSwarm(peers)
+    swarm.advance(3, swarm.hosts)
+    for host in swarm.hosts[:down]:
+        swarm.crash(host)
+    live, height = swarm.hosts[down:], swarm.checker.view.height
+    reboot(swarm, live)
+    assert swarm.run_until(lambda: swarm.checker.view.height > height, 60)
+    reboot(swarm, live)
+    swarm.advance(4, live)
+
+
+def test_an_unproven_disk_sits_out_the_height_at_which_it_may_have_voted():
+    swarm = WatchedSwarm(7)
+    swarm.advance(3, swarm.hosts)
+    for host in swarm.hosts:
+        swarm.crash(host)
+    victim, *others = swarm.hosts
+    height, votes = victim.store.height() + 1, swarm.sent(Vote)
+    reboot(swarm, others, unproven=False)
+    reboot(swarm, [victim])
+    swarm.advance(8)
+    voted = [vote.height for host, _, vote in votes if host is victim and vote.phase is not Phase.TIMEOUT]
+    assert min(voted) >= height + 2
+
+
+def test_the_only_voter_waits_for_its_owners_word_after_a_reboot():
+    swarm = WatchedSwarm(1)
+    swarm.advance(3, swarm.hosts)
+    reboot(swarm, swarm.hosts)
+    assert waits_for_its_owner(swarm, swarm.hosts[0])
+    reboot(swarm, swarm.hosts, owners_word=True)
+    swarm.advance(3)
+
+
+@pytest.mark.parametrize("knowledge", [{}, {"unproven": False}, {"owners_word": True}], ids=str)
+def test_an_old_copy_that_catches_up_to_a_night_alone_does_not_go_on_from_there(knowledge):
+    """Its mark may even be sound, if the later copy ran on another machine."""
+    swarm = WatchedSwarm(2)
+    owner, sleeper = swarm.hosts
+    swarm.advance(3, swarm.hosts)
+    backup = owner.store.copy()
+    swarm.advance(3, swarm.hosts)
+    swarm.leave([sleeper], 30)
+    heir = swarm.join(Profile())
+    swarm.advance(15, [heir])
+    swarm.leave([owner], 30)
+    swarm.advance(3, [heir])
+    swarm.crash(heir)
+    owner.store = backup
+    reboot(swarm, [owner], **knowledge)
+    swarm.start(sleeper)
+    assert waits_for_its_owner(swarm, owner)
+    assert owner.store.height() == sleeper.store.height()
+    swarm.start(heir)
+    swarm.advance(10, swarm.hosts)
+
+
+def test_the_only_voter_gets_over_a_lost_disk_by_its_owners_word_once_it_has_caught_up():
+    swarm = WatchedSwarm(3)
+    owner, *others = swarm.hosts
+    swarm.advance(3, swarm.hosts)
+    for host in others:
+        swarm.feed(host, fx.Leave())
+    assert swarm.run_until(lambda: swarm.checker.view.grid.voters == {0}, 30)
+    swarm.advance(1, swarm.hosts)
+    swarm.restart([owner], wipe=True)
+    swarm.restart(others)
+    swarm.wait(10)
+    assert waits_for_its_owner(swarm, owner)
+    reboot(swarm, [owner], owners_word=True)
+    swarm.advance(10, swarm.hosts)
+
+
+def test_the_owners_word_yields_to_a_member_that_shows_later_blocks():
+    swarm = WatchedSwarm(1)
+    (owner,), backup = swarm.hosts, swarm.hosts[0].store.copy()
+    swarm.join(Profile())
+    swarm.advance(15, swarm.hosts)
+    swarm.crash(owner)
+    owner.store = backup
+    reboot(swarm, [owner], owners_word=True)
+    swarm.advance(5, swarm.hosts)
+
+
+@pytest.mark.parametrize("lost", [True, False], ids=["lost", "rebooted"])
+def test_a_member_that_is_handed_the_only_seat_as_it_comes_back_goes_on(lost):
+    swarm = WatchedSwarm(2)
+    leaver, heir = swarm.hosts
+    swarm.advance(3, swarm.hosts)
+    swarm.leave([heir], 30)
+    swarm.advance(3)
+    swarm.restart([heir], wipe=True) if lost else reboot(swarm, [heir])
+    assert swarm.run_until(lambda: heir.peer.ctx.membership.applied_at, 30)
+    swarm.leave([leaver], 30)
+    assert swarm.checker.view.grid.voters == {1}
+    swarm.advance(5, [heir])

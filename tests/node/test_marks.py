@@ -1,0 +1,159 @@
+"""Which folders count as current, unproven or lost."""
+
+import os
+import shutil
+import time
+from contextlib import closing
+
+import pytest
+from msgspec import structs
+
+from swarmgrad.crypto.keys import Verifier
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.node import marks
+from swarmgrad.node.compute.history import WAL_RECORD
+from swarmgrad.node.home import Home
+from swarmgrad.node.marks import INNER, Marks
+from swarmgrad.node.setup.founding import settle
+from swarmgrad.node.storage.store import DATABASE, Store
+from swarmgrad.node.succession.swap import swap
+from swarmgrad.protocol.jobs import WalRecord
+from swarmgrad.protocol.types.blocks import encode
+
+
+@pytest.fixture(scope="module")
+def run():
+    return Simulation([Profile()], 0).run.encode()
+
+
+@pytest.fixture
+def home(tmp_path, run, monkeypatch):
+    monkeypatch.setattr(marks, "machines_place", lambda: tmp_path / "memory")
+    home = Home(tmp_path / "home")
+    home.create_identity()
+    settle(home, run, fresh=True)
+    return home
+
+
+def marks_of(home):
+    return Marks(home, home.run_blob().digest)
+
+
+def start(home):
+    with closing(Store(home.path)) as store:
+        memory = marks_of(home).recall(store, home.run(), Verifier())
+    return "lost" if memory.blank else "unproven" if memory.unproven else "current"
+
+
+def vote(home, round, *, marked=True, unproven_through=0):
+    record = WalRecord(1, round, round)
+    with closing(Store(home.path)) as store:
+        store.put(WAL_RECORD, encode(record))
+    if marked:
+        mine = marks_of(home)
+        mine.resumed(unproven_through)
+        mine.voted(record)
+
+
+def reboot(home):
+    shutil.rmtree(marks_of(home).outer.parent)
+
+
+def test_a_folder_is_current_until_a_reboot_even_if_it_was_killed_before_a_mark(home):
+    assert start(home) == "current"
+    vote(home, 0)
+    assert start(home) == "current"
+    vote(home, 1, marked=False)
+    assert start(home) == "current"
+    reboot(home)
+    assert start(home) == start(home) == "unproven"
+
+
+def test_a_folder_that_follows_or_migrates_to_a_run_is_unproven(home):
+    swap(home, structs.replace(home.run(), name="next").encode(), ())
+    assert start(home) == "unproven"
+
+
+def test_a_folder_stays_unproven_through_the_heights_at_which_a_copy_may_have_voted(home):
+    vote(home, 0, unproven_through=1)
+    assert start(home) == "unproven"
+
+
+def test_a_copy_is_unproven_and_is_lost_once_the_original_has_voted(home, tmp_path):
+    copy = Home(shutil.copytree(home.path, tmp_path / "copy"))
+    assert (start(copy), start(home)) == ("unproven", "current")
+    vote(home, 0)
+    assert (start(copy), start(home)) == ("lost", "current")
+
+
+def test_a_restore_in_place_is_lost_and_stays_so_after_a_reboot(home, tmp_path):
+    vote(home, 0)
+    shutil.copytree(home.path, tmp_path / "backup")
+    vote(home, 1)
+    shutil.copytree(tmp_path / "backup", home.path, dirs_exist_ok=True)
+    assert start(home) == "lost"
+    reboot(home)
+    assert start(home) == "lost"
+
+
+def test_a_database_that_has_dropped_its_last_vote_is_lost_even_after_a_reboot(home):
+    vote(home, 0)
+    before = (home.path / DATABASE).read_bytes()
+    vote(home, 1)
+    (home.path / DATABASE).write_bytes(before)
+    reboot(home)
+    assert start(home) == "lost"
+
+
+@pytest.mark.parametrize("pattern", [DATABASE, f"{DATABASE}*"])
+def test_a_loss_outlasts_a_start_that_is_cut_short(home, pattern):
+    vote(home, 0)
+    reboot(home)
+    for path in home.path.glob(pattern):
+        path.unlink()
+    Store(home.path).close()
+    assert start(home) == "lost"
+
+
+def test_a_ledger_that_was_made_for_another_key_is_lost(home):
+    home.key_file.unlink()
+    home.create_identity()
+    assert start(home) == "lost"
+
+
+@pytest.mark.parametrize(
+    "damage", [lambda m: b"", lambda m: m[:-1], lambda m: b"\1" + m[1:], lambda m: m + m]
+)
+def test_a_damaged_mark_counts_as_a_loss_until_the_next_vote(home, damage):
+    (home.path / INNER).write_bytes(damage((home.path / INNER).read_bytes()))
+    assert start(home) == "lost"
+    vote(home, 0)
+    assert start(home) == "current"
+
+
+@pytest.mark.parametrize("trick", ["open", "link", "foreign"])
+def test_a_place_that_others_control_is_neither_trusted_nor_written(home, tmp_path, monkeypatch, trick):
+    outer = marks_of(home).outer
+    before = outer.read_bytes()
+    if trick == "open":
+        outer.parent.chmod(0o777)
+    elif trick == "link":
+        outer.parent.symlink_to(outer.parent.rename(tmp_path / "elsewhere"))
+    else:
+        monkeypatch.setattr(os, "getuid", lambda: outer.stat().st_uid + 1)
+    vote(home, 0)
+    assert start(home) == "unproven" and outer.read_bytes() == before
+
+
+def test_a_start_sweeps_away_the_old_marks_of_folders_that_have_gone(home, run, tmp_path):
+    outers = {}
+    for name in "gone", "just gone", "asleep":
+        (other := Home(tmp_path / name)).create_identity()
+        settle(other, run, fresh=True)
+        outers[name] = marks_of(other).outer
+        if "gone" in name:
+            shutil.rmtree(other.path)
+        if "just" not in name:
+            os.utime(outers[name], (0, time.time() - 2 * marks.ORPHAN_SECONDS))
+    start(home)
+    assert [name for name, path in outers.items() if path.exists()] == ["just gone", "asleep"]
