@@ -1,4 +1,4 @@
-"""Folders that commit a9ad0b6 wrote open whole, and train on."""
+"""Folders that the releases of formats 3 and 4 wrote open whole, and train on."""
 
 import base64
 import itertools
@@ -7,9 +7,7 @@ import os
 import shutil
 import subprocess
 import sys
-import tarfile
 from contextlib import closing
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -23,8 +21,10 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.events import parse_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.migration.format3 import records as format3_records
 from swarmgrad.node.migration.format3.folder import Folder
-from swarmgrad.node.migration.procedure import check_old_ledger, migrate
+from swarmgrad.node.migration.format4 import folder as format4_folder
+from swarmgrad.node.migration.procedure import check_old_ledgers, migrate, needs_migration
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import data_limit, data_needed
 from swarmgrad.node.setup.invitations import read_invite
@@ -36,13 +36,7 @@ from swarmgrad.protocol.types.run import MAX_SHARD_BYTES
 LAST_STEP = {"synthetic": 21, "text": 5, "hf": 3, "custom": 4}
 
 
-@pytest.fixture
-def released(tmp_path, monkeypatch):
-    with tarfile.open(Path(__file__).with_name("format3.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="tar")
-    monkeypatch.syspath_prepend(tmp_path)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    return tmp_path
+both_formats = pytest.mark.parametrize("release", [3, 4])
 
 
 def peer(released, number, name="synthetic"):
@@ -59,13 +53,22 @@ def assert_exports_as_released(released, name):
     assert before and all(np.array_equal(now[key], tensor) for key, tensor in before.items())
 
 
-@pytest.mark.parametrize("name", LAST_STEP)
-def test_a_released_swarm_migrates_peer_by_peer_and_trains_on(released, name, capsys):
-    homes, last = [Home(path) for path in sorted((released / name / "peers").iterdir())], LAST_STEP[name]
+@pytest.mark.parametrize(
+    ("release", "name", "last"),
+    [
+        *((release, *run) for release in (3, 4) for run in LAST_STEP.items()),
+        (4, "rounds", 36),
+        (4, "migrated", 6),
+    ],
+)
+def test_a_released_swarm_migrates_peer_by_peer_and_trains_on(released, release, name, last, capsys):
+    homes = [Home(path) for path in sorted((released / name / "peers").iterdir())]
     assert main(["verify", str(homes[0].path)]) == 2 and "swarmgrad migrate" in capsys.readouterr().err
     key = homes[0].key_file.read_bytes()
     for home in homes:
-        assert main(["migrate", str(home.path)]) == 0
+        # A banned peer has later blocks than its model, so it can only follow.
+        follow = ["--follow", str(homes[0].run_file)] * (home.path.name == "6")
+        assert main(["migrate", str(home.path), *follow]) == 0
     assert homes[0].run_blob() == homes[1].run_blob() and homes[0].key_file.read_bytes() == key
     assert_exports_as_released(released, name)
     if name == "hf":
@@ -85,7 +88,7 @@ def test_a_released_swarm_migrates_peer_by_peer_and_trains_on(released, name, ca
     assert applied == list(range(1, report["steps"] + 1))
     capsys.readouterr()
     assert main(["verify", str(homes[0].path)]) == 0
-    assert f"format 3, with {last} steps" in capsys.readouterr().out
+    assert f"format {release}, with {last} steps" in capsys.readouterr().out
 
 
 def test_a_migrated_peer_has_room_for_all_of_a_pretrained_model(released):
@@ -113,6 +116,7 @@ def test_the_optimizer_the_members_and_the_bans_are_kept(released):
     assert view.state.banned == {6}
 
 
+@both_formats
 def test_a_peer_that_stopped_early_follows_a_later_one_and_never_the_reverse(released):
     late, early = peer(released, 0), peer(released, 3)
     migrate(late), migrate(early)
@@ -120,9 +124,10 @@ def test_a_peer_that_stopped_early_follows_a_later_one_and_never_the_reverse(rel
     with pytest.raises(UserError, match="has saved step 21"):
         migrate(late, early.run_file.read_bytes())
     assert main(["migrate", str(early.path), "--follow", str(late.run_file)]) == 0
-    assert early.run_blob() == late.run_blob() and check_old_ledger(early).steps < 21
+    assert early.run_blob() == late.run_blob() and check_old_ledgers(early)[0].steps < 21
 
 
+@both_formats
 def test_a_successor_that_contradicts_the_old_ledger_is_refused(released):
     migrate(peer(released, 0))
     run, home = peer(released, 0).run(), peer(released, 1)
@@ -138,6 +143,7 @@ def test_a_successor_that_contradicts_the_old_ledger_is_refused(released):
     assert contents(home.path) == before
 
 
+@both_formats
 def test_a_forged_old_certificate_is_found(released):
     home = peer(released, 0)
     migrate(home)
@@ -146,13 +152,14 @@ def test_a_forged_old_certificate_is_found(released):
         # The record ends with its certificate's signature. That of another block is well formed, but wrong.
         store.append(store.height(), record[:-48] + store.records(1, 1)[0][-48:])
     with pytest.raises(Invalid, match="lacks a valid certificate"):
-        check_old_ledger(home)
+        check_old_ledgers(home)
 
 
 class Cut(BaseException):
     pass
 
 
+@both_formats
 @pytest.mark.parametrize("following", [False, True])
 def test_an_interruption_at_any_write_loses_nothing(released, monkeypatch, following):
     original, home = peer(released, 1), peer(released, 0)
@@ -186,7 +193,7 @@ def test_an_interruption_at_any_write_loses_nothing(released, monkeypatch, follo
             home.run_file.read_bytes() == wanted
             and contents(earlier(home, home.run().origin.run_id).packs) == packs
         )
-        assert check_old_ledger(home).steps == 21
+        assert check_old_ledgers(home)[0].steps == 21
         assert_exports_as_released(released, "synthetic")
     assert limit > 20
 
@@ -198,3 +205,50 @@ def test_an_invitation_of_the_release_still_names_the_migrated_run(released):
     text = base64.b32encode(body + derive("invite", body)[:5]).decode()
     migrate(home)
     assert continues(home, read_invite(f"swarmgrad1-{text}").run_id) and not continues(home, bytes(32))
+
+
+@both_formats
+def test_a_folder_that_lacks_a_saved_step_founds_no_successor_but_may_follow_one(released):
+    damaged, sound = peer(released, 0), peer(released, 1)
+    (pack,) = damaged.packs.glob("aggregate.19.*")
+    pack.write_bytes(pack.read_bytes()[:-1])
+    before = contents(damaged.path)
+    with pytest.raises(UserError, match="only up to step 18, and its ledger has step 21"):
+        migrate(damaged)
+    assert contents(damaged.path) == before
+    migrate(sound), migrate(damaged, sound.run_file.read_bytes())
+    assert damaged.run().start == 21
+
+
+@both_formats
+def test_a_run_that_has_begun_does_not_wait_for_its_first_peers_again(released, release, monkeypatch):
+    """Its `min_peers` may be more than it still has."""
+    home, decoder = peer(released, 0), {3: format3_records, 4: format4_folder}[release]
+
+    def decode(data, kind, real=decoder.decode):
+        found = real(data, kind)
+        if not hasattr(found, "rules"):
+            return found
+        more = {"min_peers": 50}
+        return replace(found, rules=found.rules | more if release == 3 else replace(found.rules, **more))
+
+    monkeypatch.setattr(decoder, "decode", decode)
+    migrate(home)
+    with closing(Reader(home)) as migrated:
+        view = migrated.view()
+    assert view.voters_to_begin <= len(view.grid.voters)
+
+
+def test_the_shards_that_a_migration_writes_are_synced_before_it_counts(released, monkeypatch):
+    home, synced, fsync = peer(released, 0, "hf"), set(), os.fsync
+    before = set(home.shards.iterdir())
+
+    def noting(descriptor):
+        if needs_migration(home):
+            synced.add(os.fstat(descriptor).st_ino)
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", noting)
+    migrate(home)
+    written = set(home.shards.iterdir()) - before
+    assert written and {path.stat().st_ino for path in (*written, home.shards)} <= synced

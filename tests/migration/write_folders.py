@@ -1,6 +1,7 @@
-"""Writes format3.tar.xz, the folders that test_migrate.py opens. Run it with the Python of commit a9ad0b6.
+"""Writes the folders that the tests of migration open, in the format of the swarmgrad that is installed.
 
-Each is a small `swarmgrad local` run, beside what that release exported from its first peer.
+Commit a9ad0b6 wrote format3.tar.xz, and commit dad6e3a wrote format4.tar.xz. Each folder is a small
+`swarmgrad local` run, beside what that release exported from its first peer.
 """
 
 import os
@@ -13,6 +14,8 @@ from pathlib import Path
 
 from tokenizers import Tokenizer, models, pre_tokenizers
 from transformers import GPT2Config, GPT2LMHeadModel, PreTrainedTokenizerFast
+
+from swarmgrad.protocol.types.run import FORMAT
 
 TASK = """
 import torch
@@ -53,10 +56,22 @@ RUNS = {
     ),
     "custom": ("--task normed:make --peers 2 --steps 4", '[optimizer]\nname = "sgd"\n'),
 }
+TINY_TEXT = "[task]\nwidth = 16\nlayers = 1\ncontext = 8\nbatch = 4\n"
+RUNS_OF_FORMAT_4 = {
+    "rounds": (
+        "--peers 7 --attack sign-flip:1 --steps 36 --data LICENSE",
+        TINY_TEXT + 'local_steps = 2\n[[event]]\naction = "leave"\nstep = 9\nnumber = 4\n',
+    ),
+    "diverged": (
+        "--task synthetic --floats 30 --peers 1 --steps 12",
+        '[optimizer]\nname = "sgd"\nlearning_rate = 1e9\n',
+    ),
+    "successor": ("--task synthetic --floats 30 --peers 1 --steps 4", ""),
+}
 
 
-def swarmgrad(*words):
-    subprocess.run([sys.executable, "-m", "swarmgrad", *words], check=True)
+def swarmgrad(*words, check=True):
+    subprocess.run([sys.executable, "-m", "swarmgrad", *words], check=check, stdin=subprocess.DEVNULL)
 
 
 def write_model():
@@ -68,18 +83,38 @@ def write_model():
     GPT2LMHeadModel(GPT2Config(bos_token_id=0, eos_token_id=0, **sizes)).save_pretrained("model")
 
 
+def write_continued_runs(here):
+    """A successor that has trained, and a run of format 3 that was migrated and trained on."""
+    Path("more.toml").write_text('name = "more"\nsteps = 7\n[rules]\nmin_peers = 1\n')
+    home = "successor/peers/0"
+    swarmgrad("init", "more.toml", "--from", home, "--home", home, "--address", "127.0.0.1:17433")
+    swarmgrad("join", "--home", home)
+    with tarfile.open(here / "format3.tar.xz") as archive:
+        archive.extractall("released")
+    Path("released/custom").rename("migrated")
+    swarmgrad("migrate", "migrated")
+    swarmgrad("local", "--dir", "migrated", "--steps", "6")
+
+
 if __name__ == "__main__":
-    here = Path(__file__).resolve().parent
-    with tempfile.TemporaryDirectory() as folder, tarfile.open(here / "format3.tar.xz", "w:xz") as archive:
+    here, runs = Path(__file__).resolve().parent, RUNS | (RUNS_OF_FORMAT_4 if FORMAT == 4 else {})
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        tarfile.open(here / f"format{FORMAT}.tar.xz", "w:xz") as archive,
+    ):
         os.chdir(folder)
         os.environ["PYTHONPATH"] = folder
         shutil.copy(here.parents[1] / "LICENSE", ".")
         Path("normed.py").write_text(TASK)
         archive.add("normed.py")
         write_model()
-        for name, (options, scenario) in RUNS.items():
+        for name, (options, scenario) in runs.items():
             Path("scenario.toml").write_text(scenario)
-            swarmgrad("local", *options.split(), "--scenario", "scenario.toml", "--dir", name)
+            words = *options.split(), "--scenario", "scenario.toml", "--dir", name
+            swarmgrad("local", *words, check=name != "diverged")
+        if FORMAT == 4:
+            write_continued_runs(here)
+        for name in *runs, *["migrated"] * (FORMAT == 4):
             swarmgrad("export", f"{name}/peers/0", f"{name}.safetensors")
             archive.add(name)
             archive.add(f"{name}.safetensors")
