@@ -72,8 +72,16 @@ def write_shards(contents: Iterable[bytes], folder: Path) -> tuple[bytes, ...]:
         # The rename keeps an interrupted write from leaving wrong bytes under a digest's name.
         partial = folder / "partial"
         partial.write_bytes(content)
-        partial.replace(folder / digests[-1].hex())
+        _put(partial, folder / digests[-1].hex())
     return tuple(digests)
+
+
+def _put(draft: Path, shard: Path) -> None:
+    """A draft is not synced yet, so it must not replace a sound shard that an earlier run may need."""
+    if shard.exists() and shard.read_bytes() == draft.read_bytes():
+        draft.unlink()
+    else:
+        draft.replace(shard)
 
 
 def write_data(
@@ -168,5 +176,5 @@ class _DatasetWriter:
                 file.write(self._head(dataset.root, number, leaves))
                 file.seek(0, 2)
                 file.write(tree.path(number))
-            draft.replace(self._folder / dataset.shard(number).name.hex())
+            _put(draft, self._folder / dataset.shard(number).name.hex())
         return dataset

@@ -3,11 +3,13 @@
 from abc import ABC, abstractmethod
 from typing import ClassVar
 
+from msgspec.structs import replace
+
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.succession.checks import Knowledge
-from swarmgrad.protocol.types.run import Run
+from swarmgrad.protocol.types.run import Rules, Run
 
 
 class OldRun(ABC):
@@ -28,6 +30,11 @@ class OldRun(ABC):
 
     @abstractmethod
     def close(self) -> None: ...
+
+
+def rules_after(rules: Rules, step: int) -> Rules:
+    """Only a run's very first step waits for a number of peers, and unused invitations lapse."""
+    return replace(rules, min_peers=1, planned_peers=1) if step else rules
 
 
 class ModelIsBehind(UserError):

@@ -10,6 +10,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.migration.format3.successor import Format3
 from swarmgrad.node.migration.format4.successor import Format4
 from swarmgrad.node.migration.old_runs import ModelIsBehind, OldRun
+from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.store import EARLIER
 from swarmgrad.node.succession.checks import check_successor, predecessor
 from swarmgrad.node.succession.swap import exclusive, is_pending, swap
@@ -48,6 +49,9 @@ def migrate(home: Home, follow: bytes | None = None) -> bool:
         elif needs_migration(home):
             with _open(home, home) as old:
                 run, first_checkpoint = old.successor()
+            # A migration may have written shards, which nobody else need have.
+            if shards := list(filter(Path.exists, (home.shards / name.hex() for name in run.task.shards))):
+                sync_directory(home.shards, shards)
             swap(home, run.encode(), first_checkpoint)
         else:
             return resumed

@@ -22,7 +22,7 @@ from swarmgrad.node.migration.format3 import hf_shards
 from swarmgrad.node.migration.format3.folder import Folder, State
 from swarmgrad.node.migration.format3.ledger import Ledger
 from swarmgrad.node.migration.format3.records import FORMAT
-from swarmgrad.node.migration.old_runs import OldRun, check_reached
+from swarmgrad.node.migration.old_runs import OldRun, check_reached, rules_after
 from swarmgrad.node.setup.founding import Charter, Inheritance, found
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.succession.checks import Knowledge
@@ -76,7 +76,8 @@ def _charter(old: Folder, shards: Path) -> Charter:
     task, optimizer = _carried(TaskSpec, run.task | {"lenient": True}), _carried(OptimizerSpec, run.optimizer)
     if task.name == "hf":
         task = hf_shards.converted(task, shards)
-    charter = Charter(run.name, run.seed, run.steps, task, optimizer, precision, _carried(Rules, run.rules))
+    rules = rules_after(_carried(Rules, run.rules), len(old.ledger.steps))
+    charter = Charter(run.name, run.seed, run.steps, task, optimizer, precision, rules)
     if not task.has_rounds:
         return charter
     # Its local steps were RMSprop's, and the swarm's optimizer applied the rate to twice their sum.

@@ -17,7 +17,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.salvage import last_good_model
 from swarmgrad.node.migration.format4.folder import Folder
 from swarmgrad.node.migration.format4.records import FORMAT as OLD_FORMAT
-from swarmgrad.node.migration.old_runs import OldRun, check_reached
+from swarmgrad.node.migration.old_runs import OldRun, check_reached, rules_after
 from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, PeerId, Run
@@ -45,7 +45,7 @@ class Format4(OldRun):
             old.run,
             format=FORMAT,
             calibration=self._calibration(model),
-            rules=replace(old.run.rules, planned_peers=self._planned_peers()),
+            rules=rules_after(old.run.rules, self.steps),
             checkpoint=blobs[0].digest,
             founders=tuple(Member(*astuple(member)) for member in old.state.members),
             origin=self._origin(model.step),
@@ -61,10 +61,6 @@ class Format4(OldRun):
         model = old.model(successor.start) if successor.start <= self.steps else None
         held = _checkpoint(model) if model and model.step == successor.start else ()
         return Knowledge(kept, [member.key for member in old.state.members], old.state.banned, held)
-
-    def _planned_peers(self) -> int:
-        """Unused invitations lapse, so a run that has begun waits for nobody who has not come."""
-        return 1 if self.steps else self._old.run.rules.planned_peers
 
     def _origin(self, step: int) -> Origin:
         state = self._old.state
