@@ -76,7 +76,9 @@ def test_a_released_swarm_migrates_peer_by_peer_and_trains_on(released, release,
 
         assert main(["export", str(homes[0].path), str(released / "model")]) == 0
         tokenizer = AutoTokenizer.from_pretrained(released / "model")
-        assert (len(tokenizer(" four").input_ids), tokenizer.model_max_length) == (5, 32)
+        assert len(tokenizer(" four").input_ids) == 5
+        # Format 4 kept the tokenizer's own files, and this one's name no limit.
+        assert release == 4 or tokenizer.model_max_length == 32
     assert main(["status", str(homes[0].path)]) == 0
 
     words = ["local", "--dir", released / name, "--steps", str(last + 40 * (name == "synthetic") + 3)]
