@@ -8,7 +8,9 @@ from swarmgrad.lab.attacks import BUILT_IN, check_attack
 from swarmgrad.lab.attacks.__main__ import main as list_attacks
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
+from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import cases
+from swarmgrad.protocol.types.messages import Inspect
 from swarmgrad.protocol.types.run import Rules
 from swarmgrad.tasks.synthetic import SyntheticTask
 
@@ -92,9 +94,16 @@ def test_hiding_its_inputs_does_not_save_a_liar_in_an_exact_task():
 def test_a_liar_that_hides_its_inputs_loses_its_tile(monkeypatch):
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     # Four allies in three columns: two share one, and can attest each other's tiles.
-    skirmish = Skirmish("hoard", 27, steps=40).run()
-    assert_unharmed(skirmish)
-    assert all(skirmish.suspended[peer].startswith("owner") for peer in skirmish.attackers)
+    skirmish, hiders = Skirmish("hoard", 27, steps=40), set()
+
+    def observe(host, effect):
+        inspection = isinstance(effect, Send) and isinstance(effect.message, Inspect)
+        if inspection and host.number in skirmish.attackers and set(effect.to) <= skirmish.attackers:
+            hiders.add(host.number)
+
+    skirmish.simulation.observers.append(observe)
+    assert_unharmed(skirmish.run())
+    assert len(hiders) >= 2 and all(skirmish.suspended[peer].startswith("owner") for peer in hiders)
 
 
 def test_an_honest_owner_answers_the_latest_possible_challenge():

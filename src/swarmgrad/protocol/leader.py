@@ -130,7 +130,8 @@ class Leader:
                 # An honest peer checks its entries against the same view, so I take no more of these.
                 known[signed.digest] = ENTRY_BATCH_BYTES_PER_PEER
                 return
-            self._entries[entry] = None
+            if cases.fits_hash(entry, stage.model.step, stage.model.state_hash):
+                self._entries[entry] = None
 
     def offer(self, entries: Iterable[Entry]) -> None:
         """Entries that I have checked myself."""

@@ -41,10 +41,15 @@ class Court:
         expected: Expected | None = None,
     ) -> None:
         """Check a would-be accusation, and make it only if I could not be wrong about it."""
-        ctx = self._ctx
+        ctx, view = self._ctx, self._ctx.view
 
         def found(finding: Finding) -> None:
             if finding is not Finding.INNOCENT:
+                try:
+                    evidence.check_form(view, accusation)
+                except Invalid:
+                    # What is wrong only for want of a member could be right by the time of its trial.
+                    return
                 ctx.note("suspect", peer=accusation.statement.signer, charge=accusation.charge.name.lower())
                 if accusation.charge is Charge.GRADIENT:
                     self.caught.add(accusation.statement.signer)
@@ -59,7 +64,7 @@ class Court:
             elif if_innocent:
                 if_innocent()
 
-        weigh(self.health, ctx.forever, Claim(ctx.view, accusation, blobs, expected, accusing=True), found)
+        weigh(self.health, ctx.forever, Claim(view, accusation, blobs, expected, accusing=True), found)
 
     def keeps_out(self, given: Signed) -> bool:
         """One voter is no jury, so all that it can do with a liar is to leave its inputs unused."""

@@ -1,6 +1,6 @@
 """Ledger rules for accusations, verdicts and punishments."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -10,9 +10,9 @@ from swarmgrad.protocol.rules.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.state import Case, LedgerEvent, State
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Equivocation, Finding, Signed, Verdict, require
+from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Signed, Verdict, require
 from swarmgrad.protocol.types.run import PeerId, Run
-from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Recipe, Tile, read_as
+from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Recipe, Tile, read, read_as
 
 LIMITATION_BLOCKS = 32
 """How long after a statement it may be accused. Peers keep at least this many steps of history."""
@@ -57,6 +57,7 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
 
     subject, target = evidence.subject_of(accusation), accusation.statement.signer
     _check_recent(state, subject, CHALLENGE_BLOCKS - 1 if challenge else LIMITATION_BLOCKS)
+    require(_is_at(subject, state.recent_hashes), "a gradient at parameters that the run never had")
     require(target != accuser and target not in state.banned, "nobody to accuse")
     require(not challenge or target not in state.suspended("owner"), "this owner is suspended already")
     grave = accusation.gross and proves_intent(view.run, accusation.charge, Finding.GUILTY)
@@ -113,6 +114,17 @@ def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> N
     if not isinstance(subject, Recipe):
         reach = min(age + RESEND_STEPS, limit) if isinstance(subject, Input) else age
         require(subject.step > 0 and 0 <= state.step + 1 - subject.step <= reach, "a step from another time")
+
+
+def _is_at(subject: Input | Tile | Recipe, hashes: Mapping[int, bytes]) -> bool:
+    """No jury can compute a gradient at other parameters, so its case could only expire."""
+    return not isinstance(subject, Input) or hashes.get(subject.step - 1) in (None, subject.state_hash)
+
+
+def fits_hash(entry: Entry, step: int, state_hash: bytes) -> bool:
+    """Whether a block that publishes this hash for a step may hold an entry that is otherwise valid."""
+    made = read(entry) if isinstance(entry, Signed) else None
+    return not isinstance(made, Accusation) or _is_at(evidence.subject_of(made), {step: state_hash})
 
 
 def _punished(state: State, peer: PeerId, height: int) -> bool:

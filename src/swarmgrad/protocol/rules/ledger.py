@@ -268,7 +268,8 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
 
     state.tip, state.beacon, state.quorum = tip, digest(block.beacon), view.quorum
     if block.state_hash:
-        state.hashed_step = state.step
+        state.hashed_step, state.recent_hashes[state.step] = state.step, block.state_hash
+        state.recent_hashes.pop(state.step - cases.LIMITATION_BLOCKS - 2, None)
     clock.advance(state, block)
     forfeits.count(state.lost_turns, map(view.leader, range(min(block.round, FAVOURED_ROUNDS))))
     if block.checkpoint:

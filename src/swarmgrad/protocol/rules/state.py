@@ -123,6 +123,8 @@ class State(Struct, kw_only=True):
     """The digest of the block with the first step. Two ledgers of one run file differ in it."""
     radii: Radii
     hashed_step: int = -1
+    recent_hashes: dict[int, bytes] = {}
+    """By step, the published hashes of the parameters at which a gradient may still be disputed."""
     checkpoint: tuple[int, bytes]
     """The latest step with a published checkpoint, and the digest of its manifest."""
 

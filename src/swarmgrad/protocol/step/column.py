@@ -117,13 +117,15 @@ class Column:
         """For each row whose owner I have no link to, the member that I have asked for its tile."""
         self._askers: defaultdict[int, list[PeerId]] = defaultdict(list)
         """The members that have asked me so."""
+        self._carry: Blob | None = None
+        """The last slice's residue, once the fetcher has checked its size."""
         if stage.training and (carry := stage.view.state.carries.of_slice(self.index)):
             members, size = grid.column_members[self.index], stage.codec.size("remainder")
             fetcher.get(carry, size, stage.scope, self._on_carry, members, exclusive=True)
 
     def _on_carry(self, blob: Blob) -> None:
         """I have the last slice's residue at once, unless I did not compute that slice."""
-        stage = self._stage
+        stage, self._carry = self._stage, blob
         stage.ctx.blobs.hold(blob, stage.height)
         if stage.ctx.options.archive:
             stage.ctx.forever.run(SaveBlobs("residue", stage.step, [blob]))
@@ -246,7 +248,7 @@ class Column:
     def _refresh_report(self) -> None:
         stage = self._stage
         carry = stage.view.state.carries.of_slice(self.index)
-        lacking = bool(carry and not stage.ctx.blobs.held(carry))
+        lacking = bool(carry and not self._carry)
         stage.outbox.tell_leader(Holdings(stage.height, self.index, self._holdings, lacking), self.index)
         self._compute()
 
@@ -357,7 +359,7 @@ class Column:
         if len(tiles) < len(plan):
             return
         recipe = recipe_for(stage.view, tiles, afresh=afresh)
-        if recipe.carry and not ctx.blobs.held(recipe.carry):
+        if recipe.carry and not self._carry:
             return
         self.results[key] = None
 
