@@ -35,6 +35,8 @@ There are three second guards.
 
 [mechanisms.md](mechanisms.md) put the gain at 36% of the goodput where round trips set the pace. Where gradients took over ten times as long as the votes, or with local rounds, peers never ran ahead.
 
+An owner that refuses to serve its inputs is also challenged less often, if it has an honest attester to serve them. Over six simulated seeds, 18 of 24 such attackers were suspended in 40 steps, against 22 before. The cause was not traced.
+
 ## Tests
 
 `tests/lab/test_decoy_blocks.py` has a leader for each kind of block. All four of its tests fail on dad6e3a: with the kernel's error, with three proved liars free,

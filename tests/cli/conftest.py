@@ -96,9 +96,12 @@ class Collective:
     def invite(self, count=1, name="organizer"):
         return self.succeed("invite", "--home", self.folder / name, "--count", count).split()
 
-    def join(self, name, *words, prefix=(), **environment):
+    def join(self, name, *words, **options):
+        return self.start("join", name, *words, **options)
+
+    def start(self, command, name, *words, prefix=(), **environment):
         home, log = self.folder / name, self.folder / f"{name}.{len(self._processes)}.log"
-        line = [*prefix, sys.executable, "-m", "swarmgrad", "join", "--home", home, *map(str, words)]
+        line = [*prefix, sys.executable, "-m", "swarmgrad", command, "--home", home, *map(str, words)]
         running = Running(home, None, log)
         with log.open("w") as output:
             running.process = subprocess.Popen(

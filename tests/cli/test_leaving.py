@@ -1,6 +1,9 @@
 """Real peers leave during gradients that do not end until the test says so."""
 
 import signal
+import time
+
+from swarmgrad.protocol.consensus.departures import NOTICE_SECONDS, QUICK_SECONDS
 
 TASK = """
 import os
@@ -90,12 +93,64 @@ def test_a_founder_hands_over_to_a_friend_behind_nat_who_waits_for_the_next_bloc
     join(collective, "organizer").takes_part().advances()
 
 
-def test_a_member_leaves_for_good_during_a_step(collective):
+def stopped_member(collective):
     found(collective)
     organizer = join(collective, "organizer")
     member = join(collective, "member", *collective.invite()).takes_part()
     member.leave()
+    return organizer, member
+
+
+def left_for_good(peer):
+    return [event for event in peer.events("left") if event["reason"] == "for good"]
+
+
+def test_a_leave_during_a_step_outlasts_a_restart_of_the_voters(collective):
+    organizer, _ = stopped_member(collective)
     hold(organizer)
-    assert "has left the run" in collective.succeed("leave", "--home", member.home)
+    leaver = collective.start("leave", "member")
+    leaver.until(lambda: leaver.events("leaving"))
+    # Longer than a leaver stays who means to come back.
+    time.sleep(NOTICE_SECONDS + QUICK_SECONDS + 2)
+    assert leaver.process.poll() is None, leaver.output
+    organizer.process.kill()
+    organizer.wait()
     release(organizer)
-    organizer.until(lambda: organizer.events("left")[-1]["reason"] == "for good")
+    organizer = join(collective, "organizer")
+    assert leaver.wait() == 0 and "has left the run" in leaver.output
+    organizer.until(lambda: left_for_good(organizer))
+
+
+def test_a_leave_that_is_interrupted_fails(collective):
+    organizer, _ = stopped_member(collective)
+    organizer.process.kill()
+    leaver = collective.start("leave", "member")
+    leaver.until(lambda: leaver.events("leaving"))
+    leaver.process.send_signal(signal.SIGINT)
+    assert leaver.wait() != 0 and "Keep its folder" in leaver.output
+
+
+def test_a_member_that_has_lost_its_ledger_catches_up_and_leaves(collective):
+    organizer, member = stopped_member(collective)
+    for path in member.home.glob("ledger.sqlite*"):
+        path.unlink()
+    assert "has left the run" in collective.succeed("leave", "--home", member.home)
+    organizer.advances(2)
+    assert left_for_good(organizer)
+
+
+def test_a_leave_fails_while_the_run_is_paused_and_works_afterwards(collective):
+    found(collective, min_peers=3)
+    organizer = join(collective, "organizer")
+    a, b = (join(collective, name, invite) for name, invite in zip("ab", collective.invite(2), strict=True))
+    for peer in a, b:
+        peer.takes_part().advances()
+    b.process.kill()
+    organizer.until(lambda: organizer.events("paused"))
+    a.leave()
+    result = collective.command("leave", "--home", a.home)
+    assert result.returncode and "Keep its folder" in result.stderr and "has left" not in result.stdout
+    join(collective, "b")
+    assert "has left the run" in collective.succeed("leave", "--home", a.home)
+    organizer.advances()
+    assert left_for_good(organizer)

@@ -257,3 +257,22 @@ def test_a_slow_step_is_no_pause_to_a_peer_that_has_lost_some_of_its_few_links()
         swarm.crash(host)
     swarm.wait(100)
     assert not swarm.noted("paused")
+
+
+def test_unused_invitations_do_not_let_leavers_take_the_quorum_with_them():
+    swarm = WatchedSwarm(1, invited=9)
+    for _ in range(6):
+        swarm.join(Profile())
+    assert swarm.run_until(lambda: len(swarm.checker.view.grid.voters) == 7, 120)
+    for host in swarm.hosts[5:]:
+        swarm.leave([host], 30, for_good=True)
+    last = swarm.hosts[4]
+    swarm.feed(last, fx.Leave(for_good=True))
+    swarm.wait(15)
+    assert roll.size(swarm.checker.view.state) == 5 and not swarm.noted("departed", last)
+    swarm.advance(3)
+    swarm.feed(swarm.hosts[0], fx.Issued(9, frozenset(bytes([n]) * 32 for n in range(3))))
+    assert swarm.run_until(lambda: swarm.noted("departed", last), 30)
+    swarm.crash(last)
+    swarm.advance(3)
+    assert roll.size(swarm.checker.view.state) == 4

@@ -106,6 +106,8 @@ class Narrator:
         if name == "lingering":
             until = "you press Ctrl-C" if event["stay"] else "this peer's neighbours have it too"
             return f"The run has ended. Serving the model until {until}."
+        if name == "leaving" and ctx.membership.for_good:
+            return "Waiting for a block that records the leave, which can take a step. Ctrl-C gives up."
         if name == "stopped":
             if event["for_good"]:
                 return "This peer has left the run."

@@ -3,18 +3,19 @@
 import asyncio
 import time
 from collections.abc import Callable
+from functools import partial
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.events import Event
+from swarmgrad.node.farewell import Farewell, not_left
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup import register
 from swarmgrad.node.shell import Parts, Shell
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.consensus.departures import QUICK_SECONDS
 from swarmgrad.protocol.context import NOBODY, Options
 from swarmgrad.protocol.peer import Peer, RecoveredState
-from swarmgrad.protocol.rules.membership import NO_ROOM_ON_PROBATION, changes_standing
+from swarmgrad.protocol.rules.membership import NO_ROOM_ON_PROBATION
 from swarmgrad.protocol.sync.chain import SECOND_LEDGER
 from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types.blocks import encode
@@ -45,6 +46,11 @@ class _Listener(Peer):
             elif isinstance(event.message, Status) and event.sender >= 0:
                 self.heights[event.sender] = event.message.height
         return super().handle(event, now)
+
+    def has_left(self, farewell: Farewell) -> bool:
+        return farewell.is_done(
+            time.monotonic(), abreast=self._is_abreast(), paused=self._neighbourhood.blocked
+        )
 
 
 class Attendance:
@@ -112,6 +118,8 @@ class Attendance:
         await running
         if deciding.done() and not deciding.cancelled():
             deciding.result()
+        elif self._for_good:
+            raise not_left("it was stopped")
 
     async def _attend(self) -> None:
         while not (self._interrupted or self._finished or self._has_done_its_part() or self._needs_break()):
@@ -175,6 +183,8 @@ class Attendance:
     async def _leave(self) -> None:
         ctx = self._ctx
         self.shell.note("leaving", reason=self._break_reason)
+        if self._for_good:
+            await self._until(partial(self._peer.has_left, Farewell(ctx, time.monotonic())), float("inf"))
         # The last voter can hand over only to somebody who has called.
         alone = ctx.view.grid.voters == {ctx.me} and not ctx.links
         if (ctx.me != NOBODY or ctx.membership.applied_at) and not alone:
@@ -182,23 +192,10 @@ class Attendance:
             # Without links no block can come, but a peer that has only just started may get them yet.
             await self._until(lambda: self._departed or bool(ctx.links), QUIET_SECONDS)
             await self._until(lambda: self._departed or self._finished or not ctx.links, LEAVE_SECONDS)
-            if self._for_good:
-                await self._until(lambda: self._recorded or not ctx.links, QUICK_SECONDS)
             # The block that released me may have come from me, and others cannot go on without it.
             await self._neighbours_reach(ctx.view.height, QUIET_SECONDS)
-        # During a long step, the voters hold my notice for its block.
-        noticed = self._departed and ctx.links & ctx.view.grid.voters
-        if self._for_good and not (self._recorded or noticed):
-            raise UserError("no voter has heard that this peer left: try again while the run is training")
         released = ctx.me not in ctx.view.grid.voters
         self.shell.note("stopped", seat_released=released, for_good=self._for_good, reason=self._break_reason)
-
-    @property
-    def _recorded(self) -> bool:
-        ctx = self._ctx
-        return ctx.me == NOBODY or (
-            ctx.membership.leaving and not changes_standing(ctx.view.state, ctx.me, ctx.membership.presence)
-        )
 
     async def _linger(self) -> None:
         start = time.monotonic()

@@ -179,9 +179,14 @@ class Departures:
         if asked_at is not None and ctx.now < asked_at + MIN_TICK_SECONDS and not ctx.stopwatch.tick(ctx.now):
             # A block that does not advance the clock takes my request for a seat as a sign that I am there.
             return False
-        if ctx.me == NOBODY or ctx.me in view.state.banned:
+        if ctx.me in view.state.banned:
             return True
+        if ctx.me == NOBODY:
+            return not ctx.membership.for_good
         recorded = not membership.changes_standing(view.state, ctx.me, ctx.membership.presence)
+        if ctx.membership.for_good and not (recorded and membership.can_spare(view.state, ctx.me)):
+            # Voters may lose a notice, and I will not be back to repeat it or to end a pause.
+            return False
         counted = ctx.me in view.grid.voters or membership.is_due_a_seat(view.state, ctx.me)
         if recorded and not counted:
             return True

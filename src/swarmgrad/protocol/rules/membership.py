@@ -67,6 +67,8 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
     require(overdue or moves or news or peer in view.state.unanswered, "a needless presence")
     if moves and peer in state.probation and not presence.leaving:
         check_room_on_probation(state)
+    if presence.leaving and presence.for_good:
+        require(not roll.is_indispensable(rules, state, peer), "a leaver that the run cannot do without")
     view.check_signed(signed)
 
     state.announced[peer], state.seen[peer] = presence.height, state.height
@@ -237,6 +239,14 @@ def is_due_a_seat(state: State, peer: PeerId) -> bool:
     """A roster or a layout that is already fixed will make it a voter, even if it has left since."""
     dealt = state.next_layout.seats if state.next_layout else ()
     return peer not in state.banned and peer in (*dealt, *(state.roster.voters if state.roster else ()))
+
+
+def can_spare(state: State, peer: PeerId) -> bool:
+    """No layout that is already dealt needs its vote, even if none of those who have left ever comes back."""
+    layouts = (
+        layout.seats for layout in (state.layout, state.next_layout) if layout and peer in layout.seats
+    )
+    return all(_has_quorum(state, seats, {p for p in seats if roll.has_left(state, p)}) for seats in layouts)
 
 
 def _layout_is_due(view: View, state: State, block: Block) -> bool:

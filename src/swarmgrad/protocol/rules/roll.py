@@ -6,7 +6,7 @@ The hostile are a share of the roll, so no bound shrinks when members sleep or a
 
 from collections.abc import Collection
 
-from swarmgrad.protocol.rules.grid import fewest_voters, most_hostile
+from swarmgrad.protocol.rules.grid import fewest_voters, most_hostile, quorum
 from swarmgrad.protocol.rules.state import LedgerEvent, State
 from swarmgrad.protocol.types.run import PeerId, Rules
 
@@ -54,6 +54,23 @@ def enrol(rules: Rules, state: State) -> None:
         for peer in state.waiting:
             state.seen[peer] = state.height
         state.waiting, state.counted_invitations = set(), state.unused_invitations
+
+
+def has_left(state: State, peer: PeerId) -> bool:
+    """For good, or by expiry."""
+    return peer in state.away and peer not in state.away_since
+
+
+def is_indispensable(rules: Rules, state: State, peer: PeerId) -> bool:
+    """Unused invitations keep so many seats that the other honest members could never be a quorum.
+
+    Nothing could then end the pause, since it takes a block to withdraw an invitation or to use one.
+    """
+    others = size(state) - 1
+    counted = min(others + state.counted_invitations, planned_size(state) - 1)
+    seats = fewest_voters(most_hostile(counted, rules.hostile_percent))
+    short = others < seats and others - most_hostile(others, rules.hostile_percent) < quorum(seats)
+    return short and counted > others and peer not in _outsiders(state)
 
 
 def mark_away(state: State, peer: PeerId, *, for_good: bool = False) -> None:

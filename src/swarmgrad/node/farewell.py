@@ -1,0 +1,60 @@
+"""Leaving for good. Its owner will then delete the key, so nothing short of a committed block will do."""
+
+from swarmgrad.errors import UserError
+from swarmgrad.protocol.context import NOBODY, Context
+from swarmgrad.protocol.rules import membership, roll
+
+PAUSE_SECONDS = 15.0
+"""How long I wait for a run that cannot commit. While it can, I wait for as long as its step takes."""
+DOWNLOAD_SECONDS = 60.0
+"""The longest that I wait for more of the blocks that I lack."""
+LAST_BLOCKS_SECONDS = 3.0
+"""A ledger that counts as abreast may lack a few blocks, which come within this time."""
+
+
+def not_left(reason: str, advice: str = "run `swarmgrad leave` again while the run is training") -> UserError:
+    return UserError(f"this peer has not finished leaving, since {reason}. Keep its folder, and {advice}")
+
+
+class Farewell:
+    def __init__(self, ctx: Context, now: float) -> None:
+        self._ctx, self._height, self._moved_at = ctx, ctx.view.height, now
+        self._abreast_at: float | None = None
+
+    def is_done(self, now: float, *, abreast: bool, paused: bool) -> bool:
+        """Whether the run no longer needs my key. Raises `UserError` once there is no use in waiting."""
+        ctx, state = self._ctx, self._ctx.view.state
+        if ctx.me in state.banned:
+            return True
+        if abreast and self._abreast_at is None:
+            self._abreast_at = now
+        if self._height != ctx.view.height or (ctx.links and abreast and not paused):
+            self._height, self._moved_at = ctx.view.height, now
+        # An old ledger may not know that I have joined, or that I have come back.
+        if self._abreast_at is not None:
+            if ctx.me != NOBODY and roll.has_left(state, ctx.me):
+                if membership.can_spare(state, ctx.me):
+                    return True
+            elif now > self._abreast_at + LAST_BLOCKS_SECONDS:
+                self._check_that_i_may_leave()
+        waited = now - self._moved_at
+        if not ctx.links and waited > PAUSE_SECONDS:
+            raise not_left("no other member can be reached")
+        if abreast and waited > PAUSE_SECONDS:
+            raise not_left("the run is paused")
+        if waited > DOWNLOAD_SECONDS:
+            raise not_left("nobody has sent it the run's latest blocks")
+        return False
+
+    def _check_that_i_may_leave(self) -> None:
+        ctx, view = self._ctx, self._ctx.view
+        if ctx.me == NOBODY:
+            raise UserError(
+                f"there is nothing to leave: up to block {view.height - 1}, this peer never joined"
+            )
+        if roll.is_indispensable(view.run.rules, view.state, ctx.me):
+            raise not_left(
+                "the run's unused invitations call for more voters than would remain",
+                "take part with `swarmgrad join` until the organizer has run "
+                "`swarmgrad invite --withdraw-unused`. Then leave again",
+            )
