@@ -44,11 +44,14 @@ def test_a_round_is_no_longer_than_pays_and_a_run_has_twenty():
 
 
 def test_the_files_steps_keep_their_meaning_when_init_chooses_rounds(tmp_path):
-    schedule = "[optimizer]\nwarmup_steps = 100\nschedule = [[0, 0.5], [400, 1]]\n"
+    schedule = "[optimizer]\nschedule = [[0, 0.5], [400, 1]]\n"
     chosen = charter(tmp_path, f"steps = 400\n{TEXT}{SLOW}{schedule}")
     optimizer = chosen.optimizer
     assert (chosen.task.local_steps, chosen.steps, optimizer.name) == (20, 20, "muon")
-    assert (optimizer.warmup_steps, optimizer.decay_steps, optimizer.schedule) == (5, 20, ((0, 0.5), (20, 1)))
+    assert (optimizer.decay_steps, optimizer.schedule) == (20, ((0, 0.5), (20, 1)))
+    (tmp_path / "other").mkdir()
+    warming = charter(tmp_path / "other", f"steps = 400\n{TEXT}{SLOW}[optimizer]\nwarmup_steps = 100\n")
+    assert warming.optimizer.warmup_steps == 5
 
 
 def test_the_data_is_as_if_the_file_had_named_the_length(tmp_path):

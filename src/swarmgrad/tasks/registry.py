@@ -130,8 +130,9 @@ def _is_shard(spec: TaskSpec, path: Path) -> bool:
 
 def default_optimizer(spec: TaskSpec, steps: int) -> OptimizerSpec:
     """What follows the gradients: settings that suit a built-in task, and cautious ones for any other."""
-    if spec.script_optimizer:
-        return stretched(spec.script_optimizer, steps or spec.script_optimizer.decay_steps)
+    if script := spec.script_optimizer:
+        average_decay = in_rounds(script, spec.local_steps).average_decay
+        return replace(stretched(script, steps or script.decay_steps), average_decay=average_decay)
     gradients = steps * spec.local_steps
     plain = OptimizerSpec(warmup_steps=gradients // 20, decay_steps=gradients)
     if spec.name in BUILT_IN:

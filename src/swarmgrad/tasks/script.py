@@ -10,13 +10,21 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._python_dispatch import _disable_current_modes
 from torch.utils._pytree import tree_map
-from torch.utils.data import DataLoader, IterableDataset, SequentialSampler
+from torch.utils.data import (
+    DataLoader,
+    IterableDataset,
+    RandomSampler,
+    SequentialSampler,
+    SubsetRandomSampler,
+    WeightedRandomSampler,
+)
 
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.script_optimizer import describe
+from swarmgrad.tasks.torch_roles import unused_weights
 from swarmgrad.tasks.torch_task import Batch, TorchTask
 
 
@@ -56,7 +64,9 @@ class ScriptTask(TorchTask[nn.Module]):
         self._first = {name: slot.tensor.detach().cpu() for name, slot in self._slots.items()}
 
     def optimizer(self) -> OptimizerSpec:
-        spec = describe(self._model, self._optimizer, self._scheduler, self._steps, self._period)
+        decays = any(group.get("weight_decay") for group in self._optimizer.param_groups)
+        unused = unused_weights(self._slots, self._trial_batch) if decays else set()
+        spec = describe(self._model, self._optimizer, self._scheduler, self._steps, self._period, unused)
         return replace(spec, **self._extras)
 
     def initial(self) -> Vector:
@@ -72,16 +82,17 @@ class ScriptTask(TorchTask[nn.Module]):
         return self._loss(self._collate(self._loader, indices[: max(2, batch.size(len(indices)))]))
 
     def _draw(self, batch: Batch) -> list[int]:
-        """A shuffling sampler's first batch is a fair one. Without shuffling it would always be the same."""
-        loader = self._loader
-        if isinstance(loader.sampler, SequentialSampler) and loader.batch_size:
-            return torch.randperm(len(loader.sampler))[: loader.batch_size].tolist()
-        if generator := getattr(loader.sampler, "generator", None):
-            generator.manual_seed(torch.initial_seed())
+        """Any batch of any epoch on any of the script's devices, each as likely as another."""
+        loader, sampler = self._loader, self._loader.sampler
+        if isinstance(sampler, SequentialSampler) and loader.batch_size:
+            return torch.randperm(len(sampler))[: loader.batch_size].tolist()
         batches: Any = loader.batch_sampler
-        if loader.batch_size:
+        for part in batches, getattr(batches, "sampler", None):
+            _reshuffle(part)
+        if loader.batch_size and _first_batch_is_fair(sampler):
             return list(next(iter(batches)))
-        return list(list(batches)[int(torch.randint(len(batches), ()))])
+        epoch = [list(indices) for indices in batches]
+        return epoch[int(torch.randint(len(epoch), ()))]
 
     def _collate(self, loader: DataLoader[Any], indices: list[int]) -> Any:
         together = getattr(loader.dataset, "__getitems__", None)
@@ -92,3 +103,20 @@ class ScriptTask(TorchTask[nn.Module]):
         batches = [list(indices) for indices in self._validation.batch_sampler or ()]
         total = sum(len(at) * float(self._loss(self._collate(self._validation, at))) for at in batches)
         return {**self._metrics(model), "loss": total / sum(map(len, batches))}
+
+
+def _first_batch_is_fair(sampler: object) -> bool:
+    """That spares listing a whole epoch. A subclass may order its examples in any way."""
+    if type(sampler) is WeightedRandomSampler:
+        return sampler.replacement
+    return type(sampler) in (RandomSampler, SubsetRandomSampler)
+
+
+def _reshuffle(sampler: Any) -> None:
+    """Do what the script's loop and its launcher would, with numbers that follow from the batch's seed."""
+    if isinstance(generator := getattr(sampler, "generator", None), torch.Generator):
+        generator.manual_seed(torch.initial_seed())
+    if hasattr(sampler, "set_epoch"):
+        sampler.set_epoch(int(torch.randint(1 << 20, ())))
+    if hasattr(sampler, "rank") and getattr(sampler, "num_replicas", 1) > 1:
+        sampler.rank = int(torch.randint(sampler.num_replicas, ()))

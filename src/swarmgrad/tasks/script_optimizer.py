@@ -3,10 +3,10 @@
 import glob
 import math
 import warnings
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from typing import Any
 
-from torch import nn, optim
+from torch import Tensor, nn, optim
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from swarmgrad.errors import UserError
@@ -19,18 +19,28 @@ _SHARED = "betas", "eps", "momentum", "nesterov"
 
 
 def describe(
-    model: nn.Module, optimizer: optim.Optimizer, scheduler: LRScheduler | None, steps: int, period: int
+    model: nn.Module,
+    optimizer: optim.Optimizer,
+    scheduler: LRScheduler | None,
+    steps: int,
+    period: int,
+    unused: Set[Tensor] = frozenset(),
 ) -> OptimizerSpec:
-    """The scheduler is run to its end, one of its steps for each `period` of the run's."""
+    """The scheduler is run to its end, one of its steps for each `period` of the run's.
+
+    PyTorch skips a weight that has no gradient, so those that are `unused` do not decay.
+    """
     settings = _check(optimizer, scheduler)
     *rates, momenta = zip(*_record(optimizer, scheduler, steps, period), strict=True)
     names = {weight: glob.escape(name) for name, weight in model.named_parameters() if weight.requires_grad}
     groups = []
     for group, own in zip(optimizer.param_groups, rates, strict=True):
-        if tensors := tuple(names[weight] for weight in group["params"] if weight in names):
-            peak = max(own)
-            shares = _points([rate / (peak or 1) for rate in own])
-            groups.append(Group(tensors, peak, group["weight_decay"], shares))
+        peak = max(own)
+        shares = _points([rate / (peak or 1) for rate in own])
+        by_decay: dict[float, list[str]] = {group["weight_decay"]: [], 0: []}
+        for weight in filter(names.__contains__, group["params"]):
+            by_decay[0 if weight in unused else group["weight_decay"]].append(names[weight])
+        groups += [Group(tuple(named), peak, decay, shares) for decay, named in by_decay.items() if named]
     first = max(groups, key=lambda group: group.learning_rate or 0)
     if not first.learning_rate:
         raise UserError("the script's learning rate is zero throughout: check its scheduler")
@@ -41,7 +51,7 @@ def describe(
         schedule=first.schedule,
         momentum=momenta[0],
         momentum_schedule=_points(momenta) if len(set(momenta)) > 1 else (),
-        beta2=settings.get("betas", (0, 0))[1],
+        beta2=settings.get("betas", (0, OptimizerSpec().beta2))[1],
         epsilon=settings.get("eps", 1e-8),
         nesterov=settings.get("nesterov", False),
         decay_steps=steps,
@@ -58,6 +68,10 @@ def _check(optimizer: optim.Optimizer, scheduler: LRScheduler | None) -> dict[st
         raise UserError("a swarm cannot run Adam with weight decay: use AdamW")
     if isinstance(scheduler, ReduceLROnPlateau):
         raise UserError("a swarm's schedule is fixed in advance: replace ReduceLROnPlateau")
+    if any(optimizer.state.values()):
+        raise UserError("a swarm's optimizer starts afresh: do not step the script's, or load its state")
+    if optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks:
+        raise UserError("a swarm cannot run an optimizer's step hooks: remove them")
     for key in _UNSUPPORTED:
         if any(group.get(key) for group in groups):
             raise UserError(f"a swarm's optimizer has no `{key}`: leave it out")

@@ -49,6 +49,26 @@ def find_roles(
     return roles
 
 
+def unused_weights(slots: dict[str, Slot], run: RunBatch) -> set[Tensor]:
+    """The trainable weights to which no trial batch gives a gradient. The tensors are left as they were."""
+    weights = [slot.tensor for slot in slots.values() if slot.trainable]
+    built = {name: slot.tensor.detach() for name, slot in slots.items() if not slot.trainable}
+    for name, tensor in built.items():
+        slots[name].put(tensor.clone())
+    used: set[Tensor] = set()
+    for number in range(TRIAL_BATCHES):
+        with suppress(Exception):  # Founding explains a task that always fails.
+            run(derive("probe", number), 1 / FULL_EFFORT).backward()  # type: ignore[no-untyped-call]
+        used.update(weight for weight in weights if weight.grad is not None)
+        if len(used) == len(weights):
+            break
+    for weight in weights:
+        weight.grad = None
+    for name, tensor in built.items():
+        slots[name].put(tensor)
+    return set(weights) - used if used else set()
+
+
 class _Trial:
     """Works on copies of the tensors."""
 

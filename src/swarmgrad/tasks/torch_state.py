@@ -67,6 +67,27 @@ def find_slots(model: nn.Module) -> dict[str, Slot]:
     return {next(iter(slot.places)): slot for slot in slots.values()}
 
 
+def kept_in_evaluation(model: nn.Module) -> list[nn.Module]:
+    """The modules that were put in evaluation mode so that they would train in it.
+
+    A whole model in that mode is merely at rest, and so is a trainable part that `from_pretrained` made.
+    """
+
+    def within(module: nn.Module) -> Iterator[nn.Module]:
+        if not module.training:
+            if hasattr(module, "from_pretrained") and _is_trainable(module):
+                return
+            yield module
+        for child in module.children():
+            yield from within(child)
+
+    return list(within(model)) if any(module.training for module in model.modules()) else []
+
+
+def _is_trainable(module: nn.Module) -> bool:
+    return any(weight.requires_grad for weight in module.parameters())
+
+
 def hidden_matrices(model: nn.Module, slots: dict[str, Slot]) -> set[str]:
     """The trained matrices, except the embeddings and the last matrix, which is taken for the head."""
 

@@ -28,7 +28,14 @@ from swarmgrad.tasks.exact.plain import CacheSafeMode, PlainMode
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.torch_random import seeded
 from swarmgrad.tasks.torch_roles import find_roles
-from swarmgrad.tasks.torch_state import Slot, find_slots, hidden_matrices, raw_bytes, tensor_digest
+from swarmgrad.tasks.torch_state import (
+    Slot,
+    find_slots,
+    hidden_matrices,
+    kept_in_evaluation,
+    raw_bytes,
+    tensor_digest,
+)
 from swarmgrad.tasks.torch_workspace import TorchWorkspace
 from swarmgrad.tasks.workspace import Workspace
 
@@ -75,6 +82,7 @@ class TorchTask(Task, Generic[Model]):
         self._batch_loss = batch_loss
         self._held_out_loss = held_out_loss
         self._model = self._build_on_cpu().to(self.device)
+        self._in_evaluation = kept_in_evaluation(self._model)
         self._untouched = True
         self._exact = False
         self._mode: Callable[[], ExactMode] = ExactMode
@@ -188,17 +196,12 @@ class TorchTask(Task, Generic[Model]):
     ) -> None:
         entries = self._with_role("trained", "averaged") if out else ()
         gradients = {e.name: part.view(e.shape) for e, part in zip(entries, out or (), strict=True)}
-        with self._holding(point), ExitStack() as hooks:
-            for entry in self._with_role("trained"):
-                weight, total = self._slots[entry.name].tensor, gradients.get(entry.name)
-                if total is not None and is_beside(total, weight):
-                    weight.grad = total
-                else:
-                    hook = weight.register_post_accumulate_grad_hook(partial(_hand_over, total))  # type: ignore[no-untyped-call]
-                    hooks.enter_context(hook)
+        weights = [(self._slots[e.name].tensor, gradients.get(e.name)) for e in self._with_role("trained")]
+        with self._holding(point):
             with seeded(seed, self.device), torch.enable_grad(), arithmetic:
                 for part in islice(self._loss_parts(seed, share), None if out else 1):
-                    torch.autograd.backward(part)
+                    with _adding_to(weights):
+                        torch.autograd.backward(part)
             before = self._views(point)
             for entry in self._with_role("averaged") if out else ():
                 after = self._slots[entry.name].current()
@@ -215,9 +218,10 @@ class TorchTask(Task, Generic[Model]):
             return self._held_out()
 
     def tensors(self, parameters: Vector) -> dict[str, Vector]:
-        """The model's whole `state_dict`, so frozen parameters and every name of a tied one are there."""
+        """The tensors of the `state_dict`, so frozen parameters and every name of a tied one are there."""
         with self.model_at(parameters) as model:
-            return {name: tensor.cpu().contiguous().numpy() for name, tensor in model.state_dict().items()}
+            state = model.state_dict().items()
+            return {name: x.cpu().contiguous().numpy() for name, x in state if isinstance(x, Tensor)}
 
     def model_at(self, parameters: Vector) -> AbstractContextManager[Model]:
         """The model with these parameters, in evaluation mode and without autograd."""
@@ -291,7 +295,10 @@ class TorchTask(Task, Generic[Model]):
         return [entry for entry in self.table() if entry.role in roles]
 
     def _loss_parts(self, seed: bytes, share: float) -> Iterator[Tensor]:
-        loss = self._batch_loss(self._model.train(), Batch(seed, share, self.device))
+        self._model.train()
+        for module in self._in_evaluation:
+            module.training = False
+        loss = self._batch_loss(self._model, Batch(seed, share, self.device))
         return loss if isinstance(loss, Iterator) else iter([loss])
 
     def _trial_batch(self, seed: bytes, share: float) -> Tensor:
@@ -329,6 +336,25 @@ class TorchTask(Task, Generic[Model]):
 
 def is_beside(one: Tensor, other: Tensor) -> bool:
     return one.device == other.device
+
+
+@contextmanager
+def _adding_to(weights: Sequence[tuple[Tensor, Tensor | None]]) -> Iterator[None]:
+    """Add each weight's gradient to its total.
+
+    At other times `grad` is the task's own, which may make a backward pass and then keep or clear it.
+    """
+    with ExitStack() as hooks:
+        for weight, total in weights:
+            _hand_over(total, weight)
+            if total is not None and is_beside(total, weight):
+                weight.grad = total
+            else:
+                hook = weight.register_post_accumulate_grad_hook(partial(_hand_over, total))  # type: ignore[no-untyped-call]
+                hooks.enter_context(hook)
+        yield
+    for weight, _ in weights:
+        weight.grad = None
 
 
 def _hand_over(total: Tensor | None, weight: Tensor) -> None:

@@ -25,6 +25,7 @@ from swarmgrad.node.marks import Marks
 from swarmgrad.node.migration.procedure import migrate_together
 from swarmgrad.node.settings import Contact, Pass, Settings
 from swarmgrad.node.setup.founding import Charter, found, settle
+from swarmgrad.node.setup.overrides import overridden
 from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.specs import OptimizerSpec
@@ -175,8 +176,8 @@ def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
     options = scenario.task | ({"floats": plan.floats} if plan.floats else {})
     task = prepare_task(plan.task, options, given.data or (), shards, plan.seed, say)
     steps = given.steps or script_steps(task) or plan.steps
-    chosen = msgspec.to_builtins(default_optimizer(task, steps)) | scenario.optimizer
-    optimizer = msgspec.convert(chosen, OptimizerSpec)
+    own = msgspec.convert(scenario.optimizer, OptimizerSpec)
+    optimizer = overridden(default_optimizer(task, steps), own, scenario.optimizer)
     rules = structs.replace(scenario.rules, sources=_sources(plan))
     return Charter("local", plan.seed, steps, task, optimizer, scenario.precision, rules)
 

@@ -16,6 +16,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.settings import Network
 from swarmgrad.node.setup.forecast import Expectation, Forecast, choose_length
 from swarmgrad.node.setup.founding import Charter, check_choices
+from swarmgrad.node.setup.overrides import overridden
 from swarmgrad.numeric.rates import in_rounds
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.rounds import trainer_count
@@ -148,10 +149,13 @@ class RunFile:
         steps = -(-(document.steps or 0) // length) or self._steps(
             document.epochs, spec, rules, planned, report
         )
-        own = {key: getattr(in_rounds(given, length), key) for key in document.optimizer}
-        if earlier:  # The default grows with `steps`, and would begin again a warm-up that is over.
-            own.setdefault("warmup_steps", (earlier.task.local_optimizer or earlier.optimizer).warmup_steps)
-        optimizer = structs.replace(default_optimizer(spec, steps), **own)
+        usual, own = default_optimizer(spec, steps), in_rounds(given, length)
+        optimizer = overridden(usual, own, document.optimizer, f"{self.path}: optimizer")
+        if earlier and "warmup_steps" not in document.optimizer:
+            # The default grows with `steps`, and would begin again a warm-up that is over.
+            warmup_steps = (earlier.task.local_optimizer or earlier.optimizer).warmup_steps
+            optimizer = structs.replace(optimizer, warmup_steps=warmup_steps)
+        outer = overridden(OUTER, outer, document.outer, f"{self.path}: outer")
         if document.outer and not spec.has_rounds:
             raise UserError(f"{self.path}: [outer] follows rounds, and this run has none: set {LOCAL_STEPS}")
         return Charter(

@@ -1,0 +1,179 @@
+"""A ported script trains as its own loop would, and each key of its run file takes effect or is refused."""
+
+import numpy as np
+import pytest
+
+from swarmgrad.errors import UserError
+from swarmgrad.node.setup.runfile import RunFile
+from swarmgrad.numeric.rates import for_tensor, learning_rate, momentum
+from swarmgrad.numeric.specs import TensorSpec
+from swarmgrad.protocol.types.run import FULL_EFFORT
+from swarmgrad.tasks import Machine
+from swarmgrad.tasks.registry import load_task
+
+torch = pytest.importorskip("torch")
+
+SCRIPT = """
+import torch
+from torch import nn
+from torch.optim import *
+from torch.utils.data import *
+from swarmgrad.tasks import training_script
+from swarmgrad.tasks.script import ScriptTask
+
+@training_script
+def main(setup):
+    rows, extras, scheduler = torch.eye(12), {"epochs": 10}, None
+    model = nn.Linear(12, 1)
+    loss = lambda x: model(x).mean()
+    loader = DataLoader(rows, 2, shuffle=True)
+    optimizer = None
+CHANGES
+    optimizer = optimizer or SGD(model.parameters(), 0.1)
+    return ScriptTask(setup, model, loss, loader, DataLoader(rows, 4), optimizer, scheduler, **extras)
+"""
+GROUPS = (
+    'optimizer = AdamW([{"params": [model.bias], "weight_decay": 0}, {"params": [model.weight], "lr": 0.005}]'
+    ", 0.01)"
+)
+ONE_CYCLE = "scheduler = lr_scheduler.OneCycleLR(optimizer, [0.01, 0.005], 60)"
+
+
+@pytest.fixture
+def charter_of(install, tmp_path):
+    def make(*changes, file=""):
+        install("ported.py", SCRIPT.replace("CHANGES", "".join(f"    {line}\n" for line in changes)))
+        (tmp_path / "run.toml").write_text(f'name = "n"\n[task]\nname = "ported:main"\n{file}')
+        return RunFile(tmp_path / "run.toml").charter(tmp_path / "shards")
+
+    return make
+
+
+@pytest.fixture
+def task_of(charter_of, tmp_path):
+    def load(*changes, file=""):
+        return load_task(
+            charter_of(*changes, file=file).task, Machine(lambda x: tmp_path / "shards" / x.hex())
+        )
+
+    return load
+
+
+def settings(charter, name):
+    return for_tensor(charter.optimizer, TensorSpec(name, (1, 12) if "weight" in name else (1,), "trained"))
+
+
+@pytest.mark.parametrize(
+    ("loader", "kinds"),
+    [
+        ("2, sampler=DistributedSampler(rows, 1, 0)", 40),
+        ("2, sampler=DistributedSampler(rows, 3, 0, shuffle=False)", 6),
+        ("2, sampler=list(range(12))", 6),
+        ("2, sampler=WeightedRandomSampler([1e6] * 2 + [1] * 10, 12, replacement=False)", 20),
+        ("batch_sampler=BatchSampler(DistributedSampler(rows, 2, 1), 2, False)", 40),
+    ],
+)
+def test_every_row_is_trained_on_whatever_the_sampler(task_of, loader, kinds):
+    one, other = (task_of(f"loader = DataLoader(rows, {loader})") for _ in range(2))
+    seen = np.array([one.gradient(one.initial(), b"%32d" % seed, 1)[:12].copy() for seed in range(240)])
+    assert seen.mean(0) * 12 == pytest.approx(np.ones(12), abs=0.5) and len(np.unique(seen, axis=0)) >= kinds
+    assert (other.gradient(one.initial(), b"%32d" % 239, 1)[:12] == seen[-1]).all()
+
+
+LAYERS = "model = nn.Sequential(nn.Sequential(nn.Linear(12, 3), nn.BatchNorm1d(3)), nn.Linear(3, 1))"
+
+
+@pytest.mark.parametrize(
+    ("change", "learns"),
+    [
+        ("model[0].requires_grad_(False).eval()", False),
+        ("model[0][1].eval()", False),
+        ("model.eval()", True),
+        ("model[0].eval().from_pretrained = None", True),
+        ("model[0].requires_grad_(False).eval().from_pretrained = None", False),
+    ],
+)
+def test_a_part_that_the_script_put_in_evaluation_mode_keeps_its_statistics(task_of, change, learns):
+    task = task_of(LAYERS, change)
+    task.loss(task.initial())
+    assert task.gradient(task.initial(), bytes(32), 1)[-6:].any() == learns
+
+
+@pytest.mark.parametrize("beside", [True, False], ids=["on the device", "on the host"])
+@pytest.mark.parametrize(("then", "bias"), [("model.zero_grad()", 1), ("None", 6)])
+def test_a_loss_may_make_a_backward_pass_of_its_own_and_keep_or_clear_it(
+    task_of, monkeypatch, then, bias, beside
+):
+    monkeypatch.setattr("swarmgrad.tasks.torch_task.is_beside", lambda *_: beside)
+    inner = "torch.is_grad_enabled() and (model(x).mean() * 5).backward()"
+    task = task_of(f"loss = lambda x: ({inner}, {then}, model(x).mean())[-1]")
+    task.gradient(task.initial(), bytes(32), 1)
+    assert task.gradient(task.initial(), bytes(32), 1)[-1] == bias
+    assert task.gradient(task.initial(), bytes(32), 1)[:12].sum() == bias
+
+
+def test_extra_state_does_not_stop_an_export(task_of):
+    task = task_of('model = type("Labelled", (nn.Linear,), {"get_extra_state": lambda _: {"a": 1}})(12, 1)')
+    assert list(task.tensors(task.initial())) == ["weight", "bias"]
+
+
+def test_a_weight_that_gets_no_gradient_does_not_decay(charter_of):
+    charter = charter_of(
+        "model.spare = nn.Linear(12, 1)", "optimizer = SGD(model.parameters(), 0.1, weight_decay=0.01)"
+    )
+    assert [settings(charter, name).weight_decay for name in ("weight", "spare.weight")] == [0.01, 0]
+
+
+def test_the_moving_average_spans_as_many_batches_with_local_steps(charter_of):
+    charter = charter_of('extras["average_decay"] = 0.9', file="local_steps = 4")
+    assert charter.swarms_optimizer.average_decay == pytest.approx(0.9**4)
+
+
+@pytest.mark.parametrize("nesterov", [False, True])
+def test_a_round_of_sgd_decays_as_pytorchs_does(task_of, nesterov):
+    options = {"lr": 0.1, "momentum": 0.9, "weight_decay": 0.05, "nesterov": nesterov}
+    script = (
+        f"optimizer = SGD(model.parameters(), **{options})",
+        "loss = lambda x: model.bias.sum() + model.weight.sum()",
+    )
+    task = task_of(*script, file="local_steps = 8")
+    weights = torch.tensor(initial := task.initial())
+    optimizer, weights.grad = torch.optim.SGD([weights], **options), torch.ones(13)
+    for _ in range(8):
+        optimizer.step()
+    assert initial - task.contribution(initial, bytes(32), FULL_EFFORT) == pytest.approx(weights, abs=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("script", "keys", "shares", "decays"),
+    [
+        ([], "learning_rate = 0.001", [0.1, 0.1, 0.1], [0, 0.01]),
+        ([], "warmup_steps = 10\nweight_decay = 0.3", [0.1, 1, 1], [0, 0.3]),
+        ([], "final_rate_share = 0.0", [1, 0.5, 0], [0, 0.01]),
+        ([ONE_CYCLE], 'schedule = "cosine"\nfinal_rate_share = 0.5', [1, 0.75, 0.5], [0, 0.01]),
+        ([ONE_CYCLE], "schedule = [[0, 0], [60, 1]]\nweight_decay = 0", [0, 0.5, 1], [0, 0]),
+    ],
+)
+def test_a_run_files_keys_reach_every_group(charter_of, script, keys, shares, decays):
+    charter = charter_of(GROUPS, *script, file=f"[optimizer]\nmomentum = 0.5\n{keys}")
+    for name, peak, decay in zip(("bias", "weight"), (0.01, 0.005), decays, strict=True):
+        own = settings(charter, name)
+        assert [learning_rate(own, step) / peak for step in (0, 30, 60)] == pytest.approx(shares)
+        assert (own.weight_decay, momentum(own, 20)) == (decay, 0.5)
+
+
+@pytest.mark.parametrize(
+    ("script", "keys", "message"),
+    [
+        ([GROUPS, ONE_CYCLE], "warmup_steps = 5", "optimizer.warmup_steps would have no effect"),
+        ([GROUPS], "nesterov = true", "optimizer.nesterov would have no effect"),
+        ([], "beta2 = 0.9", "optimizer.beta2 would have no effect"),
+        ([], "cooldown_steps = 5", "optimizer.cooldown_steps would have no effect"),
+        ([GROUPS], "decay_vectors = false", "optimizer.decay_vectors would miss"),
+        ([GROUPS, "loss(rows).backward()", "optimizer.step()"], "", "starts afresh"),
+        ([GROUPS, "optimizer.register_step_post_hook(print)"], "", "step hooks"),
+    ],
+)
+def test_what_would_have_no_effect_is_refused(charter_of, script, keys, message):
+    with pytest.raises(UserError, match=message):
+        charter_of(*script, file=f"[optimizer]\n{keys}")
