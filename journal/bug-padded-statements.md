@@ -15,4 +15,4 @@ Exhibits are still saved once for each wrong claim. That ends with the liar's ba
 
 **Cost.** None.
 
-**Tests.** `test_a_padded_claim_does_not_silence_its_accusers` in `tests/protocol/test_others_bytes.py`, and the tests of accusations and of commits in `tests/protocol/test_odd_fields.py`.
+**Tests.** `test_a_padded_claim_does_not_silence_its_accusers` and the three after it in `tests/protocol/test_others_bytes.py`, and the tests of accusations and of commits in `tests/protocol/test_odd_fields.py`.

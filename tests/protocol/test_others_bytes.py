@@ -17,8 +17,8 @@ from swarmgrad.node.home import Home
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import admission, gradients, ledger
 from swarmgrad.protocol.types import messages as wire
-from swarmgrad.protocol.types.blocks import encode
-from swarmgrad.protocol.types.statements import Attestation, Claim, EntryBatch
+from swarmgrad.protocol.types.blocks import Finding, Signed, encode
+from swarmgrad.protocol.types.statements import Attestation, Ballot, Claim, EntryBatch, Plan, Proposal
 
 
 def running(peers=7, **options):
@@ -160,3 +160,43 @@ def test_a_padded_claim_does_not_silence_its_accusers(monkeypatch):
     swarm.advance(20)
     assert swarm.checker.view.state.banned == {1}
     assert max(len(encode(batch)) for *_, batch in batches) < 1 << 14
+
+
+def test_a_batch_leaves_out_what_would_get_it_refused(monkeypatch):
+    swarm = running()
+    peer, batches = swarm.hosts[0].peer, swarm.sent(EntryBatch)
+    large, small = (Signed(0, bytes(8), bytes(size), bytes(64)) for size in (1 << 19, 10))
+    monkeypatch.setattr(peer._court, "accusations", lambda *_: [large, large, small])
+    assert swarm.run_until(lambda: batches, 10)
+    assert batches[0][2].entries == (small,)
+
+
+def at_a_height():
+    swarm = running()
+    assert swarm.run_until(lambda: swarm.hosts[0].peer._height, 10)
+    return swarm, swarm.hosts[0].peer._height
+
+
+def test_a_leader_counts_the_ballots_of_a_peer_whose_entries_it_has_refused(monkeypatch):
+    (swarm, height), counted = at_a_height(), []
+    monkeypatch.setattr(height._leader, "_on_ballot", lambda _, ballot: counted.append(ballot))
+    ctx, ballot = swarm.hosts[1].peer.ctx, Ballot(bytes(32), Finding.GUILTY, bytes(48))
+    for entries, ballots in ((Signed(1, bytes(8), b"", bytes(64)),), ()), ((), (ballot,)):
+        swarm.feed(
+            swarm.hosts[0], fx.Received(1, ctx.sign(EntryBatch(height.stage.height, entries, ballots)))
+        )
+    assert counted == [ballot]
+
+
+def test_a_leader_cannot_fill_my_memory_with_versions_of_its_plan_and_its_proposal():
+    swarm, height = at_a_height()
+    stage, tiles = height.stage, tuple((row, bytes(16)) for row in range(1 << 12))
+    plan = Plan(stage.height, 0, (tiles,) * stage.grid.columns)
+    for version in range(40):
+        for statement in plan, Proposal(stage.height, 0, bytes(1 << 19), None):
+            leader = swarm.hosts[stage.leader].identity
+            signed = stage.view.domain.sign(leader, stage.leader, version.to_bytes(8), statement)
+            swarm.feed(swarm.hosts[0], fx.Received(1, signed))
+    kept = stage.signatures._signed.values()
+    assert sum(len(signed.body) for signed, _ in kept) < 1 << 21
+    assert plan not in [statement for _, statement in kept]

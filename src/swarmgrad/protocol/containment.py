@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
-from swarmgrad.errors import DiskError, UserError, describe
+from swarmgrad.errors import DiskError, Inexact, UserError, describe
 from swarmgrad.protocol.jobs import Job
 
 
@@ -42,9 +42,8 @@ def result_of(job: Job[Any], perform: Callable[[Job[Any]], Any]) -> Any:
     """For a host to run a job with."""
     try:
         return perform(job)
-    except OWN_TROUBLE:
-        raise
     except Exception as error:
-        if not job.foreign:
+        # Another member may have chosen a batch for the operator that it needs. Refusing that harms nothing.
+        if not job.foreign or (isinstance(error, OWN_TROUBLE) and not isinstance(error, Inexact)):
             raise
         return Failed(error)

@@ -28,7 +28,7 @@ class Fuzz(Attack):
     def sends(self, send: Send) -> Iterable[Send]:
         if self.ctx.random.random() < self.chance:
             # What cannot be decoded only gets the link closed.
-            with suppress(Invalid):
+            with suppress(Invalid, ValueError):
                 return [replace(send, message=decode_message(encode(self._mutate(send.message)))), send]
         return [send]
 

@@ -114,7 +114,9 @@ class Sprawl(Attack):
         if not isinstance(statement, Plan):
             return statement
         phantoms = tuple((row, row.to_bytes(FINGERPRINT_BYTES)) for row in range(1 << 12))
-        return structs.replace(statement, columns=(phantoms,) * len(statement.columns))
+        plan = structs.replace(statement, columns=(phantoms,) * len(statement.columns))
+        self.send(self.victims, self.sign_as_twin(plan))  # The honest code would not pass it on.
+        return plan
 
 
 class Bequest(Attack):
