@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
@@ -119,9 +120,24 @@ def test_a_member_that_is_handed_the_only_seat_as_it_comes_back_goes_on(lost):
     leaver, heir = swarm.hosts
     swarm.advance(3, swarm.hosts)
     swarm.leave([heir], 30)
+    leaver.profile.gradient_seconds = 5
     swarm.advance(3)
     swarm.restart([heir], wipe=True) if lost else reboot(swarm, [heir])
     assert swarm.run_until(lambda: heir.peer.ctx.membership.applied_at, 30)
     swarm.leave([leaver], 30)
     assert swarm.checker.view.grid.voters == {1}
     swarm.advance(5, [heir])
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="it looks just like a reboot of every machine")
+def test_a_swarm_whose_disks_all_go_back_at_a_reboot_does_not_resume_from_there():
+    swarm = WatchedSwarm(2)
+    swarm.advance(3, swarm.hosts)
+    backups = [host.store.copy() for host in swarm.hosts]
+    swarm.advance(5, swarm.hosts)
+    swarm.checker.count_saved()
+    for host, backup in zip(swarm.hosts, backups, strict=True):
+        swarm.crash(host, power=True)
+        host.store = backup
+    reboot(swarm, swarm.hosts)
+    swarm.wait(30)

@@ -2,14 +2,15 @@
 
 import os
 import shutil
+import sqlite3
 import time
 from contextlib import closing
 
 import pytest
 from msgspec import structs
 
-from swarmgrad.crypto.keys import Verifier
 from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node import marks
 from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.node.home import Home
@@ -41,7 +42,7 @@ def marks_of(home):
 
 def start(home):
     with closing(Store(home.path)) as store:
-        memory = marks_of(home).recall(store, home.run(), Verifier())
+        memory = marks_of(home).recall(store, home.run(), FakeVerifier())
     return "lost" if memory.blank else "unproven" if memory.unproven else "current"
 
 
@@ -77,6 +78,18 @@ def test_a_folder_that_follows_or_migrates_to_a_run_is_unproven(home):
 def test_a_folder_stays_unproven_through_the_heights_at_which_a_copy_may_have_voted(home):
     vote(home, 0, unproven_through=1)
     assert start(home) == "unproven"
+
+
+def test_an_old_damaged_block_does_not_bring_back_a_doubt_that_has_passed(home):
+    swarm = Simulation([Profile()], 0, true_id=True)
+    assert swarm.run_until(lambda: swarm.hosts[0].store.height() >= 5, 30)
+    settle(home, swarm.run.encode())
+    with closing(Store(home.path)) as store:
+        store.append_many(1, swarm.hosts[0].store.records(1, 5))
+    vote(home, 0, unproven_through=3)
+    with closing(sqlite3.connect(home.path / DATABASE)) as database, database:
+        database.execute("UPDATE ledger SET value = x'00' WHERE height = 2")
+    assert start(home) == "current"
 
 
 def test_a_copy_is_unproven_and_is_lost_once_the_original_has_voted(home, tmp_path):

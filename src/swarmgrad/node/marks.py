@@ -108,7 +108,8 @@ class Marks:
             # On disk, since a reboot would take the outer mark's evidence away.
             store.put(WAL_RECORD, encode(replace(record, doubt=ANY_HEIGHT)))
         memory = remember(store, run, self._run_id, verifier)
-        proven = outer and outer.folder == self._folder and outer.unproven_through < memory.view.height
+        height = max(memory.view.height, memory.gaps.end + 1)
+        proven = outer and outer.folder == self._folder and outer.unproven_through < height
         self._sweep()
         return dataclasses.replace(memory, unproven=not proven)
 
