@@ -39,5 +39,6 @@ def test_verify_checks_the_earlier_runs(home, cli, collective):
 
 
 def test_all_of_an_earlier_run_counts_towards_the_disk_limit(home):
+    assert not list(home.glob("earlier/*/*-wal"))
     with closing(Store(home, readonly=True)) as store:
         assert store.size() == sum(path.stat().st_size for path in home.rglob("*") if path.is_file())

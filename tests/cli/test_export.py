@@ -41,6 +41,8 @@ def test_an_export_says_when_its_step_is_not_the_runs_last(trained, cli, tmp_pat
     assert "not the run's last" not in cli("export", trained, tmp_path / "m")
     with closing(Store(trained)) as store:
         store.truncate(36)
+    assert "has reached step 40" in cli("export", trained, tmp_path / "older")
+    (trained / "events.jsonl").unlink()
     assert "not the run's last step, 40" in cli("export", trained, tmp_path / "m")
 
 

@@ -1,7 +1,6 @@
 """From the options of `join` to a home that a peer can start from. A refusal leaves the home as it was."""
 
 from argparse import Namespace
-from contextlib import nullcontext
 from math import ceil
 from typing import Any
 
@@ -21,7 +20,7 @@ from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.setup.invitations import Invite, check_admission, read_invite, terms
 from swarmgrad.node.succession.checks import continues, predecessor
 from swarmgrad.node.succession.continuation import follow
-from swarmgrad.node.succession.swap import exclusive
+from swarmgrad.node.succession.swap import exclusive, vacant
 from swarmgrad.numeric import aggregation
 from swarmgrad.protocol.types.run import MAX_NAME, Run, decode_run
 from swarmgrad.tasks import hf
@@ -35,7 +34,7 @@ _PLACES = {"machine": "this machine", "private": "a private network", "internet"
 
 def enrol(arguments: Namespace) -> None:
     home: Home = arguments.home
-    with exclusive(home) if home.run_file.exists() else nullcontext():
+    with exclusive(home) if home.run_file.exists() else vacant(home):
         _prepare(home, arguments)
     if arguments.repair:
         repair(home, home.run())

@@ -5,6 +5,7 @@ import os
 import secrets
 import shlex
 from argparse import ArgumentParser, Namespace
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from swarmgrad.arguments import between
 from swarmgrad.cli.options import DEFAULT_HOME, add_addresses, add_home, home_at
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
@@ -20,8 +22,9 @@ from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.founding import Charter, found, settle
 from swarmgrad.node.setup.invitations import Invite, terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
+from swarmgrad.node.succession.changes import changes
 from swarmgrad.node.succession.continuation import copy_peer, found_successor
-from swarmgrad.node.succession.swap import exclusive
+from swarmgrad.node.succession.swap import exclusive, vacant
 from swarmgrad.node.succession.undoing import undo
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import member_of
@@ -42,6 +45,10 @@ def configure(parser: ArgumentParser) -> None:
         help="with --from: members to take off the roll, so that the run does not wait for them",
     )  # fmt: skip
     parser.add_argument(
+        "--at-step", type=between(0, 1 << 40), metavar="K",
+        help="with --from, in a damaged folder: give up the steps after K, the last that it can reach",
+    )  # fmt: skip
+    parser.add_argument(
         "--undo", action="store_true", help="go back to the earlier run, if its successor has taken no step"
     )
     parser.set_defaults(home=None)
@@ -54,31 +61,40 @@ def run(arguments: Namespace) -> None:
         return _undo(arguments.home or home_at(DEFAULT_HOME))
     if arguments.without and not arguments.earlier:
         raise UserError("--without names members of an earlier run: add --from")
+    if arguments.at_step is not None and not arguments.earlier:
+        raise UserError("--at-step names a step of an earlier run: add --from")
     old = Home(arguments.earlier.resolve()) if arguments.earlier else None
     home: Home = arguments.home or old or home_at(DEFAULT_HOME)
     if old and home.path.resolve() == old.path:
         home = old
-    elif home.run_file.exists():
-        raise UserError(f"{home.path} holds a run already: choose another --home, or continue it with --from")
-    settings = _with_address(old.settings() if old else Settings(), arguments)
-    if old is None:
-        charter = _charter(arguments.file, home, settings)
-        founders = [member_of(home.create_identity(), settings.address)]
-        with stages() as tell:
-            founded, initial = found(charter, home.shards, founders, tell=tell)
-        home.save_settings(capacity.with_disk_limit(settings, founded))
-        settle(home, founded.encode(), initial, fresh=True)
-        return _describe(founded, home, settings, charter.expected)
-    with exclusive(old):
-        if home != old:
-            copy_peer(old, home)
-        charter = _charter(arguments.file, home, settings, old.run())
-        # They belong to the earlier run, and the successor's peer would be held to them.
-        settings = replace(settings, contacts=(), invitation=None, anchor=None)
-        home.save_settings(settings)
-        with stages() as tell:
-            founded = found_successor(old, home, charter, settings.address, arguments.without, tell)
+    with nullcontext() if home == old else vacant(home):
+        settings = _with_address(old.settings() if old else Settings(), arguments)
+        if old:
+            with exclusive(old):
+                founded, charter = _continue(old, home, settings, arguments)
+        else:
+            charter = _charter(arguments.file, home, settings)
+            founders = [member_of(home.create_identity(), settings.address)]
+            with stages() as tell:
+                founded, initial = found(charter, home.shards, founders, tell=tell)
+            home.save_settings(capacity.with_disk_limit(settings, founded))
+            settle(home, founded.encode(), initial, fresh=True)
     return _describe(founded, home, settings, charter.expected)
+
+
+def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -> tuple[Run, Charter]:
+    with closing(Reader(old)) as reader:
+        earlier, taken = reader.run, reader.saved_step()
+    if home != old:
+        copy_peer(old, home)
+    taken = taken if arguments.at_step is None else arguments.at_step
+    charter = _charter(arguments.file, home, settings, earlier, taken)
+    with stages() as tell:
+        founded = found_successor(old, home, charter, settings, arguments.without, arguments.at_step, tell)
+    say("Compared with the earlier run:")
+    for change in changes(earlier, founded, len(founded.founders), len(founded.founders)):
+        say(f"  {change}")
+    return founded, charter
 
 
 def _undo(home: Home) -> None:
@@ -100,8 +116,10 @@ def _with_address(settings: Settings, arguments: Namespace) -> Settings:
     return replace(settings, network=addresses.locate(settings.address))
 
 
-def _charter(file: Path, home: Home, settings: Settings, earlier: Run | None = None) -> Charter:
-    charter = RunFile(file).charter(home.shards, say, earlier, settings.network or "internet")
+def _charter(
+    file: Path, home: Home, settings: Settings, earlier: Run | None = None, taken: int = 0
+) -> Charter:
+    charter = RunFile(file).charter(home.shards, say, earlier, settings.network or "internet", taken)
     dataset = charter.task.dataset
     epoch = f": an epoch is {dataset.batches:,} batches" if dataset else ""
     say(f"Prepared {len(charter.task.shard_names):,} data shards{epoch}. Calibrating the task.")

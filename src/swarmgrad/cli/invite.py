@@ -19,6 +19,9 @@ from swarmgrad.protocol.rules.grid import fewest_voters, most_hostile
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.terminal import say
 
+FORGOTTEN = 1 << 30
+"""More invitations than can have been issued without the ledger hearing of them."""
+
 
 def configure(parser: ArgumentParser) -> None:
     add_home(parser)
@@ -69,13 +72,17 @@ def _read(home: Home, view: View, words: Sequence[str]) -> Invite:
 def _issue(home: Home, view: View, count: int) -> list[Secret]:
     state, rules = view.state, view.run.rules
     with register.editing(home) as record:
+        if record.void_below > state.void_below:
+            raise UserError(
+                "the ledger does not have your withdrawal yet: let your peer take part, and retry"
+            )
         unused = len(record.keys - record.withdrawn - state.invitations)
         if count > (room := rules.max_invitations - len(state.invitations) - unused):
             raise UserError(
                 f"this run admits at most {rules.max_invitations:,} members, which leaves {max(0, room):,} "
                 "invitations: withdraw unused ones, or found a run with a higher max_invitations"
             )
-        record.issued = max(record.issued, len(state.invitations | state.withdrawn)) + count
+        record.issued = max(record.issued, len(state.invitations | state.withdrawn), state.void_below) + count
         secrets = [new_secret(home.identity(), view.domain.run_id, record.issued) for _ in range(count)]
         record.keys.update(Identity(seed).key for seed, _, _ in secrets)
     members = roll.size(state) + len(state.waiting)
@@ -99,4 +106,15 @@ def _withdraw(home: Home, view: View, invite: Invite | None) -> None:
         elif (keys := {Identity(invite.secret[0]).key}) <= view.state.invitations:
             raise UserError("that invitation has been used, and the organizer cannot remove a member")
         record.withdrawn |= keys
-    say(f"Withdrew {len(keys)}. That holds from the next block in which your peer takes part.")
+        others = ""
+        if invite is None and _has_forgotten_some(record, view):
+            record.issued = record.void_below = max(record.issued, view.state.issued_invitations) + FORGOTTEN
+            others = ", and any that this folder has no record of"
+    say(f"Withdrew {len(keys)}{others}. That holds from the next block in which your peer takes part.")
+
+
+def _has_forgotten_some(record: register.Register, view: View) -> bool:
+    """As after a lost disk or a restore."""
+    state, planned = view.state, view.run.rules.planned_peers - len(view.run.founders)
+    counted = max(record.void_below + len(record.keys), planned)
+    return not record.keys or not state.invitations <= record.keys or state.issued_invitations > counted

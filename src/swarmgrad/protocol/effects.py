@@ -219,6 +219,7 @@ class Issued:
 
     count: int = 0
     withdrawn: frozenset[bytes] = frozenset()
+    void_below: int = 0
 
 
 Event = Start | Received | LinkUp | LinkDown | PortOpen | Done | Need | Tick | Load | Leave | Issued

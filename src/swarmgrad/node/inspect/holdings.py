@@ -114,7 +114,7 @@ def check_files(home: Home, run: Run) -> int:
 
 def repair(home: Home, run: Run) -> int:
     """Set aside what is damaged, and log that the history has gaps. The peer fetches again what it needs."""
-    is_source = any(run.founders[peer].key == home.identity().key for peer in run.rules.sources)
+    is_source = run.is_source(home.identity().key)
     with home.locked():
         wrong = [path for path, right in _held_shards(home, run).items() if not right]
         for path in wrong:

@@ -10,6 +10,7 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.engine import regenerate
 from swarmgrad.node.compute.history import History, latest_view
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.holdings import milestones
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.storage.store import READY, Store
 from swarmgrad.numeric.model import Model
@@ -26,7 +27,7 @@ class Latest(NamedTuple):
     view: View
     model: Model
     saved_step: int
-    """The ledger's last. The model is behind it if a block or an aggregate is damaged or missing."""
+    """The last that the peer is known to have saved. Damaged or missing files leave the model behind it."""
 
 
 def refuse_unfinished_swap(home: Home) -> None:
@@ -69,8 +70,21 @@ class Reader:
     def view(self) -> View:
         return latest_view(self.store, self.genesis())
 
+    def saved_step(self) -> int:
+        """That of the last block that can be read."""
+        for height in range(self.store.height(), 0, -1):
+            with suppress(Invalid):
+                return self.history.block(height).step
+        return self.run.start
+
     def latest(self) -> Latest:
         """As far as the folder can be read, even if its peer is adding and pruning steps meanwhile."""
+        # The log outlasts a ledger that has lost its end. It is read first, so that it is never the newer.
+        logged = max((entry.step for entry in milestones(self.home) if entry.event == "applied"), default=0)
+        view, model, saved_step = self._latest_sound()
+        return Latest(view, model, max(saved_step, logged))
+
+    def _latest_sound(self) -> Latest:
         try:
             return self._latest_beside_peer()
         except Invalid:
@@ -78,8 +92,7 @@ class Reader:
             gap = next(height for height in range(1, len(sound) + 2) if height not in sound)
             if gap > self.store.height():
                 raise
-        end = max(sound, default=0)
-        saved = self.history.block(end).step if end else self.run.start
+        saved = self.saved_step()
         self.store.gaps = (gap,)
         view = self.view()
         return Latest(view, self.latest_model(view), saved)

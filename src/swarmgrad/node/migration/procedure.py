@@ -64,7 +64,7 @@ def follow_migration(home: Home, data: bytes) -> None:
         raise UserError("that run is not a migration: follow it with `swarmgrad join` and its invitation")
     with _open(folder, home) as old:
         known = old.knowledge(run)
-    check_successor(run, known)
+    check_successor(run, known._replace(run_id=folder.run_blob().digest))
     swap(home, data, known.checkpoint)
 
 

@@ -129,7 +129,7 @@ def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room
 
 def data_limit(run: Run, key: bytes, settings: Settings) -> int | None:
     """None for a peer that keeps all the data."""
-    if settings.archive or any(run.founders[peer].key == key for peer in run.rules.sources):
+    if settings.archive or run.is_source(key):
         return None
     return max(settings.disk_bytes, data_needed(run)) if settings.data_bytes is None else settings.data_bytes
 

@@ -22,10 +22,12 @@ class Register(Struct, forbid_unknown_fields=True):
     issued: int = 0
     keys: set[Digest] = set()
     withdrawn: set[Digest] = set()
+    void_below: int = 0
+    """Invitations with a lower number are withdrawn too."""
 
     @property
     def summary(self) -> Issued:
-        return Issued(self.issued, frozenset(self.withdrawn))
+        return Issued(self.issued, frozenset(self.withdrawn), self.void_below)
 
 
 def read_register(home: Home) -> Register:

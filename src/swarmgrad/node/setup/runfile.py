@@ -67,7 +67,7 @@ class _Document(Struct, frozen=True):
     epochs: Annotated[float, Meta(gt=0, le=1e6)] | None = None
     validation_steps: Annotated[int, Meta(ge=0, le=1 << 40)] | None = None
     task: dict[str, Any] | None = None
-    seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
+    seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] | None = None
     optimizer: dict[str, Any] = {}
     outer: dict[str, Any] = {}
     precision: dict[str, Any] = {}
@@ -96,14 +96,18 @@ class RunFile:
         report: Callable[[str], None] = lambda _: None,
         earlier: Run | None = None,
         network: Network = "machine",
+        taken: int = 0,
     ) -> Charter:
         """Check every key first, and only then cut the data into `shards`, which can take long.
 
-        A file without a task gets that of the `earlier` run, which it continues.
+        A file without a task gets that of the `earlier` run, which it continues after `taken` steps.
         """
         kept = earlier.task if earlier else None
         document = self._table(self._read(), _Document, "")
+        seed = document.seed if document.seed is not None else earlier.seed if earlier else 0
         rules = self._table(document.rules, Rules, "rules")
+        if earlier and earlier.task.has_rounds and "trainers" not in document.rules:
+            rules = structs.replace(rules, trainers=earlier.rules.trainers)
         precision = self._table(document.precision, Precision, "precision")
         expected = self._table(document.expect, Expectation, "expect")
         given = self._table(document.optimizer, OptimizerSpec, "optimizer")
@@ -121,15 +125,17 @@ class RunFile:
         script = ":" in str((document.task or {}).get("name", kept and kept.name))
         if (document.steps and document.epochs) or not (document.steps or document.epochs or script):
             raise UserError(f"{self.path}: give either `steps` or `epochs` at the top")
+        rejoins = False
         if kept and document.task is None:
             spec = structs.replace(kept, shards=kept.data_shards, fixed_shards=0, tensors=())
         else:
             name, options, data, validation = self._task(document.task or {})
             if kept and kept.has_rounds and LOCAL_STEPS not in options:
-                options[LOCAL_STEPS] = kept.local_steps
+                rejoins = name == kept.name and name in ("text", "hf")
+                options[LOCAL_STEPS] = 1 if rejoins else kept.local_steps
                 if kept.arithmetic == "exact":
                     options.setdefault(ARITHMETIC, "exact")
-            spec = prepare_task(name, options, data, shards, document.seed, report, validation)
+            spec = prepare_task(name, options, data, shards, seed, report, validation)
         planned = expected.peers or (
             said if (said := max(rules.min_peers, rules.planned_peers)) > 1 else None
         )
@@ -137,6 +143,14 @@ class RunFile:
         if not (kept or spec.script_optimizer or document.settles_rounds):
             gradients = document.steps or self._steps(document.epochs, spec, rules, planned, lambda _: None)
             length = choose_length(forecast, shards, gradients)
+        if kept and rejoins:
+            # If the first founding joined this file's batches, so does this one.
+            joined, chosen = forecast.joined, forecast.with_joined_batches()
+            if chosen.task.options["batch"] != kept.options["batch"]:
+                joined, chosen = 1, forecast
+            dataset = spec.dataset and regrouped(spec.dataset, shards, kept.local_steps * joined)
+            spec = structs.replace(chosen.task, local_steps=kept.local_steps, dataset=dataset)
+            rules, expected = chosen.rules if "trainers" in document.rules else rules, chosen.expected
         if length > 1:
             chosen = forecast.with_joined_batches()
             dataset = spec.dataset and regrouped(spec.dataset, shards, length * forecast.joined)
@@ -149,6 +163,8 @@ class RunFile:
         steps = -(-(document.steps or 0) // length) or self._steps(
             document.epochs, spec, rules, planned, report
         )
+        if earlier and document.epochs:
+            steps += earlier.data_since if earlier.keeps_data(spec, seed) else taken
         usual, own = default_optimizer(spec, steps), in_rounds(given, length)
         optimizer = overridden(usual, own, document.optimizer, f"{self.path}: optimizer")
         if earlier and "warmup_steps" not in document.optimizer:
@@ -159,7 +175,7 @@ class RunFile:
         if document.outer and not spec.has_rounds:
             raise UserError(f"{self.path}: [outer] follows rounds, and this run has none: set {LOCAL_STEPS}")
         return Charter(
-            document.name, document.seed, steps, spec, optimizer, precision, rules, outer, expected, network
+            document.name, seed, steps, spec, optimizer, precision, rules, outer, expected, network
         )
 
     def _steps(

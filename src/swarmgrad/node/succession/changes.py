@@ -16,7 +16,7 @@ def _settings(run: Run) -> dict[str, Any]:
         "precision": run.precision,
         "rules": run.rules,
     }
-    flat = {"name": run.name, "steps": run.steps, "task.name": run.task.name}
+    flat = {"name": run.name, "steps": run.steps, "seed": run.seed, "task.name": run.task.name}
     for title, table in tables.items():
         flat |= {f"{title}.{key}": value for key, value in msgspec.to_builtins(table).items()}
     flat = {key: value for key, value in flat.items() if not key.endswith(".spans")}

@@ -21,19 +21,37 @@ class Knowledge(NamedTuple):
     banned: Collection[int]
     checkpoint: Sequence[Blob]
     """The state at the successor's start, if the folder holds it."""
+    run_id: bytes = b""
+    """Of the member's run, if that may not be the successor's direct predecessor."""
 
 
 def predecessor(home: Home, run: Run) -> Home:
-    """The folder of the run that `run` continues. A successor that has taken no step may give way to it."""
-    if run.origin and run.origin.run_id == home.run_blob().digest:
-        return home
-    if not run.origin or not (old := earlier(home, run.origin.run_id)).run_file.exists():
+    """The folder of the latest run that `run` descends from. Runs that took no step may give way to it."""
+    lineage = run.origin.lineage if run.origin else {}
+    own = [home, *held_ancestors(home)]
+    shared = next((place for place, old in enumerate(own) if old.run_blob().digest in lineage), None)
+    if shared is None:
         raise UserError(f"{home.path} belongs to another run: choose another --home")
-    check_untrained(home)
-    return old
+    for abandoned in own[:shared]:
+        check_untrained(abandoned)
+    return own[shared]
+
+
+def held_ancestors(home: Home) -> list[Home]:
+    """The runs under `earlier/` that the folder's own descends from, newest first."""
+    folders = (earlier(home, run_id) for run_id in _lineage(home))
+    return [folder for folder in folders if folder.run_file.exists()]
+
+
+def _lineage(home: Home) -> dict[bytes, int]:
+    if home.run_file.exists() and format_of(bytes(home.run_blob().data)) == FORMAT:
+        return origin.lineage if (origin := home.run().origin) else {}
+    return {}
 
 
 def check_untrained(home: Home) -> None:
+    if format_of(bytes(home.run_blob().data)) != FORMAT:
+        raise UserError(f"{home.path} holds a run of an older format, whose steps would be lost")
     with closing(Reader(home)) as reader:
         if reader.view().state.step > reader.run.start:
             raise UserError(f"{home.path} has trained on in a successor, and would lose those steps")
@@ -41,20 +59,14 @@ def check_untrained(home: Home) -> None:
 
 def continues(home: Home, run_id: bytes) -> bool:
     """Whether the folder's run descends from that one."""
-    folder = home
-    while folder.run_file.exists() and format_of(bytes(folder.run_blob().data)) == FORMAT:
-        if (origin := folder.run().origin) is None:
-            return False
-        if origin.run_id == run_id:
-            return True
-        folder = earlier(home, origin.run_id)
-    return False
+    return run_id in _lineage(home)
 
 
 def check_successor(run: Run, known: Knowledge) -> None:
-    if run.start < known.step:
+    start = run.origin.lineage.get(known.run_id, run.start) if run.origin else 0
+    if start < known.step:
         raise UserError(
-            f"that run starts from step {run.start}, and this peer has saved step {known.step}: "
+            f"that run starts from step {start}, and this peer has saved step {known.step}: "
             "have the others follow this peer instead, or have its founder run `swarmgrad init --undo`"
         )
     if known.checkpoint and known.checkpoint[0].digest != run.checkpoint:

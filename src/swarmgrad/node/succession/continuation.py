@@ -1,25 +1,28 @@
 """Founding the successor of a run of today's format, and following one."""
 
 import dataclasses
-import os
-import shutil
 from collections.abc import Callable, Collection
-from contextlib import closing, suppress
+from contextlib import closing
 
 from msgspec.structs import replace
 
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import last_good_model
+from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.founding import Charter, Inheritance, found, settle
+from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.succession.changes import changes
 from swarmgrad.node.succession.checks import Knowledge, check_successor, predecessor
 from swarmgrad.node.succession.room import make_room
-from swarmgrad.node.succession.swap import swap
+from swarmgrad.node.succession.swap import earlier, share_shards, swap
+from swarmgrad.protocol.rules import batches
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.run import Origin, PeerId, Run, decode_run
+from swarmgrad.tasks.base import Task, Vector
 
 
 def copy_peer(old: Home, new: Home) -> None:
@@ -28,28 +31,36 @@ def copy_peer(old: Home, new: Home) -> None:
         raise UserError(f"{new.path} holds another key: choose another --home")
     new.save_settings(old.settings())
     new.shards.mkdir(exist_ok=True)
-    for path in old.shards.glob("*"):
-        try:
-            with suppress(FileExistsError):
-                os.link(path, new.shards / path.name)
-        except OSError:
-            shutil.copy(path, new.shards)
+    share_shards(old, new)
 
 
 def found_successor(
     old: Home,
     home: Home,
     charter: Charter,
-    address: str,
+    settings: Settings,
     without: Collection[int],
+    at_step: int | None = None,
     tell: Callable[[str], None] = lambda _: None,
 ) -> Run:
-    """`home` may be `old`. Its peer becomes the organizer, and `without` are taken off the roll."""
-    key = old.identity().key
+    """`home` may be `old`. Its peer becomes the organizer, and `without` are taken off the roll.
+
+    `at_step` is the owner's word that the steps after it, which the folder cannot reach, may be given up.
+    """
+    key, address = old.identity().key, settings.address
     tell("loading the last step")
     with closing(Reader(old)) as reader:
-        view = reader.view()
-        model = last_good_model(reader, reader.latest_model(view), reader.task)
+        view, latest, saved_step = reader.latest()
+        model = last_good_model(reader, latest, reader.task)
+    if model is latest and model.step < saved_step and at_step != model.step:
+        raise UserError(
+            f"the ledger has step {saved_step}, but damaged or missing files leave {old.path} at step "
+            f"{model.step}: catch up with `swarmgrad join --repair`, have another member found the "
+            f"successor, or give up the later steps with --at-step {model.step}"
+        )
+    if at_step not in (None, model.step):
+        raise UserError(f"the successor would start after step {model.step}: leave out --at-step")
+    del latest
     state, run = view.state, reader.run
     me = _my_number(state, key)
     if strangers := [peer for peer in without if peer >= len(state.members) or peer == me]:
@@ -71,22 +82,61 @@ def found_successor(
     if not all((home.shards / name.hex()).exists() for name in charter.task.shard_names):
         raise UserError(f"{old.path} holds only part of the data: name all of it under [task]")
 
-    former = (state.away - state.away_since.keys()).union(state.probation, map(PeerId, without)) - {me}
-    absent = state.away - former - {me}
-    groups = (tuple(sorted(peers)) for peers in (state.banned, absent - state.banned, former - state.banned))
-    dealt = state.dealt if (charter.task.dataset, charter.seed) == (run.task.dataset, run.seed) else 0
-    origin = Origin(reader.run_id, model.step, next(groups), next(groups), next(groups), dealt)
+    origin = _origin(reader, state, model.step, charter, me, without)
     members = [replace(member, address=address) if member.key == key else member for member in state.members]
     outer = replace(charter.outer, short_momentum=run.optimizer.short_momentum)
     charter = dataclasses.replace(charter, rules=replace(charter.rules, sources=(me,)), outer=outer)
     parameters, *moments = model.arrays
     inheritance = Inheritance(origin, parameters, moments, key, run.task.tensors)
     successor, first_checkpoint = found(charter, home.shards, members, inheritance, tell)
+    _check_same_model(reader, successor, home, parameters)
     tell("saving the first state")
+    # They belong to the earlier run, and the successor's peer would be held to them.
+    home.save_settings(replace(settings, contacts=(), invitation=None, anchor=None))
     if home == old:
         make_room(home, successor)
     (swap if home == old else settle)(home, successor.encode(), first_checkpoint, fresh=True)
     return successor
+
+
+def _origin(
+    reader: Reader, state: State, step: int, charter: Charter, me: PeerId, without: Collection[int]
+) -> Origin:
+    run, left = reader.run, state.away - state.away_since.keys()
+    former = left.union(state.probation, state.waiting, map(PeerId, without)) - {me}
+    absent = state.away - former - {me}
+    same = run.keeps_data(charter.task, charter.seed)
+    return Origin(
+        reader.run_id,
+        step,
+        banned=tuple(sorted(state.banned)),
+        absent=tuple(sorted(absent - state.banned)),
+        former=tuple(sorted(former - state.banned)),
+        dealt=state.dealt if same else 0,
+        unused=batches.unused(state) if same else b"",
+        data_since=run.data_since if same else step,
+        probation=tuple(sorted(item for item in state.probation.items() if item[0] != me)),
+        ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
+    )
+
+
+def _check_same_model(reader: Reader, successor: Run, home: Home, parameters: Vector) -> None:
+    """Pretrained weights may differ although their shapes agree, and so may a start that nobody stores."""
+    run, spec = reader.run, successor.task
+    computed, pretrained = spec.portable_initial and not successor.start, spec.name == "hf"
+    if not computed and not (pretrained and spec.shards != run.task.shards):
+        return
+
+    def weights(task: Task) -> list[bytes]:
+        arrays = [task.initial()] if computed or successor.seed == run.seed else []
+        arrays += task.tensors(parameters).values() if pretrained else ()
+        return [digest(array.tobytes()) for array in arrays]
+
+    if weights(reader.task) != weights(Shelf(home.shards).load_task(spec)):
+        raise UserError(
+            "this task starts from other weights than the run that it is to continue: "
+            "keep the model and the seed, or found a new run in another --home"
+        )
 
 
 def _my_number(state: State, key: bytes) -> PeerId:
@@ -102,15 +152,23 @@ def follow(home: Home, data: bytes, consent: Callable[[list[str]], None]) -> Non
     with closing(Reader(predecessor(home, run), home.shards)) as reader:
         view = reader.view()
         state, kept = view.state, view.state.step
-        if run.start < kept:
+        left_at = run.origin.lineage[reader.run_id] if run.origin else 0
+        if left_at < kept:
             # Only the steps after a run has diverged may be given up.
             latest = reader.latest_model(view)
-            kept = kept if last_good_model(reader, latest, reader.task) is latest else run.start
+            kept = kept if last_good_model(reader, latest, reader.task) is latest else left_at
             del latest
-        model = reader.history.model_at(run.start) if run.start <= state.step else None
+        model = reader.history.model_at(run.start) if run.start == left_at <= state.step else None
     held = checkpoints.initial(model.parameters, model.step, model.arrays[1:]) if model else ()
-    check_successor(run, Knowledge(kept, [member.key for member in state.members], state.banned, held))
+    keys = [member.key for member in state.members]
+    check_successor(run, Knowledge(kept, keys, state.banned, held, reader.run_id))
     start = f"it starts from step {run.start:,}" + ("" if model else ", which this peer cannot check")
-    consent([start, *changes(reader.run, run, len(state.members), len(state.banned))])
+    told = [start, *changes(reader.run, run, len(state.members), len(state.banned))]
+    if is_source := home.run().is_source(home.identity().key):
+        told.append("this peer's copy of all the earlier data may be pruned once the new run has trained")
+    consent(told)
+    if is_source:
+        # The peer will keep only a volunteer's share, and `init --undo` needs it all.
+        share_shards(home, earlier(home, home.run_blob().digest))
     make_room(home, run)
     swap(home, data, held)

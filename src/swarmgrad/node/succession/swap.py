@@ -4,19 +4,23 @@ The new ledger and packs are written beside the old. One rename commits to them,
 can be repeated. The old run is kept, under `earlier/` and its id. Callers hold the folder's locks.
 """
 
+import os
+import secrets
 import shutil
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup import register
 from swarmgrad.node.setup.founding import settle
 from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
-from swarmgrad.node.storage.store import DATABASE, EARLIER
+from swarmgrad.node.storage.records import Records
+from swarmgrad.node.storage.store import DATABASE, EARLIER, READY
 
-DRAFT, READY, CLEARED = ".drafting", ".successor", "cleared"
+DRAFT, CLEARED = ".drafting", "cleared"
 
 
 def earlier(home: Home, run_id: bytes) -> Home:
@@ -32,20 +36,62 @@ def exclusive(home: Home) -> Iterator[None]:
         yield
 
 
+@contextmanager
+def vacant(home: Home) -> Iterator[None]:
+    """Hold a folder that has no run yet against other commands. If it stays empty, it is not left behind."""
+    made = not home.path.exists()
+    home.path.mkdir(parents=True, exist_ok=True)
+    with lock_directory(home.path, f"another command is changing {home.path}"):
+        if home.run_file.exists():
+            raise UserError(
+                f"{home.path} holds a run already: choose another --home, or continue it with --from"
+            )
+        try:
+            yield
+        finally:
+            if made:
+                with suppress(OSError):
+                    home.path.rmdir()
+
+
+def share_shards(source: Home, target: Home) -> None:
+    """Give `target` the shards of `source`, as hard links where the disk has those."""
+    for path in source.shards.glob("*"):
+        target.shards.mkdir(parents=True, exist_ok=True)
+        try:
+            with suppress(FileExistsError):
+                os.link(path, target.shards / path.name)
+        except OSError:
+            shutil.copy(path, target.shards)
+    if target.shards.exists():
+        sync_directory(target.shards, [target.path])
+
+
 def is_pending(home: Home) -> bool:
     return (home.path / READY).exists()
 
 
 def swap(home: Home, run: bytes, first_checkpoint: Sequence[Blob], *, fresh: bool = False) -> None:
     """`fresh` is as for `settle`."""
+    if (held := earlier(home, Blob.of(run).digest)).run_file.exists():
+        # This peer has been in that run before, and must not forget its votes.
+        return install(home, held)
     draft = home.path / DRAFT
     shutil.rmtree(draft, ignore_errors=True)
     settle(home, run, first_checkpoint, fresh=fresh, draft=Home(draft))
-    install(home, Home(draft))
+    return install(home, Home(draft))
 
 
 def install(home: Home, source: Home) -> None:
     """Make the run in `source`, which is inside the folder, the folder's own."""
+    if (place := earlier(home, home.run_blob().digest)).run_file.exists():
+        # An older release could hold a run twice.
+        place.path.rename(f"{place.path}.{secrets.token_hex(4)}")
+    share_shards(source, home)
+    if (database := home.path / DATABASE).exists():
+        # Closing a database folds its log into it, which frees most of its room.
+        with suppress(Invalid, OSError):
+            Records(database, readonly=False).close()
     source.path.rename(home.path / READY)
     sync_directory(home.path)
     _finish(home)

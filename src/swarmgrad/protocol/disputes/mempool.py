@@ -94,11 +94,10 @@ class Mempool:
 
     def _news_of_invitations(self) -> Invitations | None:
         ctx, state = self._ctx, self._ctx.view.state
-        withdrawn = sorted(ctx.membership.issued.withdrawn - state.withdrawn - state.invitations)[
-            :MAX_ENTRIES
-        ]
-        if withdrawn or ctx.membership.issued.count > state.issued_invitations:
-            return Invitations(ctx.view.height, ctx.membership.issued.count, tuple(withdrawn))
+        issued = ctx.membership.issued
+        withdrawn = sorted(issued.withdrawn - state.withdrawn - state.invitations)[:MAX_ENTRIES]
+        if withdrawn or issued.count > state.issued_invitations or issued.void_below > state.void_below:
+            return Invitations(ctx.view.height, issued.count, tuple(withdrawn), issued.void_below)
         return None
 
     def knock(self, *, ready: bool) -> None:

@@ -67,7 +67,7 @@ class GuestAdmission:
 
     def on_commit(self) -> None:
         state = self._ctx.view.state
-        if self._spent != (spent := len(state.invitations) + len(state.withdrawn)):
+        if self._spent != (spent := len(state.invitations) + len(state.withdrawn) + state.void_below):
             self._spent = spent
             for guest in sorted(self._ctx.admitted):
                 self._check(guest)

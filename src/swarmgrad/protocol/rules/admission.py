@@ -54,7 +54,8 @@ def admit(view: View, state: State, application: Application) -> list[LedgerEven
 def _check_invitation(view: View, state: State, invitation: Invitation, message: bytes) -> None:
     verifier, cap = view.verifier, view.run.rules.max_invitations
     require(invitation.key not in state.invitations, "this invitation has been used")
-    require(invitation.key not in state.withdrawn, "this invitation has been withdrawn")
+    withdrawn = invitation.key in state.withdrawn or invitation.issued < state.void_below
+    require(not withdrawn, "this invitation has been withdrawn")
     require(len(state.invitations) < cap, f"the run has admitted all the {cap} members that it may")
     grant = view.domain.grant(invitation.key, invitation.issued)
     require(
@@ -78,11 +79,16 @@ def declare(view: View, state: State, signed: Signed, invitations: Invitations) 
     signer, withdrawn = signed.signer, set(invitations.withdrawn) - state.withdrawn - state.invitations
     organizer = signer < len(state.members) and state.members[signer].key == view.run.inviter
     require(organizer, "only the organizer issues invitations")
-    require(withdrawn or invitations.issued > state.issued_invitations, "nothing new about invitations")
+    voids = invitations.void_below > state.void_below
+    news = withdrawn or voids or invitations.issued > state.issued_invitations
+    require(news, "nothing new about invitations")
     room = view.run.rules.max_invitations + SPARE_WITHDRAWALS - len(state.withdrawn)
     require(len(withdrawn) <= room, "too many withdrawals")
     view.check_signed(signed)
 
+    if voids:
+        state.void_below, state.unused_invitations = invitations.void_below, 0
+        state.issued_invitations = max(state.issued_invitations, state.void_below)
     _count_issued(view, state, invitations.issued)
     state.withdrawn |= withdrawn
     state.unused_invitations = max(0, state.unused_invitations - len(withdrawn))

@@ -8,6 +8,8 @@ Anybody can work out how a hand leans, and could make its member run up debts th
 So a member with debts draws from the hand of a random member, and fetches that one batch.
 """
 
+import zlib
+from collections.abc import Iterable
 from math import gcd
 from typing import NamedTuple
 
@@ -15,6 +17,7 @@ import numpy as np
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.debts import LANES, Dues
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, Dataset, PeerId, Run
@@ -26,6 +29,8 @@ NOTICE_BATCHES = 16
 """A hand is this much longer than its shuffle buffer, which gives its member time to fetch a new shard."""
 BUFFER_BYTES = 1 << 28
 """The largest shuffle buffer, whatever the run's rules ask for."""
+MAX_UNUSED_BYTES = 1 << 28
+"""The most that the numbers of a successor's inherited batches may take."""
 _NUMBER = np.dtype(">u4")
 """Hands are packed, since each block copies a thousand batches' numbers for each member."""
 
@@ -111,6 +116,30 @@ def take_back(state: State) -> None:
     """Deal the unused batches again, as their members are excused from them."""
     unused = (batch.draw for lane in state.lanes for _, batch in sorted(lane.kept.items()))
     state.returned += b"".join(each[DRAW_BYTES:][-_NUMBER.itemsize :] for each in unused)
+
+
+def unused(state: State) -> bytes:
+    """All that was dealt and not used, for a successor."""
+    state = state.draft()
+    take_back(state)
+    return pack([state.returned, *state.hands.values()])
+
+
+def pack(hands: Iterable[bytes]) -> bytes:
+    """The gaps between sorted numbers are small, and so compress well."""
+    numbers = np.sort(np.frombuffer(b"".join(hands), _NUMBER))
+    return zlib.compress(np.diff(numbers, prepend=0).astype(_NUMBER).tobytes()) if len(numbers) else b""
+
+
+def inherited(run: Run, packed: bytes) -> bytes:
+    """The numbers in what `unused` gave, to be dealt before any new shard."""
+    if not packed or run.task.dataset is None:
+        return b""
+    try:
+        numbers = np.frombuffer(zlib.decompressobj().decompress(packed, MAX_UNUSED_BYTES), _NUMBER)
+    except (zlib.error, ValueError) as error:
+        raise Invalid(f"the run file's list of unused batches is malformed: {error}") from error
+    return bytes((numbers.cumsum(dtype=np.uint32) % run.task.dataset.batches).astype(_NUMBER).data)
 
 
 def deal(run: Run, state: State) -> None:

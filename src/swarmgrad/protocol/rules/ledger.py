@@ -84,6 +84,8 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
         away={*origin.absent, *origin.former},
         banned=set(origin.banned),
         dealt=origin.dealt,
+        returned=batches.inherited(run, origin.unused),
+        probation=dict(origin.probation),
         away_since=dict.fromkeys(origin.absent, 0),
         founding_members=max(founders, rules.planned_peers, rules.min_peers),
         issued_invitations=invited,

@@ -151,6 +151,8 @@ class State(Struct, kw_only=True):
     invitations: set[bytes] = set()
     """The keys of those that have been used."""
     withdrawn: set[bytes] = set()
+    void_below: int = 0
+    """Invitations with a lower number are withdrawn too."""
     issued_invitations: int = 0
     invited_at: int = 0
     """The clock at the last of them."""

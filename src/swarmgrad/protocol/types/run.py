@@ -199,6 +199,19 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     """Members who are off the roll, so that nobody waits for them. They too may come back."""
     dealt: int = 0
     """How many shards of the same data it dealt, so that this run goes on with the next."""
+    unused: bytes = b""
+    """The batches of those shards that no step used, packed by `batches.unused`."""
+    data_since: int = 0
+    """The step after which that data began."""
+    probation: tuple[tuple[PeerId, int], ...] = ()
+    """Those of `former` who were on probation, with the audits that each has still to pass."""
+    ancestors: tuple[tuple[bytes, int], ...] = ()
+    """The runs before the earlier one, newest first, each with the last of its steps that was kept."""
+
+    @property
+    def lineage(self) -> dict[bytes, int]:
+        """The earlier run and its ancestors."""
+        return dict([(self.run_id, self.step), *self.ancestors])
 
 
 class Run(Struct, frozen=True, forbid_unknown_fields=True):
@@ -238,6 +251,18 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
     def start_is_prunable(self) -> bool:
         """A successor's first state is a checkpoint like any other, if machines can be tested without it."""
         return self.start > 0 and self.task.portable_initial
+
+    @property
+    def data_since(self) -> int:
+        return self.origin.data_since if self.origin else 0
+
+    def keeps_data(self, task: TaskSpec, seed: int) -> bool:
+        """Whether a successor with this task and seed goes on from this run's place in the data."""
+        return (task.dataset, seed) == (self.task.dataset, self.seed)
+
+    def is_source(self, key: bytes) -> bool:
+        """Whether the peer with this key keeps all the data."""
+        return any(self.founders[peer].key == key for peer in self.rules.sources)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)

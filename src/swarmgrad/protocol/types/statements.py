@@ -295,6 +295,8 @@ class Invitations(Statement, frozen=True):
 
     issued: Count
     withdrawn: Annotated[tuple[Digest, ...], Meta(max_length=MAX_ENTRIES)]
+    void_below: Count = 0
+    """I also take back all with a lower number, whose keys I have lost."""
 
 
 class Effort(Statement, frozen=True):

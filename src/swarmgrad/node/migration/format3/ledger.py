@@ -57,7 +57,7 @@ class Ledger:
         self._tip, self._verifier = self.run_id, Verifier()
         self._seen = [0] * len(self.members)
         self._away: set[int] = set()
-        self._probation: dict[int, int] = {}
+        self.probation: dict[int, int] = {}
         self._accusations: dict[bytes, tuple[int, records.Accusation]] = {}
         self._roster: Seating | None = None
         self._next: Seating | None = None
@@ -102,7 +102,7 @@ class Ledger:
         match entry:
             case records.Application():
                 if not entry.invitation:
-                    self._probation[len(self.members)] = PROBATION_AUDITS
+                    self.probation[len(self.members)] = PROBATION_AUDITS
                 self.members.append(entry.member)
                 self._seen.append(self.height)
             case records.Equivocation():
@@ -137,10 +137,10 @@ class Ledger:
         self.last_voters = self._layout.voters
         for target in {decode(note.body, records.AuditNote).target for note in work.audits}:
             used = sum(bitmap.contains(result.contributors, target) for result in work.slices)
-            if target in self._probation and 2 * used >= len(work.slices):
-                self._probation[target] -= 1
-                if not self._probation[target]:
-                    del self._probation[target]
+            if target in self.probation and 2 * used >= len(work.slices):
+                self.probation[target] -= 1
+                if not self.probation[target]:
+                    del self.probation[target]
 
     def _reseat(self, *, redraw: bool) -> None:
         height, oldest = self.height, self.height - self.run.rules["absence_blocks"]
@@ -166,7 +166,7 @@ class Ledger:
     def _draft(self) -> Seating:
         members, seated = self.members, self._layout.voters - self.banned
         active = set(range(len(members))) - self.banned - self._away
-        voters = active - self._probation.keys()
+        voters = active - self.probation.keys()
         departing = sorted(seated & self._away, key=lambda peer: (bool(members[peer].address), peer))
         kept = departing[max(1, len(seated) // 4) :]
         if not kept and not any(members[peer].address for peer in voters):

@@ -133,7 +133,10 @@ def _first_checkpoint(state: State) -> list[Blob]:
 def _found(old: Folder, state: State, shards: Path) -> Run:
     ledger = old.ledger
     absent = set(range(len(ledger.members))) - ledger.last_voters - ledger.banned
-    banned, away = (tuple(map(PeerId, sorted(peers))) for peers in (ledger.banned, absent))
-    origin = Origin(ledger.run_id, state.step, banned, away)
+    untried = absent.intersection(ledger.probation)
+    groups = ledger.banned, absent - untried, untried
+    banned, away, former = (tuple(map(PeerId, sorted(peers))) for peers in groups)
+    probation = tuple((peer, ledger.probation[peer]) for peer in former)
+    origin = Origin(ledger.run_id, state.step, banned, away, former, probation=probation)
     inheritance = Inheritance(origin, state.parameters, [state.moments], old.run.inviter, by_each_member=True)
     return found(_charter(old, shards), shards, _members(ledger), inheritance)[0]

@@ -15,11 +15,13 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.salvage import last_good_model
+from swarmgrad.node.migration.format4 import hands
 from swarmgrad.node.migration.format4.folder import Folder
 from swarmgrad.node.migration.format4.records import FORMAT as OLD_FORMAT
 from swarmgrad.node.migration.old_runs import OldRun, check_reached, rules_after
 from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.numeric.model import Model
+from swarmgrad.protocol.rules import batches
 from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, PeerId, Run
 from swarmgrad.tasks.calibrate import references
 
@@ -69,7 +71,10 @@ class Format4(OldRun):
         present = (on_roll - self._old.at_last_step.away) or (on_roll - state.away)
         groups = state.banned, on_roll - present, state.off_roll - state.banned
         banned, absent, former = (tuple(map(PeerId, sorted(peers))) for peers in groups)
-        return Origin(self._old.run_id, step, banned, absent, former, state.dealt)
+        last = self._old.at_last_step
+        unused = batches.pack([last.returned, hands.kept(last), *last.hands.values()])
+        probation = tuple((PeerId(peer), audits) for peer, audits in sorted(state.probation.items()))
+        return Origin(self._old.run_id, step, banned, absent, former, last.dealt, unused, probation=probation)
 
     def _calibration(self, model: Model) -> Calibration:
         old, first = self._old, self._old.run.calibration

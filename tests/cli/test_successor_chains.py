@@ -1,0 +1,226 @@
+"""Successors that are repeated, undone or founded from a damaged folder lose nothing."""
+
+import shutil
+from contextlib import closing
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.cli import init
+from swarmgrad.errors import UserError
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.storage.store import Store
+from swarmgrad.node.succession import continuation
+from swarmgrad.node.succession.continuation import follow
+from swarmgrad.protocol.rules import ledger, roll
+
+COUNTING = """
+import numpy as np
+from swarmgrad.tasks import BatchData, Task, task_factory
+
+class Bowl(Task):
+    portable_initial = True
+    def __init__(self, start):
+        self.start = start
+    def initial(self):
+        return np.full(500, self.start, np.float32)
+    def gradient(self, parameters, seed, share):
+        return parameters + np.random.default_rng(seed[0]).standard_normal(500, np.float32)
+    def loss(self, parameters):
+        return float(np.square(parameters).mean())
+
+@task_factory
+def make(setup):
+    return Bowl(setup.options.get("start", 1))
+
+@make.sharder
+def cut(files):
+    yield from (BatchData(word * 1000) for path in files for word in path.read_bytes().split())
+"""
+
+
+class Folders:
+    """The organizer and a member, after a run of 12 steps."""
+
+    def __init__(self, collective, cli):
+        self.collective, self.cli, self.folder = collective, cli, collective.folder
+        self.organizer, self.member = Home(self.folder / "organizer"), Home(self.folder / "a")
+
+    def successor(self, home, *words, text="steps = 30", fails=False):
+        (file := self.folder / "more.toml").write_text(f'name = "test"\n{text}\n')
+        words = "init", file, "--from", home.path, "--address", self.collective.address(), *words
+        done = self.collective.command(*words)
+        assert bool(done.returncode) == fails, done.stderr
+        return done.stderr if fails else home.run_file.read_bytes()
+
+    def train(self, *homes):
+        peers = [self.collective.join(home.path.name) for home in homes]
+        assert [peer.wait() for peer in peers] == [0] * len(homes), peers[0].output
+
+    def undo(self, home):
+        self.cli("init", "--undo", "--home", home.path)
+
+
+def started(collective, cli, **options):
+    collective.found(steps=12, min_peers=2, **options)
+    peers = [collective.join("organizer"), collective.join("a", *collective.invite())]
+    assert [peer.wait() for peer in peers] == [0, 0], peers[0].output
+    return Folders(collective, cli)
+
+
+@pytest.fixture
+def pair(collective, cli):
+    return started(collective, cli)
+
+
+def with_data(folder, name, count):
+    (folder / "bowl.py").write_text(COUNTING)
+    (folder / name).write_text(" ".join(f"{name}{number:04}" for number in range(count)))
+    return f'[task]\nname = "bowl:make"\ndata = ["{name}"]'
+
+
+@pytest.fixture
+def reading(collective, cli, monkeypatch):
+    with_data(collective.folder, "old", 400)
+    monkeypatch.syspath_prepend(collective.folder)
+    return started(collective, cli, task={"name": "bowl:make", "data": ["old"]})
+
+
+def state_of(home):
+    with closing(Reader(home)) as reader:
+        return reader.view().state
+
+
+def test_a_folder_that_lacks_steps_founds_no_successor_without_its_owners_word(pair):
+    next(pair.organizer.packs.glob("aggregate.5.*")).unlink()
+    before = pair.organizer.run_blob(), pair.organizer.settings()
+    for words in (), ("--at-step", 3):
+        assert "the ledger has step 12" in pair.successor(pair.organizer, *words, fails=True)
+    assert (pair.organizer.run_blob(), pair.organizer.settings()) == before
+    pair.successor(pair.organizer, "--at-step", 4)
+    assert pair.organizer.run().start == 4
+
+
+def test_a_member_two_successors_on_follows_no_sibling_that_loses_its_steps(pair):
+    pair.successor(pair.member, "--home", sibling := pair.folder / "sibling")
+    follow(pair.member, pair.successor(pair.organizer), print)
+    pair.train(pair.organizer, pair.member)
+    follow(pair.member, pair.successor(pair.organizer, text="steps = 50"), print)
+    with pytest.raises(UserError, match="would lose"):
+        follow(pair.member, Home(sibling).run_file.read_bytes(), print)
+    assert state_of(pair.member).step == 30
+
+
+def test_a_member_follows_across_a_successor_that_it_never_saw(pair):
+    pair.successor(pair.organizer, text="steps = 20")
+    first = pair.member.run_blob()
+    follow(pair.member, second := pair.successor(pair.organizer), print)
+    pair.undo(pair.member)
+    assert pair.member.run_blob() == first
+    follow(pair.member, second, print)
+    pair.train(pair.organizer, pair.member)
+    assert state_of(pair.member).step == 30
+
+
+def test_steps_that_a_missed_successor_dropped_are_not_lost_to_its_successor(pair):
+    next(pair.organizer.packs.glob("aggregate.5.*")).unlink()
+    pair.successor(pair.organizer, "--at-step", 4, "--without", 1)
+    pair.train(pair.organizer)
+    with pytest.raises(UserError, match="starts from step 4, and this peer has saved step 12"):
+        follow(pair.member, pair.successor(pair.organizer, text="steps = 50"), print)
+
+
+def test_a_member_that_returns_to_a_successor_keeps_its_votes_and_can_go_on(pair):
+    pair.successor(pair.member, "--home", other := pair.folder / "other")
+    follow(pair.member, chosen := pair.successor(pair.organizer), print)
+    with closing(Store(pair.member.path)) as store:
+        store.put("a vote", b"for block 1")
+    follow(pair.member, Home(other).run_file.read_bytes(), print)
+    follow(pair.member, chosen, print)
+    with closing(Store(pair.member.path)) as store:
+        assert store.get("a vote") == b"for block 1"
+    follow(pair.member, pair.successor(pair.organizer, text="steps = 20"), print)
+    pair.train(pair.organizer, pair.member)
+    assert "No fault found" in pair.cli("verify", pair.member.path)
+
+
+def test_a_second_init_in_a_folder_is_refused_while_the_first_is_at_work(collective, cli, monkeypatch):
+    (file := collective.folder / "run.toml").write_text('name = "t"\nsteps = 9\n[task]\nname = "synthetic"\n')
+    words = "init", file, "--home", collective.folder / "home", "--address", collective.address()
+    second, found = [], init.found
+
+    def slowly(*arguments, **options):
+        second.append(collective.command(*words))
+        return found(*arguments, **options)
+
+    monkeypatch.setattr(init, "found", slowly)
+    cli(*words)
+    assert second[0].returncode and "another command" in second[0].stderr
+
+
+def test_an_organizer_that_follows_has_its_data_again_after_an_undo(reading):
+    organizer = reading.organizer
+    shards = {path.name: path.read_bytes() for path in organizer.shards.iterdir()}
+    text = f"steps = 30\n{with_data(reading.folder, 'new', 50)}"
+    follow(organizer, reading.successor(reading.member, text=text), print)
+    shutil.rmtree(organizer.shards)  # As its peer does, which now keeps a volunteer's share.
+    reading.undo(organizer)
+    assert {path.name: path.read_bytes() for path in organizer.shards.iterdir()} == shards
+
+
+def in_hand(state):
+    kept = [batch.draw[-4:] for lane in state.lanes for batch in lane.kept.values()]
+    return set(np.frombuffer(b"".join([state.returned, *state.hands.values(), *kept]), ">u4").tolist())
+
+
+def test_a_successor_deals_the_batches_that_were_dealt_and_not_used(reading):
+    before = state_of(reading.organizer)
+    reading.successor(reading.organizer)
+    assert in_hand(state_of(reading.organizer)) >= in_hand(before) != set()
+
+
+def test_epochs_count_from_where_their_data_began_and_the_seed_stays(reading):
+    text = f"epochs = 1\n{{}}\n[expect]\npeers = 2\n{with_data(reading.folder, 'new', 60)}"
+    for seed in "seed = 7", "":
+        reading.successor(reading.organizer, text=text.format(seed))
+        assert (reading.organizer.run().steps, reading.organizer.run().seed) == (12 + 30, 7)
+
+
+def test_a_successor_of_an_untrained_run_cannot_start_from_other_weights(collective, cli):
+    task = with_data(collective.folder, "old", 100)
+    collective.found(task={"name": "bowl:make", "data": ["old"]})
+    folders = Folders(collective, cli)
+    text = f"steps = 30\n{task}\nstart = 2"
+    assert "other weights" in folders.successor(folders.organizer, text=text, fails=True)
+
+
+def test_a_member_on_probation_is_on_probation_in_the_successor(pair, monkeypatch):
+    latest = Reader.latest
+
+    def with_a_probationer(reader):
+        found = latest(reader)
+        found.view.state.probation[1] = 3
+        return found
+
+    monkeypatch.setattr(continuation.Reader, "latest", with_a_probationer)
+    (file := pair.folder / "more.toml").write_text('name = "test"\nsteps = 30\n')
+    pair.cli("init", file, "--from", pair.organizer.path)
+    state = ledger.genesis(pair.organizer.run(), bytes(32), None).state
+    roll.mark_back(state, 1)
+    assert state.probation == {1: 3} and roll.planned_size(state) == 1
+
+
+def test_a_successor_from_the_same_file_joins_its_batches_as_before(collective):
+    pytest.importorskip("torch")
+    file, home = collective.folder / "run.toml", Home(collective.folder / "organizer")
+    task = '[task]\nname = "text"\nwidth = 48\nlayers = 1\ncontext = 32\nbatch = 4\n'
+    file.write_text(f'name = "test"\nsteps = 400\n[expect]\npeers = 64\nupload_mbit = 0.1\n{task}')
+    collective.succeed("init", file, "--home", home.path, "--address", collective.address())
+    before = home.run()
+    assert "steps:" in collective.succeed("init", file, "--from", home.path)
+    assert home.run().task.options["batch"] > 4
+    # Only the schedule differs, since a successor counts its steps in rounds.
+    assert replace(home.run().task, local_optimizer=before.task.local_optimizer) == before.task
+    assert home.run().rules == before.rules
