@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import sys
+import threading
 import time
 from argparse import Namespace
 from collections.abc import Callable, Iterator
@@ -32,13 +33,18 @@ PASSING_OPTIONS = "steps", "stay", "dashboard", "tensorboard", "verbose"
 
 def take_part(arguments: Namespace) -> NoReturn:
     home: Home = arguments.home
+    # A task that is being built has another `sys.argv`.
+    command = [*sys.orig_argv[: len(sys.orig_argv) - len(sys.argv) + 1], "join"]
     wanted: str | None = arguments.dashboard
     dashboard = split_address(wanted if ":" in wanted else f"127.0.0.1:{wanted}") if wanted else None
     if arguments.invite == ["-"]:
         arguments.invite = [sys.stdin.read(1 << 16)]
+        with suppress(OSError):  # A service has no terminal, and is asked nothing.
+            sys.stdin = open("/dev/tty")  # noqa: SIM115
     if not arguments.returning:
         _once_there_is_room(lambda: enrol(arguments))
     keep_freed_memory()
+    _keep_signals_from_forks()
     narrator = Narrator(sys.stdout, home.settings())
     observers: list[Callable[[Event], None]] = [narrator]
     if arguments.tensorboard:
@@ -48,7 +54,7 @@ def take_part(arguments: Namespace) -> NoReturn:
     if dashboard:
         from swarmgrad.cli.dashboard import serve_in_background
 
-        say(f"The dashboard is at {serve_in_background(home, *dashboard)}")
+        _tell(f"The dashboard is at {serve_in_background(home, *dashboard)}")
 
     breaks = None
     if not arguments.for_good:
@@ -80,11 +86,11 @@ def take_part(arguments: Namespace) -> NoReturn:
     try:
         network = run_network(home.settings(), home.run())
         if network == "internet" and not may_use_bbr():
-            say(f"BBR can double this peer's speed, and is not allowed here. To allow it: {ALLOW_BBR}")
+            _tell(f"BBR can double this peer's speed, and is not allowed here. To allow it: {ALLOW_BBR}")
         with _open_port(home):
             again = runner(network).run(attend())
         if again:
-            _start_again(arguments)
+            _start_again(command, arguments)
     except Exception as error:
         narrator.close()
         code = 2
@@ -96,6 +102,35 @@ def take_part(arguments: Namespace) -> NoReturn:
         sys.stdout.flush()
     # Python's own shutdown aborts if a worker is inside PyTorch. The store needs no closing.
     os._exit(code)
+
+
+def _tell(text: str) -> None:
+    """A peer may outlive its terminal."""
+    with suppress(OSError):
+        say(text)
+
+
+def _keep_signals_from_forks() -> None:
+    """A task's forked worker would survive its own signals, and pass them on to the peer's event loop."""
+    masks = threading.local()
+
+    def block() -> None:
+        masks.before = signal.pthread_sigmask(
+            signal.SIG_BLOCK, [signal.SIGINT, signal.SIGTERM, signal.SIGHUP]
+        )
+
+    def unblock() -> None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, masks.before)
+
+    def detach() -> None:
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        # A terminal sends these to all, and the worker is needed until the peer has left.
+        for number in signal.SIGINT, signal.SIGHUP:
+            signal.signal(number, signal.SIG_IGN)
+        unblock()
+
+    os.register_at_fork(before=block, after_in_parent=unblock, after_in_child=detach)
 
 
 @contextmanager
@@ -112,9 +147,9 @@ def _open_port(home: Home) -> Iterator[None]:
                     last_port = split_address(settings.address)[1] if settings.address else None
                     forwarding = opened.enter_context(closing(Forwarding(last_port)))
                     address, listen = forwarding.address, f"0.0.0.0:{forwarding.port}"
-                    say(f"The router forwards {address} to this machine until the peer stops.")
+                    _tell(f"The router forwards {address} to this machine until the peer stops.")
                 except UserError as error:
-                    say(f"No port was opened: {error}. This peer takes part from behind NAT.")
+                    _tell(f"No port was opened: {error}. This peer takes part from behind NAT.")
                 _once_there_is_room(
                     lambda: home.save_settings(replace(settings, address=address, listen=listen))
                 )
@@ -131,21 +166,19 @@ def _sit_out(home: Home, breaks: Breaks) -> None:
         with home.pid_file.open():
             while reason:
                 home.report_trouble(reason)
-                with suppress(OSError):
-                    say(f"Taking a break: {reason}.")
+                _tell(f"Taking a break: {reason}.")
                 while (later := breaks.reason()) == reason:
                     time.sleep(BREAK_POLL_SECONDS)
                 reason = later
 
 
-def _start_again(arguments: Namespace) -> NoReturn:
+def _start_again(command: list[str], arguments: Namespace) -> NoReturn:
     """A new process gives back all the memory, the GPU's too. The remembered options need no repeating."""
     passing = {"home": arguments.home.path} | {name: getattr(arguments, name) for name in PASSING_OPTIONS}
     words = [f"--{name}" + ("" if value is True else f"={value}") for name, value in passing.items() if value]
-    start = sys.orig_argv[: len(sys.orig_argv) - len(sys.argv) + 1]
     with suppress(OSError):
         sys.stdout.flush()
-    os.execv(sys.executable, [*start, "join", "--returning", *words])
+    os.execv(sys.executable, [*command, "--returning", *words])
 
 
 def _once_there_is_room(start: Callable[[], T]) -> T:
@@ -159,6 +192,5 @@ def _once_there_is_room(start: Callable[[], T]) -> T:
                 raise
             if not told:
                 told = True
-                with suppress(OSError):
-                    say(f"Waiting: {describe(error)}, and the peer will carry on.")
+                _tell(f"Waiting: {describe(error)}, and the peer will carry on.")
         time.sleep(RETRY_SECONDS)

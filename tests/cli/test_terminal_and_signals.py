@@ -1,0 +1,99 @@
+"""A peer among a terminal, its own breaks, and the processes that its task starts."""
+
+import os
+import pty
+import subprocess
+import sys
+
+TASK = """
+import multiprocessing
+import os
+import time
+from pathlib import Path
+
+import numpy as np
+
+from swarmgrad.tasks import Task, task_factory
+
+
+class Bowl(Task):
+    def initial(self):
+        return np.ones(50, np.float32)
+
+    def gradient(self, parameters, seed, share):
+        return parameters + np.random.default_rng(list(seed)).standard_normal(50, np.float32)
+
+    def loss(self, parameters):
+        if "POOL" in os.environ:
+            worker = multiprocessing.get_context("fork").Process(target=time.sleep, args=[60])
+            worker.start()
+            worker.terminate()
+            worker.join()
+            Path(os.environ["POOL"]).touch()
+        return float(parameters @ parameters)
+
+
+@task_factory
+def make(setup):
+    if "BUILDING" in os.environ and not (mark := Path(os.environ["BUILDING"])).exists():
+        mark.touch()
+        time.sleep(60)
+    return Bowl()
+"""
+
+
+def found_bowl(collective):
+    (collective.folder / "bowl.py").write_text(TASK)
+    collective.found(task={"name": "bowl:make"})
+
+
+def test_a_piped_invitation_does_not_answer_for_the_person_at_the_terminal(collective):
+    found_bowl(collective)
+    collective.join("organizer").takes_part()
+    screen, terminal = pty.openpty()
+    home = collective.folder / "volunteer"
+    # The shell leads a session, so the first terminal that it opens becomes the session's own.
+    line = f'exec 2<>{os.ttyname(terminal)}; exec "$0" -m swarmgrad join - --home "$1" --steps 1'
+    os.write(screen, b"n\n")
+    result = subprocess.run(
+        ["sh", "-c", line, sys.executable, home],
+        input=collective.invite()[0].encode(),
+        env=collective.environment,
+        start_new_session=True,
+        timeout=180,
+    )
+    shown = os.read(screen, 1 << 16)
+    os.close(screen), os.close(terminal)
+    assert result.returncode == 2 and b"Run it?" in shown and not (home / "events.jsonl").exists()
+
+
+def test_a_signal_to_a_tasks_own_worker_is_not_one_to_the_peer(collective):
+    found_bowl(collective)
+    peer = collective.join("organizer", POOL=str(ended := collective.folder / "ended")).takes_part()
+    peer.until(lambda: ended.exists() or "Leaving" in peer.output)
+    assert "Leaving" not in peer.output
+    peer.advances()
+
+
+def test_a_break_may_begin_while_the_task_is_being_built(collective):
+    found_bowl(collective)
+    collective.join("organizer").takes_part()
+    building = collective.folder / "building"
+    peer = collective.join("volunteer", *collective.invite(), "--threads", 1, BUILDING=str(building))
+    peer.until(building.exists)
+    collective.succeed("pause", "--home", peer.home)
+    peer.until(lambda: "Taking a break" in peer.output)
+    collective.succeed("resume", "--home", peer.home)
+    peer.advances()
+
+
+def test_a_peer_starts_although_its_terminal_has_gone(collective):
+    """As it must after each break."""
+    collective.found(steps=3)
+    screen, terminal = pty.openpty()
+    os.close(screen)
+    words = ["join", "--home", collective.folder / "organizer", "--dashboard", collective.address()]
+    line = [sys.executable, "-m", "swarmgrad", *words]
+    result = subprocess.run(line, stdout=terminal, stderr=terminal, timeout=180)
+    os.close(terminal)
+    assert result.returncode == 0
