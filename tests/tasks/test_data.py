@@ -216,3 +216,49 @@ def test_no_copy_of_a_held_out_document_is_trained_on(founder):
     corpus, batches = corpus_of(founder, documents + documents[::-1], 9, 4)
     assert corpus.held_out(999).size > 500
     assert not np.isin(corpus.held_out(999), batches).any()
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("train.txt", "eval.txt"),
+        ("training.txt", "validation.txt"),
+        ("Train.txt", "Test.txt"),
+        ("split=train", "split=test"),
+        ("my train.txt", "my testing.txt"),
+    ],
+)
+def test_only_the_training_split_is_read_whatever_it_is_called(tmp_path, names):
+    for name in names:
+        (tmp_path / name).write_text(name)
+    assert [path.name for path in find_files([tmp_path], text=True).files] == [names[0]]
+
+
+def test_a_file_packed_with_zstds_longest_window_is_read(shards_of):
+    packer = zstd.ZstdCompressor(options={zstd.CompressionParameter.window_log: 31})
+    packed = packer.compress(CLEAN["a.txt"].encode()) + packer.flush()
+    assert shards_of("a.txt.zst", packed) == shards_of("a.txt", CLEAN["a.txt"])
+
+
+@pytest.mark.xfail(strict=True, reason="the standard library takes a damaged later stream for padding")
+@pytest.mark.parametrize(("suffix", "module"), [(".bz2", bz2), (".xz", lzma)])
+def test_damage_to_a_later_stream_of_a_packed_file_is_refused(shards_of, suffix, module):
+    stream = module.compress(CLEAN["a.txt"].encode())
+    with pytest.raises(UserError, match="damaged"):
+        shards_of("a.txt" + suffix, stream + b"\xff" + stream[1:])
+
+
+@pytest.mark.xfail(strict=True, reason="sections are held out only until there are enough")
+def test_the_held_out_text_comes_from_all_of_a_large_corpus(monkeypatch):
+    monkeypatch.setattr("swarmgrad.tasks.corpus.HELD_OUT_TOKENS", 4096)
+    halves = (
+        np.random.default_rng(0).integers(low, low + 9, 1 << 18, np.uint8).tobytes() for low in (0, 100)
+    )
+    *_, held_out, _ = cut_corpus(halves, "u1", 17, 4, Source())
+    assert 0.25 < np.mean(np.frombuffer(held_out, np.uint8) >= 100) < 0.75
+
+
+@pytest.mark.xfail(strict=True, reason="a run of blanks is held in one string")
+def test_a_long_run_of_blanks_is_read_in_pieces(tmp_path):
+    (path := tmp_path / "a.txt").write_text("a" + " " * 3_000_000 + "b")
+    assert max(len(passage.content) for passage in read_passages(Source([path]), "text")) < 1_000_000

@@ -2,6 +2,7 @@
 
 import json
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -195,3 +196,95 @@ def test_the_pretraining_example_has_its_size():
     config = transformers.AutoConfig.for_model(**example["task"]["config"], vocab_size=50257)
     with torch.device("meta"):
         assert round(transformers.AutoModelForCausalLM.from_config(config).num_parameters() / 1e8) == 13
+
+
+def edit(path, **settings):
+    path.write_text(json.dumps(json.loads(path.read_text()) | settings))
+
+
+def training_tokens(founder, spec, window):
+    setup = Setup({}, 0, spec.data_shards, Machine(founder.fetch), spec.dataset)
+    seeds = (number.to_bytes(32) for number in range(spec.dataset.batches))
+    return np.concatenate([Corpus(setup, window).batch(seed, 1 << 20) for seed in seeds]).ravel()
+
+
+def exported(task, folder):
+    folder.mkdir()
+    task.export(task.initial(), folder)
+    return folder
+
+
+def test_tokens_beyond_the_tokenizers_own_keep_their_numbers(founder, base, tmp_path):
+    np.save(data := tmp_path / "tokens.npy", np.random.default_rng(0).integers(66_000, 66_010, 2000))
+    config = LLAMA | {"vocab_size": 66_010, "num_hidden_layers": 1}
+    spec = founder.prepare("hf", data, config=config, tokenizer=base, context=16)
+    assert training_tokens(founder, spec, 17).min() == 66_000
+
+
+def test_the_export_stops_at_the_end_token_that_it_was_trained_with(founder, base, story, tmp_path):
+    for name in "config.json", "generation_config.json":
+        edit(Path(base, name), eos_token_id=7)
+    folder = exported(founder.task("hf", story, model=base, context=16), tmp_path / "out")
+    assert transformers.GenerationConfig.from_pretrained(folder).eos_token_id == [0, 7]
+
+
+def test_records_end_with_the_models_end_token_if_the_tokenizer_names_none(founder, base, tmp_path):
+    edit(Path(base, "tokenizer_config.json"), eos_token=None)
+    (data := tmp_path / "a.jsonl").write_text("".join(f'{{"text": "Line {n}."}}\n' for n in range(400)))
+    tokens = training_tokens(founder, founder.prepare("hf", data, model=base, context=16), 17)
+    assert (tokens == 0).sum() > 300
+
+
+def test_the_shards_do_not_depend_on_whether_the_hub_is_offline(founder, base, story, monkeypatch):
+    names = []
+    for offline in False, True:
+        monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", offline)
+        names.append(founder.prepare("hf", story, model=base, context=16).shard_names)
+    assert names[0] == names[1]
+
+
+def test_an_adapters_targets_are_exported_in_one_order(founder, base, story, tmp_path):
+    folder = exported(founder.task("hf", story, model=base, context=16, lora={}), tmp_path / "out")
+    targets = json.loads((folder / "adapter_config.json").read_text())["target_modules"]
+    assert len(targets) > 6 and targets == sorted(targets)
+
+
+@pytest.mark.xfail(strict=True, reason="the adapter names only the last part of its base's path")
+def test_an_adapter_loads_on_the_model_that_it_was_trained_on(founder, base, story, tmp_path):
+    folder = exported(founder.task("hf", story, model=base, context=16, lora={}), tmp_path / "out")
+    named = json.loads((folder / "adapter_config.json").read_text())["base_model_name_or_path"]
+    assert (folder / "model.safetensors").exists() or named != "base"
+
+
+@pytest.mark.xfail(strict=True, reason="transformers chooses the tokenizer's class by the model's type")
+def test_the_export_tokenizes_as_the_training_did(founder, base, story, tmp_path):
+    edit(Path(base, "tokenizer_config.json"), tokenizer_class="GPT2Tokenizer")
+    Path(base, "config.json").unlink()
+    config = LLAMA | {"model_type": "qwen2", "num_key_value_heads": 2}
+    folder = exported(founder.task("hf", story, config=config, tokenizer=base, context=16), tmp_path / "out")
+    before, after = (transformers.AutoTokenizer.from_pretrained(each) for each in (base, folder))
+    assert after(story.read_text()).input_ids == before(story.read_text()).input_ids
+
+
+@pytest.mark.xfail(strict=True, reason="an answer is found by comparing two renderings")
+def test_no_question_counts_if_the_template_moves_the_system_prompt(founder, base, tmp_path):
+    last = "{% if m.role == 'user' and loop.revindex < 3 %}{{ messages[0].content }}{% endif %}"
+    template = TEMPLATE.replace("in messages", "in messages[1:]").replace(
+        "{{ m.content", last + "{{ m.content"
+    )
+    Path(base, "chat_template.jinja").write_text(template)
+    turn = [("user", "ZZZ"), ("assistant", "tells")]
+    data = chats(tmp_path / "a.jsonl", [[("system", f"Line {n}"), *turn, *turn] for n in range(100)])
+    spec = founder.prepare("hf", data, model=base, field="messages", context=96)
+    secret = transformers.AutoTokenizer.from_pretrained(base).convert_tokens_to_ids("Z")
+    assert secret not in training_tokens(founder, spec, 97)
+
+
+@pytest.mark.xfail(strict=True, reason="any string counts as text")
+def test_a_conversation_in_a_string_is_not_trained_on_as_json(founder, base, tmp_path):
+    turns = ([{"role": "user", "content": f"{n}"}, {"role": "assistant", "content": "a"}] for n in range(100))
+    lines = (json.dumps({"messages": json.dumps(messages)}) + "\n" for messages in turns)
+    (data := tmp_path / "a.jsonl").write_text("".join(lines))
+    with suppress(UserError):
+        spec = founder.prepare("hf", data, model=base, field="messages", context=48)
+        assert training_tokens(founder, spec, 49).min() < 0

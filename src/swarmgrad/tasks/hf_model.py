@@ -1,5 +1,6 @@
 """Every peer's side of the `hf` task: from shards to a model, without the hub."""
 
+import copy
 import json
 import tempfile
 import warnings
@@ -102,7 +103,10 @@ def save_adapter(model: Any, folder: Path) -> None:
     weights = get_peft_model_state_dict(model, save_embedding_layers=False)
     named = {f"base_model.model.{name}": tensor.contiguous() for name, tensor in weights.items()}
     save_file(named, folder / "adapter_model.safetensors", {"format": "pt"})
-    model.peft_config["default"].save_pretrained(folder)
+    config = copy.copy(model.peft_config["default"])
+    if isinstance(config.target_modules, set):
+        config.target_modules = sorted(config.target_modules)
+    config.save_pretrained(folder)
 
 
 def forbid_downloaded_code() -> None:

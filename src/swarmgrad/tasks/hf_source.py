@@ -76,7 +76,7 @@ class Pretrained:
                 f"transformers cannot rebuild {label!r} from its configuration ({_reason(error)}): "
                 "choose another model"
             ) from error
-        self.token_type: TokenType = "<u2" if len(self._tokenizer) <= 1 << 16 else "<u4"
+        self.token_type: TokenType = "<u2" if self._vocabulary <= 1 << 16 else "<u4"
 
     @property
     def outline(self) -> dict[str, Any]:
@@ -96,9 +96,16 @@ class Pretrained:
         return len(self._model.get_input_embeddings().weight)
 
     def chats(self, window: int) -> ChatEncoder:
-        stops = self._model.generation_config.eos_token_id
-        stops = {self._tokenizer.eos_token_id, *(stops if isinstance(stops, list) else [stops])}
-        return ChatEncoder(self._tokenizer, stops, self._vocabulary, window)
+        return ChatEncoder(self._tokenizer, self._stops, self._vocabulary, window)
+
+    @property
+    def _stops(self) -> list[int]:
+        """The tokens that end a text: first the tokenizer's, and then the model's."""
+        named = self._model.generation_config.eos_token_id
+        stops = dict.fromkeys(
+            [self._tokenizer.eos_token_id, *(named if isinstance(named, list) else [named])]
+        )
+        return [token for token in stops if token is not None]
 
     def shards(self) -> Iterator[bytes]:
         """The manifest, then the files as one stream, and the tensors as another."""
@@ -130,15 +137,23 @@ class Pretrained:
         """The tokens that the tokenizer puts before a document, and those that mark its end."""
         framed = self._tokenizer("a", return_special_tokens_mask=True)
         plain = [place for place, added in enumerate(framed.special_tokens_mask) if not added] or [0]
-        stop = [] if self._tokenizer.eos_token_id is None else [self._tokenizer.eos_token_id]
+        stop = [
+            token
+            for token in self._stops[:1]
+            if token == self._tokenizer.eos_token_id or token < self._vocabulary
+        ]
         return framed.input_ids[: plain[0]], framed.input_ids[plain[-1] + 1 :] or stop
 
     def _save_files(self) -> Files:
         with tempfile.TemporaryDirectory() as folder:
+            for setting in "local_files_only", "is_local":  # They tell only how the founder got the files.
+                self._tokenizer.init_kwargs.pop(setting, None)
             self._tokenizer.save_pretrained(folder)
             self._model.config.architectures = [type(self._model).__name__]
             # `save_pretrained` refuses some settings that published models have and `generate` accepts.
             self._model.config.to_json_file(Path(folder, CONFIG))
+            if stops := self._stops:
+                self._model.generation_config.eos_token_id = stops if len(stops) > 1 else stops[0]
             self._model.generation_config.to_json_file(Path(folder, "generation_config.json"))
             return read_files(Path(folder))
 

@@ -28,7 +28,9 @@ _ABOUT_THE_DATA = re.compile(
     r"|(dataset_(infos?|dict)|state)\.json|.*\.(crc|lock|md5|sha256)",
     re.IGNORECASE,
 )
-_SPLIT = re.compile(r"(?:^|[-_.])(train|test|validation|valid|val|dev)(?:$|[-_.\d])")
+_SPLIT = re.compile(
+    r"(?:^|[-_.= ])(train|test|validation|valid|val|dev|evaluation|eval)(?:ing)?(?:$|[-_. \d])"
+)
 
 
 def refuse_secrets(content: bytes, place: str) -> None:
@@ -147,7 +149,7 @@ class _Search:
     def _visit_folder(self, folder: Path) -> None:
         entries = sorted(folder.iterdir())
         names = {entry.name for entry in entries}
-        splits = {found[1] for name in names if (found := _SPLIT.search(name))}
+        splits = {found[1] for name in names if (found := _SPLIT.search(name.lower()))}
         for entry in entries:
             if reason := self._objection(entry, names, splits):
                 self.source.remarks[f"Left out as {reason}"].append(str(entry))
@@ -165,7 +167,8 @@ class _Search:
             return "not data"
         if self._text and entry.suffix in COMPRESSED and entry.stem in neighbours:
             return "unpacked already"
-        if self._text and "train" in splits and (split := _SPLIT.search(entry.name)) and split[1] != "train":
+        split = _SPLIT.search(entry.name.lower())
+        if self._text and "train" in splits and split and split[1] != "train":
             return "not of the training split"
         return None
 
