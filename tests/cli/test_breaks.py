@@ -123,3 +123,13 @@ def test_a_volunteer_sees_the_costs_and_can_decline_before_anything_is_fetched(c
     shown = volunteer.output
     assert "1,000,000 parameters" in shown and "Memory" in shown and "Disk" in shown
     assert "Upload    about 1 MB in all" in shown
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the latest month's count is kept")
+def test_a_clock_that_is_briefly_in_another_month_frees_no_upload(clock, tmp_path):
+    settings, today = Settings(monthly_upload_bytes=1000), clock.date
+    Breaks(Home(tmp_path), settings).save(990)
+    clock.date = datetime(1970, 1, 1)
+    Breaks(Home(tmp_path), settings).save(1)
+    clock.date = today
+    assert "month's upload" in Breaks(Home(tmp_path), settings).reason()

@@ -117,3 +117,23 @@ def test_a_shard_gets_its_name_only_once_its_bytes_would_survive_a_power_cut(sou
     monkeypatch.setattr(files, "sync", lambda file: synced.append((os.fstat(file).st_size, path.exists())))
     fetch(name)
     assert synced == [(path.stat().st_size, False)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the folder is listed once")
+def test_shards_that_are_put_back_beside_a_running_peer_are_served(source, tmp_path):
+    spec, name = source[0], source[0].dataset.batch(bytes(32)).name
+    shelf = Shelf(tmp_path / "restored", shared=spec)
+    shelf.serve(name)
+    (tmp_path / "source").rename(tmp_path / "restored")
+    assert shelf.serve(name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any plain shard outranks the dataset's")
+def test_an_earlier_runs_shards_give_way_to_the_present_runs(source, tmp_path):
+    (folder := tmp_path / "volunteer").mkdir()
+    write_data([bytes([number]) * 8000 for number in range(40)], folder)
+    shelf, fetch, _ = volunteer(source, folder, limit=200_000)
+    wanted = {source[0].dataset.shard(number).name for number in range(source[0].dataset.shards)}
+    for name in wanted:
+        fetch(name, needed=False)
+    assert wanted <= shelf.perform(ListData())

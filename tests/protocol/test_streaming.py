@@ -158,3 +158,12 @@ def test_some_audits_ask_for_their_batch_only_after_the_target_has_signed(stream
     assert reaches(swarm, 20)
     assert asked[True, False] and asked[False, True]
     assert not asked[False, False]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the next epoch's batches join the shuffle buffer"
+)
+def test_one_epoch_trains_on_nearly_every_batch(streaming):
+    swarm = streaming([Profile() for _ in range(4)], 256, 64, room=None, shuffle_batches=1024)
+    reaches(swarm, 64)
+    assert len(set(used_batches(swarm))) > 0.97 * len(used_batches(swarm))
