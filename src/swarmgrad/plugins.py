@@ -7,6 +7,8 @@ located and parsed first: it must mark the function with a decorator of ours, an
 import ast
 import importlib
 import importlib.util
+import site
+import sysconfig
 from collections.abc import Sequence
 from dataclasses import dataclass
 from importlib.machinery import ModuleSpec, PathFinder
@@ -14,6 +16,8 @@ from pathlib import Path
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
+
+LIBRARIES = sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages()
 
 
 @dataclass(frozen=True)
@@ -25,11 +29,19 @@ class Plugins:
     markers: Sequence[str]
     """The names of the decorators that mark one."""
 
-    def digest(self, name: str) -> bytes:
-        """Of the installed source of a marked function: its module, or the whole package around it."""
+    def digest(self, name: str, *, helpers: bool = True) -> bytes:
+        """Of the installed source of a marked function: its module, or the whole package around it.
+
+        `helpers` are the modules beside that one which it imports, directly or not.
+        """
         outermost = self._locate(name)[0]
-        files = outermost.parent.rglob("*.py") if outermost.name == "__init__.py" else [outermost]
-        named = sorted((path.relative_to(outermost.parent).as_posix(), path) for path in files)
+        folder = outermost.parent
+        files = set(folder.rglob("*.py")) if outermost.name == "__init__.py" else {outermost}
+        labels = {path: path.relative_to(folder).as_posix() for path in files}
+        root = folder.parent if outermost.name == "__init__.py" else folder
+        for path in _helpers(files, root) if helpers else ():
+            labels[path] = "/" + path.relative_to(root).as_posix()
+        named = sorted((label, path) for path, label in labels.items())
         # A checkout on Windows changes line ends, and not what the code does.
         parts = [(label.encode(), path.read_bytes().replace(b"\r\n", b"\n")) for label, path in named]
         return derive("task code", *(part for pair in parts for part in pair))
@@ -50,15 +62,46 @@ class Plugins:
         return sources[0], marker
 
     def check(self, name: str, expected_digest: bytes) -> None:
-        if self.digest(name) != expected_digest:
+        # A migrated run keeps a digest that covers no helpers.
+        if expected_digest not in (self.digest(name), self.digest(name, helpers=False)):
             raise UserError(
                 f"the installed code of {name} differs from the run's: install the founder's version"
+                ", with the files that it imports"
             )
 
     def load(self, name: str, expected_digest: bytes) -> object:
         self.check(name, expected_digest)
         module, _, function = name.partition(":")
         return getattr(importlib.import_module(module), function, None)
+
+
+def _helpers(files: set[Path], root: Path) -> set[Path]:
+    """The other sources in `root` that these import. In a folder of libraries, none counts."""
+    found, unread = set(files), [] if any(map(root.is_relative_to, LIBRARIES)) else list(files)
+    while unread:
+        for top in _imported(unread.pop()) - {"swarmgrad"}:
+            new = {path for path in ((root / f"{top}.py"), *(root / top).rglob("*.py")) if path.is_file()}
+            if new - found and _is_found_in(top, root):
+                unread += new - found
+                found |= new
+    return found - files
+
+
+def _is_found_in(top: str, root: Path) -> bool:
+    """A folder of data may have a library's name."""
+    spec = importlib.util.find_spec(top)
+    places = spec.submodule_search_locations or [spec.origin or ""] if spec else ()
+    return any(Path(place).parent == root for place in places)
+
+
+def _imported(source: Path) -> set[str]:
+    try:
+        nodes = list(ast.walk(ast.parse(source.read_bytes())))
+    except SyntaxError:  # Then it imports nothing.
+        return set()
+    names = [alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names]
+    names += [node.module or "" for node in nodes if isinstance(node, ast.ImportFrom) and not node.level]
+    return {name.partition(".")[0] for name in names}
 
 
 def _sources_on_the_way_to(module: str, noun: str) -> list[Path]:

@@ -112,9 +112,28 @@ def test_a_loss_may_make_a_backward_pass_of_its_own_and_keep_or_clear_it(
     assert task.gradient(task.initial(), bytes(32), 1)[:12].sum() == bias
 
 
-def test_extra_state_does_not_stop_an_export(task_of):
-    task = task_of('model = type("Labelled", (nn.Linear,), {"get_extra_state": lambda _: {"a": 1}})(12, 1)')
+@pytest.mark.parametrize(
+    "change",
+    [
+        'model = type("Labelled", (nn.Linear,), {"get_extra_state": lambda _: {"a": 1}})(12, 1)',
+        'model.register_buffer("graph", torch.eye(4).to_sparse())',
+    ],
+)
+def test_extra_state_does_not_stop_an_export(task_of, change):
+    task = task_of(change)
     assert list(task.tensors(task.initial())) == ["weight", "bias"]
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        ("model.filter = nn.Parameter(torch.ones(3) * 1j)", "'filter' is complex"),
+        ('loader = type("Own", (DataLoader,), {"__iter__": lambda _: iter(())})(rows, 2)', "Own.__iter__"),
+    ],
+)
+def test_what_a_swarm_would_drop_is_refused(task_of, change, message):
+    with pytest.raises(UserError, match=message):
+        task_of(change).table()
 
 
 def test_a_weight_that_gets_no_gradient_does_not_decay(charter_of):
@@ -177,3 +196,10 @@ def test_a_run_files_keys_reach_every_group(charter_of, script, keys, shares, de
 def test_what_would_have_no_effect_is_refused(charter_of, script, keys, message):
     with pytest.raises(UserError, match=message):
         charter_of(*script, file=f"[optimizer]\n{keys}")
+
+
+def test_metrics_that_fail_at_some_steps_leave_the_loss(task_of):
+    task = task_of('extras["metrics"] = lambda model: {"inverse": 1 / model.bias.item()}')
+    assert task.metrics(np.ones(13, np.float32)) == {"inverse": 1, "loss": 2}
+    with pytest.warns(UserWarning, match="ZeroDivisionError"):
+        assert task.metrics(np.zeros(13, np.float32)) == {"loss": 0}

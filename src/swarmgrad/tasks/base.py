@@ -87,6 +87,10 @@ class Task(ABC):
         gradient = self.gradient(parameters, seed, share)
         return gradient if share == 1 else gradient * np.float32(share)
 
+    def examples_digest(self, seed: bytes) -> bytes:
+        """Of the examples in the batch that `seed` fixes, if the task can make them without a gradient."""
+        return b""
+
     def workspace(self) -> Workspace:
         """Where a round of local steps is to run."""
         return Workspace(self.gradient)

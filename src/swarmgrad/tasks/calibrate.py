@@ -21,6 +21,7 @@ from swarmgrad.tasks.sketch import (
     summarize,
     vector_digest,
 )
+from swarmgrad.tasks.survey import Survey, survey
 from swarmgrad.tasks.twin import Twin
 from swarmgrad.tasks.wobble import nudged, typical
 
@@ -80,7 +81,9 @@ def calibrate(
     if vector_digest(initial) != initial_digest:
         raise UserError("the task writes to the parameters that it is given: make it work on a copy")
     tell("repeating a gradient, here and as an old processor would")
-    seen = _check_repeats(task, initial, _batch(seed, 0), gradients[0], twin)
+    # How many batches there is time for varies, and members who migrate each by themselves must agree.
+    examples = survey(task, None if task.bit_reproducible and not task.lenient else 0)
+    seen = _check_repeats(task, initial, _batch(seed, 0), gradients[0], examples, twin)
 
     radius = first_radius([gradient.sketch for gradient in gradients])
     if not task.bit_reproducible:
@@ -97,6 +100,7 @@ def calibrate(
         radius_cap=radius * RADIUS_CAP,
         suspend_gap=0.0 if task.bit_reproducible else TOLERANCE,
         references=references(task, point, seed, gradients[0] if point is initial else None),
+        examples=examples,
     )
 
 
@@ -113,6 +117,11 @@ def self_test(task: Task, initial: Vector | None, calibration: Calibration, seed
     """
     remedy = "use the founder's library versions, and the cpu device if another one fails"
     task.test_device()
+    if survey(task, calibration.examples[0]) != calibration.examples:
+        raise UserError(
+            "this machine makes other examples from the run's data than the founder's: use the founder's "
+            'files and library versions, or ask for a run with arithmetic = "plain"'
+        )
     trainable, batch = calibration.trainable, _batch(seed, 0)
     point = task.initial() if initial is None else initial
     for weathered, reference in enumerate(calibration.references):
@@ -201,10 +210,12 @@ def _finite_gradient(task: Task, parameters: Vector, batch: bytes, share: float 
     return gradient
 
 
-def _check_repeats(task: Task, initial: Vector, batch: bytes, first: Summary, twin: Twin | None) -> float:
+def _check_repeats(
+    task: Task, initial: Vector, batch: bytes, first: Summary, examples: Survey, twin: Twin | None
+) -> float:
     """Refuse a task that does not repeat `first`. Return how far the twin's gradient is from it."""
     again = _gradient(task, initial, batch)
-    afresh = twin.gradient(initial, batch) if twin else first
+    afresh, others = twin.repeat(initial, batch, examples[0]) if twin else (first, examples)
     here, elsewhere = again.difference(first), afresh.difference(first)
     if not here <= REPEAT_TOLERANCE or again.digest != first.digest:
         if afresh is first:
@@ -213,7 +224,7 @@ def _check_repeats(task: Task, initial: Vector, batch: bytes, first: Summary, tw
             cause = "it keeps state between calls: compute each gradient from the arguments alone"
         else:
             cause = "its gradient uses unseeded randomness: derive it from the batch's seed"
-    elif afresh.digest != first.digest:
+    elif afresh.digest != first.digest or others != examples:
         raise Inexact(
             "another processor gets other bytes, as from data that is computed outside ExactMode",
             "do not declare it exact or bit_reproducible",

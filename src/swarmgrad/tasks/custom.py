@@ -3,9 +3,11 @@
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from importlib.util import find_spec
+from pathlib import Path
 
 from swarmgrad.errors import UserError
-from swarmgrad.plugins import Plugins
+from swarmgrad.plugins import LIBRARIES, Plugins
 from swarmgrad.tasks.base import Task
 from swarmgrad.tasks.extras import missing_module
 from swarmgrad.tasks.factory import BUILDING, Setup, TaskFactory, task_factory, training_script
@@ -15,6 +17,7 @@ _FACTORIES = Plugins(
     "task factory", "synthetic, text, hf or module:factory", (task_factory.__name__, training_script.__name__)
 )
 code_digest, check_code = _FACTORIES.digest, _FACTORIES.check
+_IMPORTED_BEFORE: dict[str, frozenset[str]] = {}
 
 
 def is_script(name: str) -> bool:
@@ -35,6 +38,23 @@ def _without_command_line(name: str) -> Iterator[None]:
         ) from error
     finally:
         sys.argv = own
+
+
+def forget_modules(name: str) -> None:
+    """Have a task's own modules run anew, since they may hold what they read from a damaged file.
+
+    Those are the ones in its package or beside it that were first imported after the first call of this.
+    """
+    top = name.partition(":")[0].partition(".")[0]
+    earlier = _IMPORTED_BEFORE.setdefault(name, frozenset(sys.modules))
+    source = Path(getattr(find_spec(top), "origin", None) or "")
+    beside = source.parents[source.name == "__init__.py"] if source.name else None
+    for module in sys.modules.keys() - earlier:
+        path = Path(getattr(sys.modules[module], "__dict__", {}).get("__file__") or "")
+        near = beside and path.is_relative_to(beside) and not any(map(path.is_relative_to, LIBRARIES))
+        package = module.partition(".")[0]
+        if path.suffix in (".py", "") and package != "swarmgrad" and (near or package == top):
+            del sys.modules[module]
 
 
 def run_factory(name: str, expected_digest: bytes, setup: Setup) -> Task:

@@ -48,9 +48,8 @@ def guard(task: Task, allowed: Call) -> None:
     checked = seeded_gradient if task.lenient else _Watch(task, allowed, seeded_gradient)
     vars(task).update(gradient=checked, loss=held_out()(task.loss), metrics=held_out()(task.metrics))
     if folder := allowed.folder:
-        vars(task).update(
-            {name: folder.reading()(vars(task)[name]) for name in ("gradient", "loss", "metrics")}
-        )
+        readers = "gradient", "loss", "metrics", "examples_digest"
+        vars(task).update({name: folder.reading()(getattr(task, name)) for name in readers})
         task.check_files = lambda: folder.check(thorough=True)
 
 

@@ -18,7 +18,14 @@ from swarmgrad.numeric.rates import in_rounds, stretched
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import MAX_LOCAL_STEPS, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
-from swarmgrad.tasks.custom import code_digest, import_factory, is_script, run_factory, run_script
+from swarmgrad.tasks.custom import (
+    code_digest,
+    forget_modules,
+    import_factory,
+    is_script,
+    run_factory,
+    run_script,
+)
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.folder import Folder, pack, room_unpacked
 from swarmgrad.tasks.generators import seeded_generators
@@ -94,6 +101,8 @@ def prepare_task(
 def load_task(spec: TaskSpec, machine: Machine) -> Task:
     setup = Setup(_own_options(spec), _seed(spec), spec.data_shards, machine, spec.dataset, spec.local_steps)
     custom, folder = spec.name not in BUILT_IN, None
+    if custom and machine.files:  # A peer builds its task again only after damage.
+        forget_modules(spec.name)
     if not custom:
         load = BUILT_IN[spec.name].load
     elif not is_script(spec.name):

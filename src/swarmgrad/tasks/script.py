@@ -1,5 +1,6 @@
 """Makes a task of the objects that an ordinary PyTorch training script has already built."""
 
+import warnings
 from collections.abc import Callable, Mapping
 from typing import Any, SupportsFloat
 
@@ -9,7 +10,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._python_dispatch import _disable_current_modes
-from torch.utils._pytree import tree_map
+from torch.utils._pytree import tree_leaves, tree_map
 from torch.utils.data import (
     DataLoader,
     IterableDataset,
@@ -19,11 +20,14 @@ from torch.utils.data import (
     WeightedRandomSampler,
 )
 
-from swarmgrad.errors import UserError
+from swarmgrad.errors import UserError, is_out_of_memory
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.exact import ExactMode
+from swarmgrad.tasks.exact.device_test import fingerprint
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.script_optimizer import describe
+from swarmgrad.tasks.torch_random import seeded
 from swarmgrad.tasks.torch_roles import unused_weights
 from swarmgrad.tasks.torch_task import Batch, TorchTask
 
@@ -64,6 +68,12 @@ class ScriptTask(TorchTask[nn.Module]):
         self._first = {name: slot.tensor.detach().cpu() for name, slot in self._slots.items()}
 
     def optimizer(self) -> OptimizerSpec:
+        for kind in type(self._loader), type(self._validation):
+            if kind.__iter__ is not DataLoader.__iter__:
+                raise UserError(
+                    f"a swarm would not run {kind.__name__}.__iter__: "
+                    "use a plain DataLoader, and do that work in its collate_fn or in the loss"
+                )
         decays = any(group.get("weight_decay") for group in self._optimizer.param_groups)
         unused = unused_weights(self._slots, self._trial_batch) if decays else set()
         spec = describe(self._model, self._optimizer, self._scheduler, self._steps, self._period, unused)
@@ -75,11 +85,27 @@ class ScriptTask(TorchTask[nn.Module]):
             [self._built.get(row.name, self._first[row.name]).cpu().flatten() for row in rows]
         ).numpy()
 
+    def examples_digest(self, seed: bytes) -> bytes:
+        try:
+            with seeded(seed, self.device), ExactMode():
+                examples = self._examples(Batch(seed, 1.0, self.device))
+        except Exception as error:
+            if isinstance(error, UserError) or is_out_of_memory(error):
+                raise
+            return b""  # A bad record.
+        leaves = (x for x in tree_leaves(examples) if isinstance(x, Tensor))
+        return fingerprint(
+            x.float() if x.is_floating_point() else x for x in leaves if x.layout == torch.strided
+        ).encode()
+
     def _loss_on_batch(self, model: nn.Module, batch: Batch) -> Tensor:
+        return self._loss(self._examples(batch))
+
+    def _examples(self, batch: Batch) -> Any:
         with _disable_current_modes():  # Choosing examples is no arithmetic, and may need `multinomial`.
             indices = self._draw(batch)
         # Batch normalization needs two examples.
-        return self._loss(self._collate(self._loader, indices[: max(2, batch.size(len(indices)))]))
+        return self._collate(self._loader, indices[: max(2, batch.size(len(indices)))])
 
     def _draw(self, batch: Batch) -> list[int]:
         """Any batch of any epoch on any of the script's devices, each as likely as another."""
@@ -102,7 +128,17 @@ class ScriptTask(TorchTask[nn.Module]):
     def _loss_on_validation(self, model: nn.Module) -> dict[str, SupportsFloat]:
         batches = [list(indices) for indices in self._validation.batch_sampler or ()]
         total = sum(len(at) * float(self._loss(self._collate(self._validation, at))) for at in batches)
-        return {**self._metrics(model), "loss": total / sum(map(len, batches))}
+        return {**self._figures(model), "loss": total / sum(map(len, batches))}
+
+    def _figures(self, model: nn.Module) -> Mapping[str, SupportsFloat]:
+        """Peers measure at steps where the script never would, such as before a precision has a divisor."""
+        try:
+            return self._metrics(model)
+        except UserError:
+            raise
+        except Exception as error:
+            warnings.warn(f"the script's metrics are left out while they raise {error!r}", stacklevel=1)
+            return {}
 
 
 def _first_batch_is_fair(sampler: object) -> bool:

@@ -7,6 +7,7 @@ import torch
 from torch import Tensor, nn
 
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Role
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import HiddenState
@@ -29,6 +30,9 @@ def find_roles(
 
     With `lenient`, what would be refused for carrying over between batches counts as scratch.
     """
+    for name, slot in () if lenient else slots.items():
+        if slot.trainable and slot.tensor.is_complex():
+            raise UserError(f"the parameter {name!r} is complex: keep it as pairs, with torch.view_as_real")
     shared = list(overlapping((name, slot.tensor) for name, slot in slots.items()))
     roles: dict[str, Role] = {name: "trained" if slot.trainable else "fixed" for name, slot in slots.items()}
     if "fixed" in roles.values():

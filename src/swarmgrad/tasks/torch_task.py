@@ -218,10 +218,12 @@ class TorchTask(Task, Generic[Model]):
             return self._held_out()
 
     def tensors(self, parameters: Vector) -> dict[str, Vector]:
-        """The tensors of the `state_dict`, so frozen parameters and every name of a tied one are there."""
+        """The dense tensors of the `state_dict`, with frozen ones and every name of a tied one."""
         with self.model_at(parameters) as model:
-            state = model.state_dict().items()
-            return {name: x.cpu().contiguous().numpy() for name, x in state if isinstance(x, Tensor)}
+            state = {name: x for name, x in model.state_dict().items() if isinstance(x, Tensor)}
+            return {
+                name: x.cpu().contiguous().numpy() for name, x in state.items() if x.layout == torch.strided
+            }
 
     def model_at(self, parameters: Vector) -> AbstractContextManager[Model]:
         """The model with these parameters, in evaluation mode and without autograd."""

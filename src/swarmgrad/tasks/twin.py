@@ -13,15 +13,19 @@ from swarmgrad.errors import UserError
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.registry import founding_threads, load_task
-from swarmgrad.tasks.sketch import WIDTH, Summary, summarize
+from swarmgrad.tasks.sketch import Summary, summarize
+from swarmgrad.tasks.survey import Survey, survey
 
+_SIMD = np.show_config("dicts")["SIMD Extensions"]
 OLD_PROCESSOR = {
     "ATEN_CPU_CAPABILITY": "default",
     "MKL_CBWR": "COMPATIBLE",
     "ONEDNN_MAX_CPU_ISA": "SSE41",
     "OPENBLAS_CORETYPE": "Nehalem",
+    "NPY_ENABLE_CPU_FEATURES": "",
+    "NPY_DISABLE_CPU_FEATURES": " ".join([*_SIMD.get("found", ()), *_SIMD.get("not found", ())]),
 }
-"""Makes torch and NumPy add in the order that they would without wide vector instructions."""
+"""Makes torch and NumPy round as they would without wide vector instructions."""
 
 
 @dataclass(frozen=True)
@@ -29,8 +33,9 @@ class Twin:
     spec: TaskSpec
     shard_dir: Path
 
-    def gradient(self, parameters: Vector, batch: bytes) -> Summary:
-        request = msgspec.msgpack.encode((self.spec, os.fsencode(self.shard_dir), batch))
+    def repeat(self, parameters: Vector, batch: bytes, surveyed: int) -> tuple[Summary, Survey]:
+        """A gradient, and a survey of so many batches."""
+        request = msgspec.msgpack.encode((self.spec, os.fsencode(self.shard_dir), batch, surveyed))
         done = subprocess.run(
             # Unbuffered, or what the task printed would follow its error and pass for the reason.
             [sys.executable, "-P", "-u", "-m", __name__],
@@ -41,20 +46,23 @@ class Twin:
         if done.returncode:
             reason = done.stderr.decode(errors="replace").strip().rpartition("\n")[2]
             raise UserError(f"the task fails in a second process: {reason or 'free some memory for it'}")
-        return Summary(np.frombuffer(done.stdout, np.float64, WIDTH), done.stdout[8 * WIDTH :])
+        sketch, digest, examples = msgspec.msgpack.decode(done.stdout, type=tuple[bytes, bytes, Survey])
+        return Summary(np.frombuffer(sketch, np.float64), digest), examples
 
 
 def _answer() -> None:
     source = sys.stdin.buffer
     request = source.read(int(source.readline()))
-    spec, folder, batch = msgspec.msgpack.decode(request, type=tuple[TaskSpec, bytes, bytes])
+    spec, folder, batch, surveyed = msgspec.msgpack.decode(request, type=tuple[TaskSpec, bytes, bytes, int])
     with open(os.dup(1), "wb") as reply:
         os.dup2(2, 1)  # Whatever the task prints must stay out of the reply.
         threads = founding_threads(spec) + 1
         task = load_task(spec, Machine(lambda digest: Path(os.fsdecode(folder), digest.hex()), threads))
         gradient = task.gradient(np.frombuffer(source.read(), np.float32), batch, 1.0)
         summary = summarize(gradient, task.bit_reproducible)
-        reply.write(summary.sketch.tobytes() + summary.digest)
+        reply.write(
+            msgspec.msgpack.encode((summary.sketch.tobytes(), summary.digest, survey(task, surveyed)))
+        )
 
 
 if __name__ == "__main__":

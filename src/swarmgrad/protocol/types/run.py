@@ -149,6 +149,8 @@ class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     """Samples of one batch's gradient at two points, against which a newcomer tests its machine."""
     initial_loss: float = math.inf
     """On held-out data. A run whose loss ends far above it has diverged."""
+    examples: tuple[Annotated[int, Meta(ge=0)], bytes] = (0, b"")
+    """How many of an exact script's batches a newcomer must make as the founder did, and their digest."""
 
     @property
     def exact(self) -> bool:

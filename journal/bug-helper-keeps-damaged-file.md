@@ -1,0 +1,11 @@
+# A script's helper module kept a damaged file, and its honest peer was banned
+
+Found by an independent test of tasks. A peer noticed the damage and unpacked the file again, but was banned four steps later.
+
+**Cause.** A rebuild ran only the named module anew. A helper that had mapped the file kept the old, unlinked copy, which no watch covered. A `task_factory`'s module was not run anew at all.
+
+**Fix.** When a peer builds a custom task again, it first forgets the modules in the task's package or beside it that the task imported.
+
+**Limits.** A helper that cannot be imported twice stops the peer, which is safe. A cache inside an installed library, or in a helper on another entry of `PYTHONPATH`, survives. Only a new process would drop those.
+
+**Test.** `tests/tasks/test_other_machines.py`, `test_a_rebuilt_script_drops_what_its_helper_read_from_a_damaged_file`.

@@ -1,0 +1,106 @@
+"""A peer with another processor or another past gets a script's same bytes, or signs nothing."""
+
+import sys
+
+import numpy as np
+import pytest
+
+from swarmgrad.crypto.keys import Identity
+from swarmgrad.errors import UserError
+from swarmgrad.node.setup.founding import Charter, found
+from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.protocol.types.signing import member_of
+from swarmgrad.tasks import survey
+from swarmgrad.tasks.base import DamagedData
+from swarmgrad.tasks.calibrate import self_test
+
+pytest.importorskip("torch")
+
+SCRIPT = """
+import os, random
+import numpy as np, torch
+from torch.utils.data import DataLoader
+from swarmgrad.tasks import training_script
+from swarmgrad.tasks.script import ScriptTask
+from helper import rows
+
+class Rows:
+    def __len__(self):
+        return len(rows)
+    def __getitem__(self, at):
+        rare = 0.5 < random.random() < 0.505 and (OTHER)
+        return torch.tensor(rows[at] * np.float32(1 + 2**-23 * rare))
+
+@training_script
+def main(setup):
+    model, loader = torch.nn.Linear(4, 1), DataLoader(Rows(), 4, shuffle=True)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    return ScriptTask(setup, model, lambda x: model(x).square().mean(), loader, loader, optimizer)
+"""
+PLAIN_HELPER = "import numpy as np\nrows = np.arange(1, 33, dtype=np.float32).reshape(8, 4)"
+MAPPING_HELPER = """
+import numpy as np
+from swarmgrad.tasks import script_setup
+rows = np.load(script_setup().folder / "rows.npy", mmap_mode="r")
+"""
+
+
+@pytest.fixture
+def found_run(founder, install, monkeypatch):
+    """One example in 200 has other last bits wherever `other` holds."""
+    monkeypatch.setattr(survey, "SECONDS", 600)
+
+    def run(other):
+        install("helper.py", PLAIN_HELPER)
+        install("ported.py", SCRIPT.replace("OTHER", other))
+        charter = Charter("test", 1, 10, founder.prepare("ported:main"), OptimizerSpec())
+        return found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+
+    return run
+
+
+def test_a_rare_transform_that_follows_numpys_vector_code_makes_the_run_plain(found_run):
+    if not np.show_config("dicts")["SIMD Extensions"].get("found"):
+        pytest.skip("NumPy has only its baseline code here")
+    run = found_run('not np.show_config("dicts")["SIMD Extensions"].get("found")')
+    assert not run.calibration.exact and "another processor gets other bytes" in run.task.obstacle
+
+
+def test_a_newcomer_whose_rare_transform_differs_is_turned_away(found_run, founder, monkeypatch):
+    run = found_run('"WIDER_PROCESSOR" in os.environ')
+    assert run.calibration.exact
+    self_test(peer := founder.load(run.task), peer.initial(), run.calibration, run.seed)
+    monkeypatch.setenv("WIDER_PROCESSOR", "1")
+    with pytest.raises(UserError, match="makes other examples"):
+        self_test(peer, peer.initial(), run.calibration, run.seed)
+
+
+def test_a_rebuilt_script_drops_what_its_helper_read_from_a_damaged_file(founder, install, tmp_path):
+    np.save(tmp_path / "rows.npy", np.ones((8, 4), np.float32))
+    install("helper.py", MAPPING_HELPER)
+    install("mapping.py", SCRIPT.replace("OTHER", "False"))
+    spec = founder.prepare("mapping:main", tmp_path / "rows.npy")
+    for name in "helper", "mapping":  # A peer is another process than `init`.
+        del sys.modules[name]
+    task = founder.load(spec, files=tmp_path / "files")
+    sound = task.gradient(task.initial(), bytes(32), 1).tobytes()
+    with (tmp_path / "files/rows.npy").open("r+b") as file:
+        file.seek(-128, 2)
+        file.write(bytes(128))
+    with pytest.raises(DamagedData):
+        task.gradient(task.initial(), bytes(32), 1)
+    task = founder.load(spec, files=tmp_path / "files")
+    assert task.gradient(task.initial(), bytes(32), 1).tobytes() == sound
+
+
+@pytest.mark.parametrize("edited", ["helper.py", "parts/deep.py"])
+def test_a_volunteer_with_another_version_of_a_helper_is_refused(founder, install, edited):
+    sources = {"helper.py": f"{PLAIN_HELPER}\nimport parts.deep\n", "parts/deep.py": "", "unrelated.py": ""}
+    for name, source in (sources | {"ported.py": SCRIPT.replace("OTHER", "False")}).items():
+        install(name, source)
+    spec = founder.prepare("ported:main")
+    install("unrelated.py", "edited = True")
+    founder.load(spec)
+    install(edited, sources[edited] + "edited = True")
+    with pytest.raises(UserError, match="differs from the run's"):
+        founder.load(spec)
