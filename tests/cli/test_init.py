@@ -219,3 +219,10 @@ def test_a_slow_stage_of_founding_is_named_again_while_it_lasts(monkeypatch):
         tell("gradient 1 of 4")
         named = (line for line in iter(lambda: lines.get(timeout=60), None) if "gradient" in line)
         assert re.fullmatch(r"  0:\d\d:\d\d  gradient 1 of 4", next(named)) and next(named)
+
+
+def test_an_open_run_cannot_plan_for_peers_that_its_first_step_would_wait_for(cli, tmp_path):
+    rules = '[rules]\nadmission = "open"\nplanned_peers = 7\n'
+    (file := tmp_path / "run.toml").write_text(f'name = "a"\nsteps = 5\n[task]\nname = "synthetic"\n{rules}')
+    words = "init", file, "--home", tmp_path / "home", "--address", "127.0.0.1:1"
+    assert "planned_peers" in cli(*words, fails=True)

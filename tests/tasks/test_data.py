@@ -3,6 +3,7 @@ import gzip
 import json
 import lzma
 import tracemalloc
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -262,3 +263,26 @@ def test_the_held_out_text_comes_from_all_of_a_large_corpus(monkeypatch):
 def test_a_long_run_of_blanks_is_read_in_pieces(tmp_path):
     (path := tmp_path / "a.txt").write_text("a" + " " * 3_000_000 + "b")
     assert max(len(passage.content) for passage in read_passages(Source([path]), "text")) < 1_000_000
+
+
+def test_a_data_set_in_the_hubs_cache_is_read_by_its_files_names(tmp_path):
+    for name, content in ("blobs/0a", "first"), ("blobs/0b", "second"), ("refs/main", "1c"):
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_text(content)
+    (snapshot := tmp_path / "snapshots/1c").mkdir(parents=True)
+    (snapshot / "train.jsonl").symlink_to("../../blobs/0a")
+    (snapshot / "test.jsonl").symlink_to("../../blobs/0b")
+    assert find_files([tmp_path], text=True).files == [snapshot / "train.jsonl"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a script's files are found as a corpus's are")
+def test_a_script_gets_each_name_of_a_linked_file(founder, install, tmp_path):
+    script = "from swarmgrad.tasks import training_script\n\n@training_script\ndef task(setup): ..."
+    install("linked.py", script)
+    (data := tmp_path / "data").mkdir()
+    (data / "picture").write_text("pixels")
+    (data / "train-picture").symlink_to("picture")
+    with suppress(UserError):  # It builds no task, but its data is packed before that shows.
+        founder.prepare("linked:task", data)
+    (shard,) = founder.folder.iterdir()
+    assert b"train-picture" in shard.read_bytes()

@@ -288,3 +288,11 @@ def test_a_conversation_in_a_string_is_not_trained_on_as_json(founder, base, tmp
     with suppress(UserError):
         spec = founder.prepare("hf", data, model=base, field="messages", context=48)
         assert training_tokens(founder, spec, 49).min() < 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the template reads the clock")
+def test_a_template_that_writes_the_date_gives_the_same_shards_again(founder, base, tmp_path):
+    Path(base, "chat_template.jinja").write_text("{{ strftime_now('%f') }}" + TEMPLATE)
+    data = chats(tmp_path / "a.jsonl", [[("user", f"Line {n}"), ("assistant", "a")] for n in range(100)])
+    first, second = (founder.prepare("hf", data, model=base, field="messages", context=48) for _ in "12")
+    assert first.shard_names == second.shard_names

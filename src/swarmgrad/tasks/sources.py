@@ -165,6 +165,8 @@ class _Search:
             return "a run file"
         if _MARKER.fullmatch(entry.name) or (self._text and _ABOUT_THE_DATA.fullmatch(entry.name)):
             return "not data"
+        if self._text and entry.name in ("blobs", "refs") and {"blobs", "snapshots"} <= neighbours:
+            return "the hub's own part of its cache"
         if self._text and entry.suffix in COMPRESSED and entry.stem in neighbours:
             return "unpacked already"
         split = _SPLIT.search(entry.name.lower())

@@ -19,6 +19,7 @@ from swarmgrad.node.setup.founding import Charter, check_choices
 from swarmgrad.node.setup.overrides import overridden
 from swarmgrad.numeric.rates import in_rounds
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
+from swarmgrad.protocol.rules.grid import most_hostile
 from swarmgrad.protocol.rules.rounds import trainer_count
 from swarmgrad.protocol.types.run import Rules, Run, TaskSpec
 from swarmgrad.tasks.hf import PLACES, HfOptions
@@ -122,6 +123,10 @@ class RunFile:
         if rules.admission == "open" and rules.min_peers > 1:
             # Only voters count, and a newcomer to an open run becomes one by passing audits during training.
             raise UserError(f"{self.path}: an open run cannot wait for peers on probation: set min_peers = 1")
+        if rules.admission == "open" and most_hostile(rules.planned_peers, rules.hostile_percent):
+            raise UserError(
+                f"{self.path}: an open run cannot wait for peers on probation: remove planned_peers"
+            )
         script = ":" in str((document.task or {}).get("name", kept and kept.name))
         if (document.steps and document.epochs) or not (document.steps or document.epochs or script):
             raise UserError(f"{self.path}: give either `steps` or `epochs` at the top")
