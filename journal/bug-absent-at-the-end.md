@@ -1,0 +1,11 @@
+# A peer that is away when the run ends never gets the final model
+
+**Found by** an independent check of real peers' record under load (R8). Its silent `export` is mended, in bug-export-writes-an-old-model.md.
+
+**How it showed.** The others exited with 0, without a word about it. The peer came back, said that it was paused, and never exited.
+
+**Cause.** `Attendance._linger` waits only for members that are linked at that moment.
+
+**Open.** No fix has been tried.
+
+**Test.** It has no test yet.

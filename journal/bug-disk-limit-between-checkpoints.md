@@ -1,0 +1,11 @@
+# The folder passes `--disk-gb` between checkpoints
+
+**Found by** an independent test of the volunteer's client (N12).
+
+**How it showed.** With 2M floats, a folder reached 202 MB under a limit of 170 MB.
+
+**Cause.** A peer prunes only in the steps that take a checkpoint. It makes room for the aggregates until the next one only in a run of rounds, and otherwise for one.
+
+**Open.** No fix has been tried.
+
+**Test.** It has no test yet.

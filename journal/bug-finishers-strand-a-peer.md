@@ -1,0 +1,11 @@
+# Finished peers exit while a neighbour is downloading from them
+
+**Found by** an independent test of recovery (V8).
+
+**How it showed.** With a slow uplink, three peers exited with 0. The fourth had the whole ledger, but its model stayed at step 1 of 4.
+
+**Cause.** `Attendance._linger` waits for the neighbours' ledgers and not for their models. It ends 3 s after the last request, even if the answer is still queued.
+
+**Open.** No fix has been tried.
+
+**Test.** It has no test yet.

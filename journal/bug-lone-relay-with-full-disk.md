@@ -1,0 +1,11 @@
+# Nobody catches up through a lone relay whose disk is full
+
+**Found by** a review of the project (K34).
+
+**How it showed.** A restarted member behind NAT stayed at step 13 while the swarm reached step 480.
+
+**Cause.** Blocks are asked for only over direct links, and only saved blocks are served. Relayed letters from over two heights away are dropped.
+
+**Open.** No fix has been tried.
+
+**Test.** It has no test yet.

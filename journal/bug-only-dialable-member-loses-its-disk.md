@@ -1,0 +1,11 @@
+# The only dialable member cannot recover from its key and an invitation
+
+**Found by** an independent test of recovery (V13), and an independent check of real peers' record under load (R7).
+
+**How it showed.** `join` ended with "no contact in the invitation can be reached", although three members were running. With a member's `run.bin` copied in, it recovered.
+
+**Cause.** The run file is fetched only by dialling, and the only contact is the peer itself. It does not listen until it has that file.
+
+**Open.** No fix has been tried.
+
+**Test.** It has no test yet.

@@ -1,0 +1,11 @@
+# After a seventh member joins at night, one leave stops the run
+
+**Found by** an independent test of the core (t-core-5).
+
+**How it showed.** Four of six slept, a seventh joined, and one of the two voters pressed Ctrl-C. When the four came back, six of seven were awake and no step came.
+
+**Cause.** `roll.enrol` raises the floor to seven seats at once, and such a layout's roll call fails with three awake. The old layout of two seats stays, and no handover can free either.
+
+**Open.** No fix has been tried.
+
+**Test.** It has no test yet.

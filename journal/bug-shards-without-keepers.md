@@ -1,0 +1,11 @@
+# Shards have fewer than three keepers although these have room
+
+**Found by** an independent test of data (D16).
+
+**How it showed.** With 15 volunteers that each had room for 41% of the data, 43 of 400 shards had fewer than three copies.
+
+**Cause.** The test for room uses the average share, but places on the ring are random. A longer stretch is cut short, and all three keepers cut the same end.
+
+**Open.** No fix has been tried.
+
+**Test.** It has no test yet.

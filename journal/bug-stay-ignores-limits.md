@@ -1,0 +1,11 @@
+# With `--stay`, the monthly cap and `pause` stop working after the last step
+
+**Found by** an independent test of the volunteer's client (N4).
+
+**How it showed.** Under a cap of 20 MB a peer sent 139 MB to latecomers. `pause` printed "Paused.", and the peer went on.
+
+**Cause.** The wait for Ctrl-C after the last step never asks whether a break is due, and does not save the month's count.
+
+**Open.** No fix has been tried.
+
+**Test.** It has no test yet.
