@@ -9,7 +9,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.succession.swap import earlier
-from swarmgrad.protocol.types.run import FORMAT, Run, format_of
+from swarmgrad.protocol.types.run import FORMAT, Run, format_of, origin_of
 
 
 class Knowledge(NamedTuple):
@@ -44,9 +44,14 @@ def held_ancestors(home: Home) -> list[Home]:
 
 
 def _lineage(home: Home) -> dict[bytes, int]:
-    if home.run_file.exists() and format_of(bytes(home.run_blob().data)) == FORMAT:
-        return origin.lineage if (origin := home.run().origin) else {}
-    return {}
+    """A run of an earlier format names only its own predecessor, so the kept run files tell the rest."""
+    lineage, folder = dict[bytes, int](), home
+    while folder.run_file.exists() and (origin := origin_of(bytes(folder.run_blob().data))):
+        if origin.run_id in lineage:
+            break  # Only a damaged folder can lead in a circle.
+        lineage |= origin.lineage
+        folder = earlier(home, next(reversed(lineage)))
+    return lineage
 
 
 def check_untrained(home: Home) -> None:

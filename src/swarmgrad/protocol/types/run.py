@@ -274,6 +274,10 @@ class _Versioned(Struct):
     format: int
 
 
+class _Descended(Struct):
+    origin: Origin | None = None
+
+
 def _decode(data: bytes, kind: type[T]) -> T:
     try:
         return msgspec.msgpack.decode(data, type=kind)
@@ -283,6 +287,11 @@ def _decode(data: bytes, kind: type[T]) -> T:
 
 def format_of(data: bytes) -> int:
     return _decode(data, _Versioned).format
+
+
+def origin_of(data: bytes) -> Origin | None:
+    """Of a run of any format."""
+    return _decode(data, _Descended).origin
 
 
 def decode_run(data: bytes) -> Run:
