@@ -43,8 +43,10 @@ class Voter:
     def _leaders(self, phase: Phase) -> list[PeerId]:
         """The next height's leader waits for nothing but the precommits, so it certifies those too."""
         stage, candidate = self._stage, self.agreement.candidate
-        following = candidate.after.leader(0) if candidate and phase is Phase.PRECOMMIT else stage.leader
-        return [stage.leader, *stage.grid.voters.intersection({following} - {stage.leader})]
+        # A local round takes far longer than the one delay that this saves.
+        if candidate is None or phase is not Phase.PRECOMMIT or stage.view.lineup:
+            return [stage.leader]
+        return [stage.leader, *stage.grid.voters.intersection({candidate.after.leader(0)} - {stage.leader})]
 
     def send_vote(self, vote: Vote) -> None:
         stage, collectors = self._stage, self._collector.collectors(vote)
