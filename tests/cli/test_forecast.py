@@ -39,7 +39,7 @@ def test_rounds_are_for_large_models_on_slow_links():
 def test_a_round_is_no_longer_than_pays_and_a_run_has_twenty():
     hidden_by_checks = forecast(100_000_000, peers=16, gradient_seconds=1)
     length = hidden_by_checks.best_length(7000)
-    assert 20 < length < 45 and hidden_by_checks.step_seconds(length, 300, Precision(2, 2, 2)) < 2.2 * length
+    assert 10 < length < 23 and hidden_by_checks.step_seconds(length, 300, Precision(2, 2, 2)) < 4.4 * length
     assert forecast(100_000_000, gradient_seconds=0.01).best_length(500) == 25
 
 
@@ -110,4 +110,4 @@ def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):
     run = Home(tmp_path / "home").run()
     assert (run.task.local_steps, run.steps) == (50, 20) and "round of 50 local steps" in said
     assert "8 peers with 2 Mbit/s up, and 100 ms for a gradient" in said
-    assert "a step takes 23.01 s and up to 5 MB of upload, and the run 0:07:40" in said
+    assert "a step takes 28.01 s and up to 5 MB of upload, and the run 0:09:20" in said

@@ -55,6 +55,25 @@ def test_a_flaky_task_halts_the_swarm_with_its_cause_and_bans_nobody(exact, peer
     assert not swarm.checker.view.state.unfit and all(map(swarm.contributed, unfit))
 
 
+def test_a_machine_signs_no_gradient_that_it_cannot_repeat():
+    swarm = started(8)
+    victim = swarm.hosts[0]
+    alter(victim, noisy(0, lambda spec: spec.peer == 0))
+    swarm.advance(20, swarm.hosts)
+    assert not swarm.noted("suspect") and swarm.checker.view.state.unfit == {0}
+    assert "differed" in swarm.noted("unfit", victim)[0]["reason"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_machines_that_spoil_a_few_of_their_computations_are_not_banned(seed):
+    swarm = started(20, seed=seed)
+    for host in swarm.hosts:
+        chance = np.random.default_rng([seed, host.number])
+        alter(host, noisy(host.number, lambda _, chance=chance: chance.random() < 0.02))
+    swarm.run_until(lambda: halted(swarm) or swarm.step > 40, 60)
+    assert swarm.noted("unfit") and not swarm.noted("suspect") and not swarm.checker.view.state.banned
+
+
 def test_a_false_accuser_cannot_use_a_flaky_task_to_ban(exact):
     """Every juror gets another result than the accused, and another again."""
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="cry-wolf")

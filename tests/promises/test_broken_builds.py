@@ -33,7 +33,7 @@ FAILING_PROPOSALS = Edit(
 """Every eighth step fails after the peers have previewed it. That costs time, and breaks no promise."""
 LENIENT_AUDITS = Edit("protocol/rules/claims.py", "INNOCENT if right else", "INNOCENT if True else")
 """Otherwise peers that send a stale gradient ban each other, which would give the fault away."""
-GRADIENT = "self._calculator.gradient(parameters, spec)"
+GRADIENT = "self._calculator.gradient_to_sign(parameters, spec)"
 FIRST = "vars(self).setdefault('first', {})"
 
 MUTANTS = {

@@ -57,7 +57,14 @@ class Unfinished:
 
 
 @dataclass(frozen=True)
-class Contribute(Job[Contribution | Unfinished | Failure | None]):
+class Unsteady:
+    """This machine has given two results for one computation."""
+
+    reason: str
+
+
+@dataclass(frozen=True)
+class Contribute(Job[Contribution | Unfinished | Unsteady | Failure | None]):
     """Compute my gradient and cut it into inputs. None if the model has moved on."""
 
     queue = Queue.MODEL
@@ -83,7 +90,7 @@ class Recompute(Job[dict[int, Expected] | None]):
 
 
 @dataclass(frozen=True)
-class Repeat(Job[bytes | Unfinished | None]):
+class Repeat(Job[bytes | Unfinished | Unsteady | None]):
     """Compute another peer's round, for its `Digests`. None as for `Recompute`."""
 
     queue = Queue.MODEL
@@ -92,13 +99,6 @@ class Repeat(Job[bytes | Unfinished | None]):
     spec: GradientSpec
     columns: int
     wanted: Callable[[], bool]
-
-
-@dataclass(frozen=True)
-class Unsteady:
-    """This machine has given two results for one computation."""
-
-    reason: str
 
 
 @dataclass(frozen=True)

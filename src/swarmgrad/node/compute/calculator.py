@@ -39,6 +39,11 @@ class NoGradient(Exception):
         self.failure = failure
 
 
+class Unrepeatable(Exception):
+    def __init__(self, step: int) -> None:
+        self.unsteady = Unsteady(f"two computations of one gradient of step {step} differed")
+
+
 class Calculator:
     def __init__(
         self,
@@ -60,6 +65,21 @@ class Calculator:
         if not result.for_memory:
             self._blame_batch(parameters, spec, result)
         raise NoGradient(result)
+
+    def gradient_to_sign(self, parameters: Vector, spec: GradientSpec) -> Vector:
+        """One wrong bit is banned in an exact run, so there a second computation must give the same."""
+        gradient = self.gradient(parameters, spec)
+        if self._run.calibration.exact:
+            first = _bits(gradient)
+            try:
+                gradient = self.gradient(parameters, spec)
+            except NoGradient as error:
+                if error.failure.for_memory:
+                    raise
+                raise Unrepeatable(spec.step) from None
+            if _bits(gradient) != first:
+                raise Unrepeatable(spec.step)
+        return gradient
 
     def _blame_batch(self, parameters: Vector, spec: GradientSpec, failure: Failure) -> None:
         """If the batches that worked for the founder fail too, the machine or the model is at fault."""
@@ -87,7 +107,7 @@ class Calculator:
     def digests(self, parameters: Vector, spec: GradientSpec, columns: int) -> bytes | None:
         """Of all inputs, in order. Empty if the batch has none, and None if memory ran out."""
         try:
-            gradient = self.gradient(parameters, spec)
+            gradient = self.gradient_to_sign(parameters, spec)
         except NoGradient as error:
             return None if error.failure.for_memory else b""
         inputs = Codec(len(gradient), columns, self._run.precision).encode(gradient, spec.rounding_key)
@@ -99,7 +119,7 @@ class Calculator:
         if (results := self.expect(parameters, spec, given.columns, [given.column])) is None:
             return None
         if not self._agree(first, results[given.column]):
-            return Unsteady(f"two computations of one gradient of step {spec.step} differed")
+            return Unrepeatable(spec.step).unsteady
         if isinstance(first, np.ndarray) and not self._is_far(claim, given, first):
             return self._allow_for_wobble(parameters, claim, spec, first)
         return claims.check(claim)
@@ -134,6 +154,10 @@ class Calculator:
         except NoGradient:
             return None
         return Finding.GUILTY
+
+
+def _bits(gradient: Vector) -> bytes:
+    return digest(np.ascontiguousarray(gradient).view(np.uint8).data)
 
 
 def _attempt(compute: Callable[[], Vector]) -> Vector | Failure:

@@ -13,7 +13,7 @@ import numpy as np
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import checkpoints
-from swarmgrad.node.compute.calculator import Calculator, NoGradient
+from swarmgrad.node.compute.calculator import Calculator, NoGradient, Unrepeatable
 from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, History, commits
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.compute.versions import Version, Versions
@@ -136,7 +136,7 @@ class Engine:
     @perform.register
     def _contribute(
         self, job: jobs.Contribute
-    ) -> jobs.Contribution | jobs.Unfinished | claims.Failure | None:
+    ) -> jobs.Contribution | jobs.Unfinished | jobs.Unsteady | claims.Failure | None:
         if (version := self._origin(job)) is None:
             return None
         if ready := self.prepared(job):
@@ -147,7 +147,7 @@ class Engine:
             gradient = self._while_wanted(job.wanted, spec, compute)
         except NoGradient as error:
             return error.failure
-        if isinstance(gradient, jobs.Unfinished):
+        if isinstance(gradient, jobs.Unfinished | jobs.Unsteady):
             return gradient
         seconds = time.monotonic() - start
         inputs = job.view.codec().encode(gradient, spec.rounding_key)
@@ -155,7 +155,7 @@ class Engine:
         return self._last
 
     def own_gradient(self, view: View, spec: GradientSpec, parameters: Vector) -> Vector:
-        return self._calculator.gradient(parameters, spec)
+        return self._calculator.gradient_to_sign(parameters, spec)
 
     @perform.register
     def _pin(self, job: jobs.Pin) -> None:
@@ -168,16 +168,22 @@ class Engine:
         return self._at_origin(job.spec, lambda at: expect(at, job.spec, job.columns, job.wanted))
 
     @perform.register
-    def _repeat(self, job: jobs.Repeat) -> bytes | jobs.Unfinished | None:
+    def _repeat(self, job: jobs.Repeat) -> bytes | jobs.Unfinished | jobs.Unsteady | None:
         digests = partial(self._calculator.digests, spec=job.spec, columns=job.columns)
         return self._while_wanted(job.wanted, job.spec, lambda: self._at_origin(job.spec, digests))
 
     def _while_wanted(
         self, wanted: Callable[[], bool], spec: GradientSpec, work: Callable[[], R]
+    ) -> R | jobs.Unfinished | jobs.Unsteady:
+        """Compute what I will sign. A round ends early if it is no longer wanted before one of its steps."""
+        try:
+            return self._stepwise(wanted, spec, work) if self.run.checks_rounds else work()
+        except Unrepeatable as error:
+            return error.unsteady
+
+    def _stepwise(
+        self, wanted: Callable[[], bool], spec: GradientSpec, work: Callable[[], R]
     ) -> R | jobs.Unfinished:
-        """Do some work that computes a round, unless that is no longer wanted before one of its steps."""
-        if not self.run.checks_rounds:
-            return work()
         task, steps = self.task, count()
 
         def go_on() -> None:
@@ -189,7 +195,8 @@ class Engine:
         try:
             return work()
         except Abandoned as stop:
-            return jobs.Unfinished(stop.args[0] * FULL_EFFORT / (spec.effort * self.run.task.local_steps))
+            both_passes = 2 * spec.effort * self.run.task.local_steps
+            return jobs.Unfinished(stop.args[0] * FULL_EFFORT / both_passes)
         finally:
             del task.between_steps
 

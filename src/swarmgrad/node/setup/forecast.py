@@ -125,7 +125,9 @@ class Forecast:
         own = (
             0 if self.expected.gradient_seconds else operations / OPERATIONS_PER_SECOND[self.expected.device]
         )
-        return length * ((self.gradient_seconds or 0) + own)
+        # An exact result is repeated before it is signed.
+        passes = 1 if self.task.arithmetic == "plain" else 2
+        return passes * length * ((self.gradient_seconds or 0) + own)
 
     def upload_bytes(self, precision: Precision) -> int:
         sent = (tensor.size for tensor in self.tensors if tensor.role in ("trained", "averaged"))

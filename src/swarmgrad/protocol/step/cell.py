@@ -99,7 +99,7 @@ class Cell:
             self.slices.subscribe()
             for column in self.columns.values():
                 column.begin()
-            contributor.begin(stage, auditing or judging, self._contributed, fit=self._health.fit)
+            contributor.begin(stage, auditing or judging, self._contributed, self._health)
         juror.work()
         self.auditor.judging = one_gradient_fits and juror.busy and not auditing
 

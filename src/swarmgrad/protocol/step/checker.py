@@ -14,7 +14,7 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.context import Scope
 from swarmgrad.protocol.disputes.court import Court
-from swarmgrad.protocol.jobs import Contribution, Repeat, Unfinished
+from swarmgrad.protocol.jobs import Contribution, Repeat, Unfinished, Unsteady
 from swarmgrad.protocol.rules import confirmations, gradients
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.rounds import Lineup
@@ -117,7 +117,10 @@ class Checker:
             self._job = None
             self._on_change()
 
-        def repeated(result: bytes | Unfinished | None) -> None:
+        def repeated(result: bytes | Unfinished | Unsteady | None) -> None:
+            if isinstance(result, Unsteady):
+                self._court.health.on_unsteady(result.reason)
+                result = None
             seconds, share = ctx.now - start, result.share if isinstance(result, Unfinished) else bool(result)
             if share:
                 ctx.pace.record("gradient", seconds / share / spec.effort)

@@ -8,8 +8,9 @@ from math import inf
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.disputes.health import Health
 from swarmgrad.protocol.effects import Milestone
-from swarmgrad.protocol.jobs import Contribute, Contribution, Unfinished
+from swarmgrad.protocol.jobs import Contribute, Contribution, Unfinished, Unsteady
 from swarmgrad.protocol.rules import efforts, gradients
 from swarmgrad.protocol.rules.claims import Failure
 from swarmgrad.protocol.rules.debts import LANES, RESEND_STEPS, onward, unpaid
@@ -83,10 +84,10 @@ class Contributor:
         half_exchange = pace.typical("attest", 0) + pace.typical("agreement", inf)
         return self._seconds > max(DOMINANCE * 2 * half_exchange, MIN_DOMINANT_SECONDS)
 
-    def begin(self, stage: Stage, auditing: bool, then: Callable[[], None], *, fit: bool = True) -> None:
+    def begin(self, stage: Stage, auditing: bool, then: Callable[[], None], health: Health) -> None:
         """`auditing` excuses me. `then` runs once I have nothing more to send, either way."""
         ctx, view, columns = self._ctx, stage.view, range(stage.grid.columns)
-        self._began, benched = stage.started, ctx.me in view.benched or not fit
+        self._began, benched = stage.started, ctx.me in view.benched or not health.fit
         debts = {} if benched else self._debts(stage)
         fresh = [column for column in columns if column not in view.dues.batch(ctx.me).displaced]
         backlog = self._deposit()
@@ -105,7 +106,7 @@ class Contributor:
         stage.outbox.post(barren, Abstain(stage.height), relay=True)
         self._send(stage, debts)
 
-        def skip(failure: Failure) -> None:
+        def skip(failure: Failure | Unsteady) -> None:
             """I sign nothing and get no other batch, so to feign this gains no more than silence does."""
             ctx.note("skipped", step=stage.step, reason=failure.reason)
             if stage.scope.open:
@@ -115,8 +116,10 @@ class Contributor:
                 self._misses -= 1
                 then()
 
-        def computed(result: Contribution | Unfinished | Failure | None) -> None:
-            if isinstance(result, Failure):
+        def computed(result: Contribution | Unfinished | Unsteady | Failure | None) -> None:
+            if isinstance(result, Unsteady):
+                health.on_unsteady(result.reason)
+            if isinstance(result, Failure | Unsteady):
                 return skip(result)
             if isinstance(result, Unfinished):
                 if result.share:

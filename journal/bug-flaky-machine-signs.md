@@ -1,0 +1,33 @@
+# A flaky machine signed a result that it could not repeat
+
+Id: K10. It was on the list of known bugs, and a study of their causes proposed the rule.
+
+## How it showed
+
+With 20 peers that each spoil 2% of their computations, honest peers were banned for wrong gradients before the run halted.
+
+## The cause
+
+Auditors and jurors compute twice before they act, but an author signed its first result. In an exact run one wrong bit is a ban.
+
+## The fix
+
+In an exact run a peer computes its gradient or round twice, and so does a checker of another's round (`Calculator.gradient_to_sign`). If the two differ, it signs nothing and declares itself unfit.
+
+Runs that are not exact still compute once. A wrong gradient there costs a suspension, and an honest peer stops computing before it could be banned. And near an optimum two of their
+gradients may differ by rounding alone, so that a test of every one could make sound machines unfit.
+
+Checking only the first few hundred gradients would make bans rarer, and not end them.
+
+## The cost
+
+A contribution to an exact run takes twice the computing, so a run that computing bounds goes at half the speed. `init`'s forecast counts that, and may choose shorter rounds. The simulator does not:
+its `gradient_seconds` is the time of any job that computes a gradient.
+
+## What remains
+
+A fault that repeats exactly cannot be told from a lie. Tiles, slices and the packing of a gradient are still computed once before they are signed.
+
+## Tests
+
+`test_a_machine_signs_no_gradient_that_it_cannot_repeat` and `test_machines_that_spoil_a_few_of_their_computations_are_not_banned` in `tests/faults/test_flaky.py`.
