@@ -4,7 +4,7 @@
 
 **Cause.** `verify` looked only at the present run, and `Store.size` only at the earlier runs' packs.
 
-**Fix.** `verify` checks each earlier run's file, ledger and packs, and `join --repair` sets its damaged packs aside. Its steps are not replayed, since its task and data may be gone. Every file under `earlier/` counts towards the limit. Counting alone still left 7 MB, so each ledger's write-ahead log is also folded in before it moves.
+**Fix.** `verify` checks each earlier run's file, ledger and packs (of a migrated one, the packs as well as the ledger), and `join --repair` sets its damaged packs aside. Its steps are not replayed, since its task and data may be gone. Every file under `earlier/` counts towards the limit. Counting alone still left 7 MB, so each ledger's write-ahead log is also folded in before it moves.
 
 **Cost.** `verify` takes longer. A damaged earlier ledger cannot be fetched again, so it fails `verify` until its folder is restored or deleted.
 

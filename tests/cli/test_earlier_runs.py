@@ -5,6 +5,9 @@ from contextlib import closing
 
 import pytest
 
+from swarmgrad.errors import Invalid
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect import verification
 from swarmgrad.node.storage.store import Store
 
 
@@ -42,3 +45,10 @@ def test_all_of_an_earlier_run_counts_towards_the_disk_limit(home):
     assert not list(home.glob("earlier/*/*-wal"))
     with closing(Store(home, readonly=True)) as store:
         assert store.size() == sum(path.stat().st_size for path in home.rglob("*") if path.is_file())
+
+
+def test_verify_hashes_the_packs_of_an_earlier_run_in_an_older_format(home, monkeypatch):
+    monkeypatch.setattr(verification, "FORMAT", verification.FORMAT + 1)
+    next(home.glob("earlier/*/packs/aggregate.5.*")).write_bytes(bytes(200))
+    with pytest.raises(Invalid, match=r"aggregate\.5"):
+        verification.verify(Home(home))

@@ -1,5 +1,8 @@
 """Successors that are repeated, undone or founded from a damaged folder lose nothing."""
 
+import errno
+import os
+import re
 import shutil
 from contextlib import closing
 
@@ -9,12 +12,15 @@ from msgspec.structs import replace
 
 from swarmgrad.cli import init
 from swarmgrad.errors import UserError
+from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect import salvage
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.storage.store import Store
-from swarmgrad.node.succession import continuation
+from swarmgrad.node.succession import continuation, swap
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.protocol.rules import ledger, roll
+from swarmgrad.protocol.types.run import decode_run
 
 COUNTING = """
 import numpy as np
@@ -162,12 +168,72 @@ def test_a_second_init_in_a_folder_is_refused_while_the_first_is_at_work(collect
 
 def test_an_organizer_that_follows_has_its_data_again_after_an_undo(reading):
     organizer = reading.organizer
+    organizer.save_settings(replace(organizer.settings(), disk_bytes=1))  # Following must make room.
     shards = {path.name: path.read_bytes() for path in organizer.shards.iterdir()}
     text = f"steps = 30\n{with_data(reading.folder, 'new', 50)}"
     follow(organizer, reading.successor(reading.member, text=text), print)
     shutil.rmtree(organizer.shards)  # As its peer does, which now keeps a volunteer's share.
     reading.undo(organizer)
     assert {path.name: path.read_bytes() for path in organizer.shards.iterdir()} == shards
+
+
+def test_a_diverged_run_gives_up_only_the_steps_after_its_last_good_one(pair, monkeypatch):
+    run = decode_run(pair.successor(pair.organizer))
+    monkeypatch.setattr(salvage, "last_good_model", lambda reader, *_: reader.history.model_at(9))
+    monkeypatch.setattr(continuation, "last_good_model", salvage.last_good_model)
+
+    def starting_at(step):
+        with closing(Reader(pair.member)) as reader:
+            model = reader.history.model_at(step)
+        first = checkpoints.initial(model.parameters, step, model.arrays[1:])[0].digest
+        return replace(run, origin=replace(run.origin, step=step), checkpoint=first).encode()
+
+    with pytest.raises(UserError, match="has saved step 9"):
+        follow(pair.member, starting_at(3), print)
+    follow(pair.member, starting_at(9), (told := []).extend)
+    assert any("gives up steps 10 to 12" in line for line in told)
+
+
+def test_following_prunes_by_the_limit_that_it_is_given(collective, cli):
+    pair = started(collective, cli, checkpoint_steps=4)
+    pair.member.save_settings(replace(pair.member.settings(), disk_bytes=1))
+    held = {path.name for path in pair.member.packs.glob("*.pack")}
+    (file := pair.folder / "more.toml").write_text('name = "test"\nsteps = 30\n')
+    line = re.search(r"swarmgrad1-\S+", cli("init", file, "--from", pair.organizer.path))[0]
+    peers = [collective.join("organizer"), collective.join("a", line, "--archive", "--disk-gb", 1)]
+    assert [peer.wait() for peer in peers] == [0, 0]
+    assert {path.name for path in pair.member.path.glob("earlier/*/packs/*.pack")} == held
+
+
+def test_the_swap_itself_forgets_the_block_that_the_old_invitation_named(pair):
+    pair.member.save_settings(replace(pair.member.settings(), anchor=(3, bytes(32))))
+    follow(pair.member, pair.successor(pair.organizer), print)
+    assert pair.member.settings().anchor is None
+
+
+def test_a_peer_that_has_lost_its_settings_prunes_nothing_by_default(pair):
+    pair.member.settings_file.unlink()
+    refused = pair.collective.join("a")
+    assert refused.wait() == 2 and "--archive or --disk-gb" in refused.output
+    again = pair.collective.join("a", "--archive")
+    again.until(lambda: again.events("started"))
+
+
+def test_no_shard_is_half_copied_and_no_successor_rests_on_a_damaged_one(reading, monkeypatch):
+    def fail(code):
+        def call(*_):
+            raise OSError(code, os.strerror(code))
+
+        return call
+
+    target = Home(reading.folder / "elsewhere")
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="No space"):
+        patch.setattr(os, "link", fail(errno.EXDEV))
+        patch.setattr("swarmgrad.node.storage.files.sync", fail(errno.ENOSPC))
+        swap.share_shards(reading.organizer, target)
+    assert not {*os.listdir(target.shards)} & {*os.listdir(reading.organizer.shards)}
+    os.truncate(reading.organizer.shards / reading.organizer.run().task.shard_names[-1].hex(), 100)
+    assert "is damaged: replace it" in reading.successor(reading.organizer, fails=True)
 
 
 def in_hand(state):

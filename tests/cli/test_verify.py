@@ -58,6 +58,11 @@ def remove(home, *patterns):
             path.unlink()
 
 
+def prune(home, below):
+    with closing(Store(home)) as store:
+        store.delete_packs("aggregate", below)
+
+
 def keep_events(home, wanted):
     events = [event for event in recent_events(home / "events.jsonl", 1 << 30) if wanted(event)]
     (home / "events.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(events))
@@ -180,8 +185,20 @@ def test_what_a_kill_leaves_behind_is_no_fault(home, cli):
     assert f"steps 66 to {STEPS} (this peer never held" in cli("verify", home)
 
 
-def test_pruned_history_is_no_fault_and_is_named(home, cli):
+def test_steps_that_were_deleted_up_to_a_checkpoint_do_not_pass_for_pruned(home, cli):
     remove(home, *(f"aggregate.{step}" for step in range(1, 33)))
+    assert "step 1 is missing" in cli("verify", home, fails=True)
+
+
+@pytest.mark.xfail(strict=True, reason="only the event log says what a peer has held")
+def test_missing_steps_are_a_fault_without_the_event_log_too(home, cli):
+    remove(home, "aggregate.5")
+    (home / "events.jsonl").unlink()
+    cli("verify", home, fails=True)
+
+
+def test_pruned_history_is_no_fault_and_is_named(home, cli):
+    prune(home, 33)
     output = cli("verify", home)
     assert f"hashes of steps 33 to {STEPS}" in output and "certificates alone: steps 1 to 32" in output
     remove(home, "aggregate.33")
@@ -195,7 +212,7 @@ def test_a_checkpoint_taken_over_two_steps_needs_the_second_ones_aggregate(colle
     collective.succeed("local", *options, "--scenario", scenario)
     home = folder / "peers" / "0"
     assert len(list(home.glob("packs/checkpoint.8.*"))) == 2
-    remove(home, *(f"aggregate.{step}" for step in range(1, 8)))
+    prune(home, 8)
     report = verify(Home(home))
     assert report.replayed == list(range(9, 43)) and report.checkpoints == [8, 16, 24, 32, 40]
     remove(home, "aggregate.8")

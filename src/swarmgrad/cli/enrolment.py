@@ -46,6 +46,12 @@ def _prepare(home: Home, arguments: Namespace) -> None:
     if invite and continues(home, invite.run_id):
         invite = None  # The command that first joined goes on resuming, as a service needs it to.
     new = not home.run_file.exists()
+    limited = arguments.archive is not None or arguments.disk_gb is not None
+    if not home.settings_file.exists() and not limited and any(home.packs.glob("*")):
+        raise UserError(
+            f"{home.settings_file} is missing, and the default limit could prune this peer's history: "
+            "restore it, or give --archive or --disk-gb with the peer's other options"
+        )
     settings = home.settings() if home.settings_file.exists() else Settings()
     settings = _with_options(settings, arguments)
     if invite:
@@ -77,7 +83,7 @@ def _prepare(home: Home, arguments: Namespace) -> None:
     _check_installation(run, settings.device)
 
     if following:
-        _follow(home, data, run)
+        _follow(home, data, run, settings)
     had_key = home.key_file.exists()
     if new:
         home.create_identity()
@@ -93,7 +99,7 @@ def _is_founder(home: Home, run: Run) -> bool:
     return home.key_file.exists() and home.identity().key in {member.key for member in run.founders}
 
 
-def _follow(home: Home, data: bytes, run: Run) -> None:
+def _follow(home: Home, data: bytes, run: Run, settings: Settings) -> None:
     def consent(changes: list[str]) -> None:
         say("This run continues the one that your peer was in:")
         for change in changes:
@@ -105,7 +111,7 @@ def _follow(home: Home, data: bytes, run: Run) -> None:
         consent([f"it starts from step {run.start:,}, under the rules of this release"])
         follow_migration(home, data)
     else:
-        follow(home, data, consent)
+        follow(home, data, consent, settings)
 
 
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:

@@ -13,9 +13,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.storage.packs import Packs, check_packs
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.shelf import is_right
-from swarmgrad.node.storage.store import DATABASE, EARLIER, Store
-from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
-from swarmgrad.protocol.sync import stripes
+from swarmgrad.node.storage.store import DATABASE, EARLIER
 from swarmgrad.protocol.types.blocks import require
 from swarmgrad.protocol.types.run import Run
 
@@ -76,22 +74,6 @@ def duty_of(log: list[Milestone], step_at: Callable[[int], int]) -> Duty:
             # After a repair, or with an old or empty disk, a peer does not fetch again what it can skip.
             duty, reached = Duty(hashes=duty.hashes), 0
     return duty
-
-
-def pruned_through(home: Home, run: Run) -> int:
-    """The first step of the oldest checkpoint, if pruning explains what is missing before it. Otherwise 0."""
-    with closing(Store(home.path, readonly=True)) as store:
-        checkpoints, aggregates, size = store.packs("checkpoint"), store.packs("aggregate"), store.size()
-    kept = 1 if run.task.has_rounds else LIMITATION_BLOCKS
-    if not checkpoints or not aggregates or checkpoints[0][0] > aggregates[-1][0] - kept:
-        return 0
-    oldest, oldest_bytes = stripes.first_step(run, checkpoints[0][0]), checkpoints[0][1]
-    if aggregates[0][0] > oldest:
-        return oldest
-    # Older aggregates are left only if pruning was interrupted, and it starts only on a full store.
-    settings = home.settings()
-    before = size + 3 * oldest_bytes + (run.rules.checkpoint_steps + 2) * aggregates[-1][1]
-    return oldest if not settings.archive and (settings.mapped or before > settings.disk_bytes) else 0
 
 
 def _held_shards(home: Home, run: Run) -> dict[Path, bool]:

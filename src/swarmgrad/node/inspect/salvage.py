@@ -43,3 +43,9 @@ def last_good_model(reader: Reader, latest: Model, task: Task | None) -> Model:
         raise Diverged(f"the run has diverged, and {reader.home.path} holds no good step: try another peer's")
     reader.check_published(best)
     return best
+
+
+def step_to_keep(reader: Reader, latest: Model, task: Task | None, saved_step: int) -> int:
+    """The last step that a successor must have. Only those after a diverged run's last good one may go."""
+    good = last_good_model(reader, latest, task)
+    return saved_step if good is latest else good.step

@@ -13,6 +13,9 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import holdings
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.retrial import Ban, retry
+from swarmgrad.node.storage.packs import check_packs
+from swarmgrad.node.storage.pruning import pruned_below
+from swarmgrad.node.storage.store import DATABASE
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.rules import ledger
@@ -51,11 +54,11 @@ def verify(home: Home) -> Report:
 
 
 def _check_earlier(folder: Home) -> int:
-    """Its ledger and its files, whose number is returned. Older formats have a reader of their own."""
+    """Its ledger and its files, whose number is returned. Older ledgers have a reader of their own."""
     blob = folder.run_blob()
     require(folder.path.name.startswith(blob.digest.hex()[:12]), f"{folder.run_file} is damaged")
     if format_of(bytes(blob.data)) != FORMAT:
-        return 0
+        return check_packs(folder.packs)
     with closing(Reader(folder)) as reader:
         _Verification(reader, []).check_ledger()
     return holdings.check_files(folder, reader.run)
@@ -70,7 +73,6 @@ class _Verification:
         self._manifests = {reader.run.start: reader.run.checkpoint}
         self._duty = holdings.Duty()
         self._cutter = Cutter(reader.run)
-        self._pruned = 0
 
     def run(self) -> Report:
         view = self.check_ledger()
@@ -165,7 +167,7 @@ class _Verification:
         state_hash = self._reader.history.advance(model, work) if model else None
         if state_hash is None:
             if step in self._duty.aggregates and not all(map(self._store.has, work.digests)):
-                require(self._was_pruned(step), f"the aggregate of step {step} is missing")
+                require(self._was_pruned("aggregate", step), f"the aggregate of step {step} is missing")
             return None
         published = self._hashes.get(step, state_hash)
         require(state_hash == published, f"replaying step {step} does not give its published state hash")
@@ -193,11 +195,9 @@ class _Verification:
         if held:
             self._report.checkpoints.append(step)
         elif step in self._duty.checkpoints:
-            require(self._was_pruned(step + 1), f"the checkpoint of step {step} is missing")
+            require(self._was_pruned("checkpoint", step), f"the checkpoint of step {step} is missing")
         return model
 
-    def _was_pruned(self, step: int) -> bool:
-        """Looks again before it says no, because a running peer prunes while it is being checked."""
-        if step > self._pruned:
-            self._pruned = holdings.pruned_through(self._reader.home, self._run)
-        return step <= self._pruned
+    def _was_pruned(self, kind: str, step: int) -> bool:
+        """Looks afresh each time, because a running peer prunes while it is being checked."""
+        return step < pruned_below(self._reader.home.path / DATABASE, kind)

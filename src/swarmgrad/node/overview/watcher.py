@@ -78,7 +78,8 @@ class Watcher:
 
     def _open(self) -> Store:
         """A connection is made for a database that is either live or at rest, and is blind to the other."""
-        found = {path.name: path for path in self._home.path.glob("ledger.sqlite*")}
+        paths = self._home.path.glob("ledger.sqlite*")
+        found = {path.name: path for path in paths if path.stem == "ledger"}
         live = "ledger.sqlite-wal" in found
         files = {name: (path.stat().st_ino, live or path.stat().st_mtime_ns) for name, path in found.items()}
         if self._store is None or files != self._opened_as:

@@ -9,6 +9,7 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.storage.files import disk_errors, lock_directory, sync_directory
 from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.node.storage.packs import Packs
+from swarmgrad.node.storage.pruning import mark_pruned
 from swarmgrad.node.storage.records import CACHE, Records, move_aside
 
 DATABASE = "ledger.sqlite"
@@ -131,6 +132,7 @@ class Store:
     @disk_errors()
     def delete_packs(self, kind: str, below: int) -> None:
         self._require_writable()
+        mark_pruned(self._directory / DATABASE, kind, below)
         self._packs.delete(kind, below)
 
     def menders(self) -> list[tuple[int, Callable[[], bool]]]:

@@ -11,10 +11,10 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.inspect.salvage import last_good_model
+from swarmgrad.node.inspect.salvage import last_good_model, step_to_keep
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.founding import Charter, Inheritance, found, settle
-from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.node.storage.shelf import Shelf, is_right
 from swarmgrad.node.succession.changes import changes
 from swarmgrad.node.succession.checks import Knowledge, check_successor, predecessor
 from swarmgrad.node.succession.room import make_room
@@ -79,8 +79,11 @@ def found_successor(
         raise UserError("the momentum cannot change its size during training: keep `short_momentum`")
     if bool(optimizer.average_decay) != bool(run.optimizer.average_decay):
         raise UserError("a moving average can neither begin nor end during training: keep `average_decay`")
-    if not all((home.shards / name.hex()).exists() for name in charter.task.shard_names):
-        raise UserError(f"{old.path} holds only part of the data: name all of it under [task]")
+    for name in charter.task.shard_names:
+        if not (path := home.shards / name.hex()).exists():
+            raise UserError(f"{old.path} holds only part of the data: name all of it under [task]")
+        if not is_right(name, path.read_bytes()):
+            raise UserError(f"{path} is damaged: replace it, or name the data's files under [task]")
 
     origin = _origin(reader, state, model.step, charter, me, without)
     members = [replace(member, address=address) if member.key == key else member for member in state.members]
@@ -94,7 +97,7 @@ def found_successor(
     # They belong to the earlier run, and the successor's peer would be held to them.
     home.save_settings(replace(settings, contacts=(), invitation=None, anchor=None))
     if home == old:
-        make_room(home, successor)
+        make_room(home, successor, settings)
     (swap if home == old else settle)(home, successor.encode(), first_checkpoint, fresh=True)
     return successor
 
@@ -146,29 +149,33 @@ def _my_number(state: State, key: bytes) -> PeerId:
     raise UserError("only a member can continue a run, and this peer is not one")
 
 
-def follow(home: Home, data: bytes, consent: Callable[[list[str]], None]) -> None:
-    """`consent` is shown what changes, and raises to refuse. Until then the folder stays as it is."""
+def follow(
+    home: Home, data: bytes, consent: Callable[[list[str]], None], settings: Settings | None = None
+) -> None:
+    """`consent` is shown what changes, and raises to refuse. Until then the folder stays as it is.
+
+    `settings` are those that the peer will have, if they are not saved yet.
+    """
     run = decode_run(data)
     with closing(Reader(predecessor(home, run), home.shards)) as reader:
         view = reader.view()
         state, kept = view.state, view.state.step
         left_at = run.origin.lineage[reader.run_id] if run.origin else 0
         if left_at < kept:
-            # Only the steps after a run has diverged may be given up.
-            latest = reader.latest_model(view)
-            kept = kept if last_good_model(reader, latest, reader.task) is latest else left_at
-            del latest
+            kept = step_to_keep(reader, reader.latest_model(view), reader.task, kept)
         model = reader.history.model_at(run.start) if run.start == left_at <= state.step else None
     held = checkpoints.initial(model.parameters, model.step, model.arrays[1:]) if model else ()
     keys = [member.key for member in state.members]
     check_successor(run, Knowledge(kept, keys, state.banned, held, reader.run_id))
     start = f"it starts from step {run.start:,}" + ("" if model else ", which this peer cannot check")
     told = [start, *changes(reader.run, run, len(state.members), len(state.banned))]
+    if left_at < state.step:
+        told.append(f"it gives up steps {left_at + 1:,} to {state.step:,}, in which the run diverged")
     if is_source := home.run().is_source(home.identity().key):
         told.append("this peer's copy of all the earlier data may be pruned once the new run has trained")
     consent(told)
+    make_room(home, run, settings or home.settings())
     if is_source:
         # The peer will keep only a volunteer's share, and `init --undo` needs it all.
         share_shards(home, earlier(home, home.run_blob().digest))
-    make_room(home, run)
     swap(home, data, held)

@@ -5,19 +5,20 @@ from contextlib import closing
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import history_needed
 from swarmgrad.node.storage.packs import Packs
-from swarmgrad.node.storage.store import delete_earlier_history
+from swarmgrad.node.storage.pruning import mark_pruned
+from swarmgrad.node.storage.store import DATABASE, delete_earlier_history
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.run import Run
 
 
-def make_room(home: Home, successor: Run) -> None:
+def make_room(home: Home, successor: Run, settings: Settings) -> None:
     """Prune the folder's run to the checkpoint behind the successor's start, which `init --undo` needs.
 
     The peer prunes the rest once the successor has taken a step. The caller holds the folder's locks.
     """
-    settings = home.settings()
     with closing(Reader(home)) as reader:
         needed = reader.store.size() + history_needed(successor, settings)
         if settings.archive or needed <= settings.disk_bytes:
@@ -32,6 +33,7 @@ def make_room(home: Home, successor: Run) -> None:
         with closing(EventLog(home.events_file)) as log:
             log.write("pruned", {"step": whole[-1]})
         packs = Packs(home.packs, readonly=False)
-        packs.delete("checkpoint", whole[-1])
-        packs.delete("aggregate", stripes.first_step(run, whole[-1]) + 1)
+        for kind, below in ("checkpoint", whole[-1]), ("aggregate", stripes.first_step(run, whole[-1]) + 1):
+            mark_pruned(home.path / DATABASE, kind, below)
+            packs.delete(kind, below)
         packs.delete_spares()

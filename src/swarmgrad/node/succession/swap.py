@@ -10,14 +10,17 @@ import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 
+from msgspec.structs import replace
+
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup import register
 from swarmgrad.node.setup.founding import settle
-from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably
+from swarmgrad.node.storage.files import lock_directory, sync_directory, write_durably, write_whole
 from swarmgrad.node.storage.records import Records
+from swarmgrad.node.storage.shelf import DRAFT as SHARD_DRAFT
 from swarmgrad.node.storage.store import DATABASE, EARLIER, READY
 
 DRAFT, CLEARED = ".drafting", "cleared"
@@ -62,7 +65,7 @@ def share_shards(source: Home, target: Home) -> None:
             with suppress(FileExistsError):
                 os.link(path, target.shards / path.name)
         except OSError:
-            shutil.copy(path, target.shards)
+            write_whole(target.shards / path.name, path.read_bytes(), target.shards / SHARD_DRAFT)
     if target.shards.exists():
         sync_directory(target.shards, [target.path])
 
@@ -115,6 +118,9 @@ def _finish(home: Home) -> None:
             _move_store(home, old)
             write_durably(ready.path / CLEARED, b"")
         _move_store(ready, home)
+        if home.settings_file.exists():
+            # They belong to the run that is left, and the peer would take the new one for its fork.
+            home.save_settings(replace(home.settings(), anchor=None, invitation=None))
         with closing(EventLog(home.events_file)) as log:
             log.write("continued", {"step": ready.run().start})
         sync_directory(home.path, [home.events_file])

@@ -14,7 +14,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.salvage import last_good_model
+from swarmgrad.node.inspect.salvage import last_good_model, step_to_keep
 from swarmgrad.node.migration.format4 import hands
 from swarmgrad.node.migration.format4.folder import Folder
 from swarmgrad.node.migration.format4.records import FORMAT as OLD_FORMAT
@@ -57,9 +57,8 @@ class Format4(OldRun):
     def knowledge(self, successor: Run) -> Knowledge:
         old, kept = self._old, self.steps
         if successor.start < kept and (latest := old.model(kept)):
-            # Only the steps after a run has diverged may be given up.
             with suppress(UserError):
-                kept = kept if last_good_model(old, latest, old.task) is latest else successor.start
+                kept = step_to_keep(old, latest, old.task, kept)
         model = old.model(successor.start) if successor.start <= self.steps else None
         held = _checkpoint(model) if model and model.step == successor.start else ()
         return Knowledge(kept, [member.key for member in old.state.members], old.state.banned, held)
