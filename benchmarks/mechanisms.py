@@ -28,7 +28,7 @@ from swarmgrad.lab.attacks.accusers import CryWolf
 from swarmgrad.lab.attacks.gradients import Drift
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
 from swarmgrad.protocol import height, leader
-from swarmgrad.protocol.consensus import outbox, voter
+from swarmgrad.protocol.consensus import outbox
 from swarmgrad.protocol.disputes import juror
 from swarmgrad.protocol.net import courier, fetch, serving, sources
 from swarmgrad.protocol.rules import cases, juries
@@ -89,10 +89,6 @@ MECHANISMS: dict[str, tuple[list[str], list[Switch]]] = {
     "early-fallback": (WAITS, [edit(cell.Cell.review, "self._arm_fallback(0)", "pass")]),
     "suspect-attesters": (WAITS, [put(tiles, "SUSPECT_PATIENCE", tiles.ATTESTER_PATIENCE)]),
     "kept-plans": ([*WAITS, "stall"], [skip(height.Height, "_flowing_plan")]),
-    "next-leader": (
-        [*WAITS, "round-trips"],
-        [edit(voter.Voter.send_vote, "stage.router.to(leader, signed)", "pass")],
-    ),
     "relay-allowance": (["nat"], [skip(gather.Gather, "_detour", 0)]),
     "early-detours": (["nat"], [edit(outbox.Outbox._report, "detour or not any", "detour or False and any")]),
     "relay-failures": (

@@ -21,8 +21,10 @@ decide the members, carries and parameters that honest peers computed and signed
 Each had a patch of its own, but six bugs from one trick suggested more, so running ahead is gone. A height begins once the block before it is committed, saved and applied.
 With it went the second `Height`, the void hashes, the Spin model, and `Signed.parent`. No statement can now claim to rest on another block, so a liar has no such field to hide behind.
 
-Two parts stay, since they sign nothing. A peer still runs the optimizer on a proposal during the votes, but `Versions` hands that result to no job except `Apply`.
-And precommits still go to the next leader too. The first attempt removed that as well, and a commit that its leader kept to itself then cost a round.
+A peer still runs the optimizer on a proposal during the votes, since that signs nothing, but `Versions` hands the result to no job except `Apply`.
+
+Precommits also went to the next leader, so that it could propose at once. Keeping that was tried, since it saves a round when a leader hangs just before its commit. Without running ahead it
+broke four simulated tests of pacing, probably since that leader then began a delay before the others. It is gone too.
 
 There are three second guards.
 
@@ -35,7 +37,8 @@ There are three second guards.
 
 [mechanisms.md](mechanisms.md) put the gain at 36% of the goodput where round trips set the pace. Where gradients took over ten times as long as the votes, or with local rounds, peers never ran ahead.
 
-An owner that refuses to serve its inputs is also challenged less often, if it has an honest attester to serve them. Over six simulated seeds, 18 of 24 such attackers were suspended in 40 steps, against 22 before. The cause was not traced.
+An owner that refuses to serve its inputs, but has an honest attester to serve them, was often challenged before and now seldom is. The cause was not traced.
+A test had relied on that, and now follows the tiles that are really hidden.
 
 ## Tests
 

@@ -10,8 +10,9 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import cases
-from swarmgrad.protocol.types.messages import Inspect
+from swarmgrad.protocol.types.messages import Inspect, Want
 from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.types.statements import read
 from swarmgrad.tasks.synthetic import SyntheticTask
 
 PEERS = 14
@@ -94,16 +95,22 @@ def test_hiding_its_inputs_does_not_save_a_liar_in_an_exact_task():
 def test_a_liar_that_hides_its_inputs_loses_its_tile(monkeypatch):
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     # Four allies in three columns: two share one, and can attest each other's tiles.
-    skirmish, hiders = Skirmish("hoard", 27, steps=40), set()
+    skirmish, hidden, sought = Skirmish("hoard", 27, steps=40), {}, set()
 
     def observe(host, effect):
-        inspection = isinstance(effect, Send) and isinstance(effect.message, Inspect)
-        if inspection and host.number in skirmish.attackers and set(effect.to) <= skirmish.attackers:
-            hiders.add(host.number)
+        """Audits are samples, so only a tile whose inputs an honest peer asks for must cost its owner."""
+        message = effect.message if isinstance(effect, Send) else None
+        if host.number not in skirmish.attackers:
+            if isinstance(message, Want) and message.digest in hidden:
+                sought.add(hidden[message.digest])
+        elif isinstance(message, Inspect) and set(effect.to) <= skirmish.attackers:
+            hidden[read(message.tile).bundle] = host.number
 
     skirmish.simulation.observers.append(observe)
     assert_unharmed(skirmish.run())
-    assert len(hiders) >= 2 and all(skirmish.suspended[peer].startswith("owner") for peer in hiders)
+    # An auditor may prove the lie itself first, and its author is then suspended as a contributor.
+    assert sought <= skirmish.suspended.keys()
+    assert any(skirmish.suspended[peer].startswith("owner") for peer in sought)
 
 
 def test_an_honest_owner_answers_the_latest_possible_challenge():

@@ -67,7 +67,7 @@ def test_a_leader_withdraws_a_step_that_is_accused_before_its_votes_are_in():
     """An auditor's two gradients must end between the proposal and the votes, so several speeds are tried."""
     vetoes = [
         block.round
-        for seed, seconds in enumerate([0.01, 0.015, 0.02, 0.025])
+        for seed, seconds in enumerate([0.005, 0.0075, 0.01, 0.0125])
         for block in Skirmish("drift", 20, steps=8, seed=seed, gradient_seconds=seconds).run().checker.blocks
         if block.work is None and block.entries and not block.redraw
     ]

@@ -101,7 +101,7 @@ def test_a_sum_holds_a_majority_of_its_signers_committee_and_nobody_else():
 
     def voters_in(summed):
         vote = Vote(stage.height, 0, Phase.AUDITED, bytes(32), bytes(48), None, summed)
-        return Collector(stage, lambda _: []).voters_in(peer.ctx.sign(vote), vote)
+        return Collector(stage).voters_in(peer.ctx.sign(vote), vote)
 
     assert voters_in(bitmap.pack(mine)) == set(mine)
     for summed in bytes(1), bitmap.pack([0]), bitmap.pack(other), bitmap.pack([*mine, other[0]]):

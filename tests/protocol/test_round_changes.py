@@ -32,8 +32,7 @@ def test_dead_leaders_are_replaced_while_the_gradients_are_made(mesh_peers):
         """The next two leaders, as soon as their turns are known and before they have said a word."""
         candidate = host.peer._height and host.peer._height.agreement.candidate
         leaders = [candidate.after.leader(round) for round in range(2)] if candidate and not hung else []
-        undecided = leaders and candidate.block.height == swarm.checker.view.height
-        if undecided and candidate.signed.signer not in leaders:
+        if leaders and candidate.signed.signer not in leaders:
             hung.append(candidate.after.height)
             for leader in leaders:
                 swarm.at(0, lambda leader=leader: swarm.pause(swarm.hosts[leader]))
@@ -65,7 +64,7 @@ def test_a_leader_that_hangs_after_proposing_costs_no_new_tiles_or_slices():
     assert swarm.checker.blocks[-1].work.slices == hung[0].work.slices
 
 
-def test_the_next_leader_passes_on_a_commit_that_its_predecessor_keeps_to_itself():
+def test_a_leader_that_hangs_before_its_commit_costs_one_round():
     swarm = WatchedSwarm(10, delay=0.05)
     swarm.advance(4)
     hung = []
@@ -81,7 +80,7 @@ def test_the_next_leader_passes_on_a_commit_that_its_predecessor_keeps_to_itself
     assert swarm.run_until(lambda: hung and swarm.checker.view.height > hung[0], 60)
     swarm.wait(0.1)
     commits = [note for note in swarm.noted("committed") if note["height"] == hung[0]]
-    assert len(commits) == 9 and not any(note["round"] for note in commits)
+    assert len(commits) == 9 and all(note["round"] <= 1 for note in commits)
 
 
 @pytest.mark.parametrize("peers", [4, 10])

@@ -4,7 +4,7 @@ Every collector of a committee gets all of its votes, so the leader needs only t
 of them fail, the voters' reminder takes the single votes to the leader.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import islice
 
@@ -35,9 +35,8 @@ class _Sum:
 
 
 class Collector:
-    def __init__(self, stage: Stage, leaders: Callable[[Phase], list[PeerId]]) -> None:
-        """`leaders` are those who certify the votes of a phase."""
-        self._stage, self._leaders = stage, leaders
+    def __init__(self, stage: Stage) -> None:
+        self._stage = stage
         self._committee = stage.grid.column_voters[stage.column]
         self._sums: dict[tuple[int, Phase, bytes], _Sum] = {}
         self._heard: set[tuple[PeerId, tuple[int, ...] | None]] = set()
@@ -49,19 +48,19 @@ class Collector:
         return large and stage.training and vote.round < REDRAW_ROUND and vote.phase is not Phase.TIMEOUT
 
     def collectors(self, vote: Vote) -> list[PeerId]:
-        """Those to whom I send my vote, if any. Each leader has a link to one of them."""
+        """Those to whom I send my vote, if any. The leader has a link to one of them."""
         if not self._is_collected(vote):
             return []
         stage, routes = self._stage, self._stage.router.routes
-        ctx, rows = stage.ctx, [routes.place(leader)[0] for leader in self._leaders(vote.phase)]
+        ctx, first = stage.ctx, routes.place(stage.leader)[0]
         doubted = stage.view.state.speeds.laggards | stage.view.quiet
 
         def fit(rows: Iterable[int]) -> Iterable[PeerId]:
             gateways = (peer for row in rows for peer in routes.gateways(row, stage.columns[0]))
             return (peer for peer in gateways if peer not in doubted and peer not in ctx.down)
 
-        onward = ((rows[0] + turn) % stage.grid.rows for turn in range(stage.grid.rows))
-        chosen = dict.fromkeys([*islice(dict.fromkeys(fit(onward)), COLLECTORS), *fit(rows[1:])])
+        onward = ((first + turn) % stage.grid.rows for turn in range(stage.grid.rows))
+        chosen = islice(dict.fromkeys(fit(onward)), COLLECTORS)
         return [peer for peer in chosen if peer in ctx.links or peer == ctx.me]
 
     def voters_in(self, signed: Signed, vote: Vote) -> frozenset[PeerId]:
@@ -110,6 +109,4 @@ class Collector:
             summed = Vote(
                 vote.height, vote.round, vote.phase, vote.subject, made.signature, None, made.signers
             )
-            signed = stage.ctx.sign(summed)
-            for leader in self._leaders(vote.phase):
-                stage.router.to(leader, signed)
+            stage.router.to(stage.leader, stage.ctx.sign(summed))

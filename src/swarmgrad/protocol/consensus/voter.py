@@ -11,7 +11,6 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.jobs import SaveRecord, WalRecord
 from swarmgrad.protocol.types.blocks import Phase, Signed
-from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.signing import NO_SUBJECT
 from swarmgrad.protocol.types.statements import Certified, Vote
 
@@ -33,27 +32,17 @@ class Voter:
         self.agreement = Agreement(stage.view, stage.ctx.options.identity, self, record, doubt)
         stage.round = stage.setbacks = self.agreement.round
         self._tallies: dict[tuple[int, Phase], Tally] = {}
-        self._collector = Collector(stage, self._leaders)
+        self._collector = Collector(stage)
         self.withdrawn_round = -1
         """The last round in which I have led and will certify nothing but its end."""
 
     def save(self, record: WalRecord, then: Callable[[], None]) -> None:
         self._stage.scope.run(SaveRecord(record), lambda _: then())
 
-    def _leaders(self, phase: Phase) -> list[PeerId]:
-        """The next height's leader waits for nothing but the precommits, so it certifies those too."""
-        stage, candidate = self._stage, self.agreement.candidate
-        # A local round takes far longer than the one delay that this saves.
-        if candidate is None or phase is not Phase.PRECOMMIT or stage.view.lineup:
-            return [stage.leader]
-        return [stage.leader, *stage.grid.voters.intersection({candidate.after.leader(0)} - {stage.leader})]
-
     def send_vote(self, vote: Vote) -> None:
         stage, collectors = self._stage, self._collector.collectors(vote)
         stage.mark("precommit" if vote.phase is Phase.PRECOMMIT else "prevote")
-        signed = stage.outbox.tell_leader(vote, through=collectors)
-        for leader in () if collectors else self._leaders(vote.phase)[1:]:
-            stage.router.to(leader, signed)
+        stage.outbox.tell_leader(vote, through=collectors)
 
     def on_proposal(self, signed: Signed, rival: Signed | None) -> None:
         stage = self._stage
@@ -102,9 +91,8 @@ class Voter:
             return
         stage.signatures.verify(signed, vote)
         if vote.subject == subject and (certificate := tally.add(signed.signer, vote.signature, summed)):
-            # The next height's leader is only ahead of this one, whose broadcast it must not cross.
-            origin = stage.leader if vote.phase is Phase.PRECOMMIT else stage.ctx.me
-            agreement.on_certified(Certified(stage.height, vote.phase, subject, certificate, audit, origin))
+            certified = Certified(stage.height, vote.phase, subject, certificate, audit, stage.ctx.me)
+            agreement.on_certified(certified)
 
     def _tally(self, phase: Phase, subject: bytes) -> Tally:
         stage, key = self._stage, (self._stage.round, phase)
