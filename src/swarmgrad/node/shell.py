@@ -202,8 +202,12 @@ class Shell:
             case fx.Connect():
                 contacts = self.settings.contacts if effect.searching else ()
                 wanted = {member.key: member.address for member in effect.members}
-                wanted |= {contact.key: contact.address for contact in contacts}
-                self.transport.want(wanted, searching=effect.searching)
+                members = self.peer.ctx.view.state.members
+                given = {contact.key: contact.address for contact in contacts}
+                # Either the ledger's address or the invitation's may be the newer.
+                listed = {key: members[self._ids[key]].address for key in given if self.is_member(key)}
+                spare = listed | {key: wanted[key] for key in given if key in wanted}
+                self.transport.want(wanted | given, searching=effect.searching, spare=spare)
             case fx.Probe() if effect.peer in self._keys:
                 self.transport.call_back(self._keys[effect.peer], effect.address)
             case fx.OpenPort(peer) if peer in self._keys:

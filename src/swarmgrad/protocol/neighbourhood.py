@@ -18,6 +18,8 @@ from swarmgrad.protocol.types.run import PeerId, name_peers
 
 GUEST_LINKS = 12
 """The members that I dial while I have no seat."""
+CALLERS = 3
+"""The voters that keep dialling an absent organizer."""
 REJECTS_PER_BEAT = 200
 """The invalid messages between two heartbeats at which I drop a link."""
 PAUSE_SECONDS, STUCK_SECONDS = 2, 10
@@ -80,10 +82,20 @@ class Neighbourhood:
             others = [p for p in sorted(view.grid.voters - self._hosts) if view.state.members[p].address]
             self._hosts.update(ctx.random.sample(others, min(len(others), GUEST_LINKS - len(self._hosts))))
             wanted |= self._hosts
+            if not view.grid.voters & ctx.links:
+                # Those whom it lists as asleep may be the voters by now.
+                asleep = sorted(view.dialable - view.grid.voters - former)
+                wanted.update(asleep[: GUEST_LINKS - len(self._hosts)])
+        if view.state.away and ctx.me in sorted(view.grid.voters)[:CALLERS]:
+            # Having no invitation, an organizer that has lost its ledger knows nobody to call.
+            absent = view.dialable.intersection(view.state.away_since)
+            wanted |= {peer for peer in absent if view.state.members[peer].key == view.run.inviter}
         wanted -= {ctx.me, *view.state.banned}
         self.addresses.sweep()
         members = [self.addresses.member(peer) for peer in sorted(wanted)]
-        request = Connect(frozenset(wanted), members, not self._in_place())
+        # The only member that can be dialled may be a contact that has expired.
+        unreachable = view.dialable.isdisjoint({ctx.me, *ctx.links})
+        request = Connect(frozenset(wanted), members, unreachable or not self._in_place())
         if request != self._request:
             ctx.down &= wanted
             self._request = request

@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 
 from swarmgrad.crypto.keys import Identity
@@ -36,8 +36,10 @@ class Dialer:
         self._dials: dict[bytes, _Dial] = {}
         self._call_backs: dict[bytes, asyncio.Task[None]] = {}
         self._backoff = Backoff()
+        self._spare: Mapping[bytes, str] = {}
 
-    def search(self, searching: bool) -> None:
+    def search(self, searching: bool, spare: Mapping[bytes, str]) -> None:
+        self._spare = spare
         self._backoff.search(searching)
 
     def start(self, key: bytes, address: str, delay_s: float) -> None:
@@ -104,7 +106,7 @@ class Dialer:
 
     async def _persist(self, key: bytes, address: str, delay_s: float) -> None:
         """Success cancels the task."""
-        dial, refusals = self._dials[key], 0
+        dial, refusals, usual = self._dials[key], 0, address
         await asyncio.sleep(delay_s)
         if self._backoff.wait_s(key, address) > STEADY_S:
             self._report(key, LinkError(Cause.NO_ANSWER))
@@ -122,6 +124,8 @@ class Dialer:
                 # The peer is there, and has turned us away.
                 refusals += 1
                 await asyncio.sleep(short_wait_s(refusals) * jitter(0.5, 1))
+            else:
+                dial.address = address = usual if address != usual else self._spare.get(key) or usual
 
     def _report(self, key: bytes, reason: LinkError) -> None:
         try:

@@ -141,9 +141,14 @@ class Transport:
         self._keep_ticking()
         return int(server.sockets[0].getsockname()[1])
 
-    def want(self, peers: Mapping[bytes, str], *, searching: bool = False) -> None:
-        """Keep links to `peers`, and dial those that have a `host:port`. Replaces the last set."""
-        self._dialer.search(searching)
+    def want(
+        self, peers: Mapping[bytes, str], *, searching: bool = False, spare: Mapping[bytes, str] | None = None
+    ) -> None:
+        """Keep links to `peers`, and dial those that have a `host:port`. Replaces the last set.
+
+        Where a peer has a `spare` address, the two are dialled in turn.
+        """
+        self._dialer.search(searching, spare or {})
         if peers == self._wanted or self._closing:
             return
         self._keep_ticking()

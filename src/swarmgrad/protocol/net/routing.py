@@ -25,7 +25,7 @@ def stand_ins(ctx: Context, routes: Routes) -> frozenset[PeerId]:
     My own address is no help once it has changed or my port has closed, so it needs a quorum's links.
     """
     view, voters = ctx.view, ctx.view.grid.voters
-    if not routes.star or (ctx.me in view.dialable and len(voters & ctx.links) + 1 >= view.quorum):
+    if not routes.star or (ctx.me in view.dialable and len(voters & {ctx.me, *ctx.links}) >= view.quorum):
         return frozenset()
     exposed = len(view.dialable & ctx.links & voters) <= view.hostile
     return view.dialable - voters - view.state.banned - {ctx.me} if exposed else frozenset()

@@ -1,0 +1,16 @@
+# Members that were up never found each other (V10, V11, V12, N1)
+
+**Found by** independent tests of recovery and of the volunteer's client. Each was a stall, with the other side running at an address that somebody knew.
+
+| Id | How it showed | Cause | Fix |
+|---|---|---|---|
+| V10 | A returning member dialled only the one voter that it remembered | It counted itself towards a quorum's links although it had no seat | It counts only as a voter. Without a link to a voter it also dials the members that it lists as asleep |
+| V11 | The only dialable member never came back after it had expired | Contacts were dialled only by a peer that was out of place | A peer behind NAT dials its contacts while it has no link to a dialable member |
+| V12 | An organizer without a seat was never called after it had lost its ledger | It has no contacts, and nobody dialled a member without a seat | Three voters keep dialling an absent organizer |
+| N1 | Volunteers dialled a contact's old address for ever | The invitation's address replaced the ledger's | The two are dialled in turn |
+
+**Cost.** A few more dials, which back off as the others do. So an organizer that has been away for a day may wait over an hour for its call, unless it joins with a renewed invitation.
+
+**What is left.** An expired member that is in nobody's invitation is still not called.
+
+**Tests.** tests/cli/test_finding_the_run.py.
