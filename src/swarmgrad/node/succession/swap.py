@@ -22,6 +22,7 @@ from swarmgrad.node.storage.files import lock_directory, sync_directory, write_d
 from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.shelf import DRAFT as SHARD_DRAFT
 from swarmgrad.node.storage.store import DATABASE, EARLIER, READY
+from swarmgrad.protocol.types.run import origin_of
 
 DRAFT, CLEARED = ".drafting", "cleared"
 
@@ -121,8 +122,9 @@ def _finish(home: Home) -> None:
         if home.settings_file.exists():
             # They belong to the run that is left, and the peer would take the new one for its fork.
             home.save_settings(replace(home.settings(), anchor=None, invitation=None))
+        origin = origin_of(bytes(ready.run_blob().data))  # An older release may have begun this swap.
         with closing(EventLog(home.events_file)) as log:
-            log.write("continued", {"step": ready.run().start})
+            log.write("continued", {"step": origin.step if origin else 0})
         sync_directory(home.path, [home.events_file])
         ready.run_file.replace(home.run_file)
         sync_directory(home.path)

@@ -73,7 +73,11 @@ class Format4(OldRun):
         last = self._old.at_last_step
         unused = batches.pack([last.returned, hands.kept(last), *last.hands.values()])
         probation = tuple((PeerId(peer), audits) for peer, audits in sorted(state.probation.items()))
-        return Origin(self._old.run_id, step, banned, absent, former, last.dealt, unused, probation=probation)
+        ancestors = tuple(earlier.lineage.items()) if (earlier := self._old.run.origin) else ()
+        return Origin(
+            self._old.run_id, step, banned, absent, former, last.dealt, unused,
+            probation=probation, ancestors=ancestors,
+        )  # fmt: skip
 
     def _calibration(self, model: Model) -> Calibration:
         old, first = self._old, self._old.run.calibration
