@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_a_peer_on_a_break_at_the_end_gets_the_last_step` in `tests/cli/test_stragglers.py` is expected to fail.

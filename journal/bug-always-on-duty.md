@@ -8,4 +8,4 @@
 
 **Open.** Ignoring the batch's size in the draw when whole batches are scarce worked in a simulated trial. It is not in the product.
 
-**Test.** It has no test yet.
+**Test.** `test_the_last_peers_with_whole_batches_contribute_too` in `tests/faults/test_stalls.py` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_a_terminal_that_takes_no_output_holds_up_nothing` in `tests/node/test_limits.py` is expected to fail. It shows the blocking write, and starts no peer.

@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_the_disk_limit_leaves_room_for_the_steps_until_the_next_checkpoint` in `tests/node/test_limits.py` is expected to fail.

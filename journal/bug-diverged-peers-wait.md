@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_peers_give_up_on_a_diverged_run_at_one_step` in `tests/node/test_giving_up.py` is expected to fail. It shows the cause, and starts no peers.

@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_liars_notices_alone_justify_no_handover` and `test_a_handover_under_way_is_not_renewed` in `tests/faults/test_stalls.py` are expected to fail. They show the two causes, and not the whole attack.

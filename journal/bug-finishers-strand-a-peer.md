@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_finished_peers_stay_until_a_slow_download_ends` in `tests/cli/test_stragglers.py` is expected to fail.

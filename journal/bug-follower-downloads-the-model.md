@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_a_member_a_little_behind_follows_without_downloading_the_model` in `tests/cli/test_stragglers.py` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_an_invitation_cannot_widen_the_network_of_an_internet_run` in `tests/cli/test_invited_network.py` is expected to fail.

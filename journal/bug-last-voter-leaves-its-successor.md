@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_the_last_voter_waits_for_a_successor_that_is_catching_up` in `tests/faults/test_stalls.py` is expected to fail. A successor on probation is not in it.

@@ -8,4 +8,4 @@
 
 **Open.** In a trial, polling every voter that had said nothing since a notice freed the leavers of 32 simulated swarms. But those polls grow with the square of the swarm, and two tests of leaving went over their bound. It is not in the product.
 
-**Test.** It has no test yet.
+**Test.** `test_leavers_hand_over_beside_silent_and_dead_voters` in `tests/faults/test_stalls.py` is expected to fail. It shows the leavers that stay, and not a leaver that goes too soon.

@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_a_page_that_was_never_sent_can_be_asked_for_again` in `tests/faults/test_stalls.py` is expected to fail.

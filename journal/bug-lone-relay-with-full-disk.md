@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_a_peer_catches_up_behind_a_lone_relay_whose_disk_is_full` in `tests/faults/test_stalls.py` is expected to fail.

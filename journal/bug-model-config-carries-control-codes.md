@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_a_models_configuration_writes_no_control_codes` in `tests/node/test_limits.py` is expected to fail.

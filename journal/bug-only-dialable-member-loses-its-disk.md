@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_the_only_dialable_member_recovers_from_its_key_and_an_invitation` in `tests/cli/test_stragglers.py` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_an_open_run_admits_a_newcomer_after_six_visitors` in `tests/faults/test_stalls.py` is expected to fail.

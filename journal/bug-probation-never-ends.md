@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_a_slow_newcomer_does_not_keep_a_quick_one_out` in `tests/faults/test_stalls.py` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_six_of_seven_train_after_the_seventh_joined_at_night` in `tests/faults/test_stalls.py` is expected to fail.

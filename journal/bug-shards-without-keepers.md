@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_every_shard_has_three_keepers_when_all_have_room_for_twice_their_share` in `tests/protocol/test_streaming.py` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_the_ledger_gets_no_more_room_than_the_whole_disk_limit` in `tests/node/test_limits.py` is expected to fail.

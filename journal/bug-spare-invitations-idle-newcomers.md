@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_a_newcomer_contributes_although_invitations_are_spare` in `tests/faults/test_stalls.py` is expected to fail.

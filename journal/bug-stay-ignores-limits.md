@@ -8,4 +8,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** It has no test yet.
+**Test.** `test_a_peer_that_stays_after_the_end_obeys_a_pause` in `tests/cli/test_stragglers.py` is expected to fail.

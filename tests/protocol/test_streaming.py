@@ -167,3 +167,13 @@ def test_one_epoch_trains_on_nearly_every_batch(streaming):
     swarm = streaming([Profile() for _ in range(4)], 256, 64, room=None, shuffle_batches=1024)
     reaches(swarm, 64)
     assert len(set(used_batches(swarm))) > 0.97 * len(used_batches(swarm))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a long stretch of the ring is cut short")
+def test_every_shard_has_three_keepers_when_all_have_room_for_twice_their_share(streaming):
+    swarm = streaming([Profile() for _ in range(16)], 4000, 3, room=3_800_000)
+    loaders = [host.peer._loader for host in swarm.hosts[1:]]
+    if not (reaches(swarm, 3) and all(loader._keepers_hold for loader in loaders)):
+        pytest.fail("the volunteers keep no spare copies")
+    copies, dataset = Counter(name for loader in loaders for name in loader._spares), swarm.run.task.dataset
+    assert min(copies[dataset.shard(number).name] for number in range(dataset.shards)) >= KEEPERS
