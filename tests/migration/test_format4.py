@@ -1,10 +1,12 @@
 """The reader of format 4 agrees with what that release worked out for itself."""
 
+import shutil
 from contextlib import closing
 
 import numpy as np
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 from safetensors.numpy import load_file
 
 from swarmgrad.cli.main import main
@@ -15,6 +17,9 @@ from swarmgrad.node.migration.format3.records import Commit, decode
 from swarmgrad.node.migration.format4 import ledger
 from swarmgrad.node.migration.format4.folder import Folder
 from swarmgrad.node.migration.procedure import check_old_ledgers, migrate
+from swarmgrad.node.succession.checks import continues
+from swarmgrad.node.succession.swap import CLEARED, READY, earlier
+from swarmgrad.protocol.types.run import origin_of
 
 
 @pytest.fixture
@@ -62,3 +67,31 @@ def test_a_successor_and_a_diverged_run_export_what_they_did(released, name, ste
     assert before and all(np.array_equal(now[key], tensor) for key, tensor in before.items())
     assert [checked.steps for checked in check_old_ledgers(home)] == steps
     assert main(["verify", str(home.path)]) == 0
+
+
+def test_a_member_is_not_held_to_the_block_that_its_old_invitation_named(released):
+    """It would take the successor's ledger for a rival, and stop at that height."""
+    founder, follower = (Home(released / "synthetic" / "peers" / number) for number in "01")
+    for home in founder, follower:
+        home.save_settings(replace(home.settings(), anchor=(3, bytes(32))))
+    migrate(founder), migrate(follower, founder.run_file.read_bytes())
+    assert founder.settings().anchor is follower.settings().anchor is None
+
+
+def test_the_first_invitation_still_names_a_run_that_was_succeeded_and_then_migrated(released):
+    home = first_peer(released, "successor")
+    first = origin_of(home.run_file.read_bytes()).run_id
+    migrate(home)
+    assert continues(home, first) and first in home.run().origin.lineage
+
+
+def test_a_swap_that_the_old_release_left_unfinished_is_finished_first(released):
+    home = first_peer(released, "successor")
+    old, ready = earlier(home, origin_of(home.run_file.read_bytes()).run_id), home.path / READY
+    # The successor's ledger has been moved in, and its run file is still to come.
+    ready.mkdir()
+    (ready / CLEARED).touch()
+    home.run_file.rename(ready / home.run_file.name)
+    shutil.copy(old.run_file, home.run_file)
+    migrate(home)
+    assert home.run().start == 7
