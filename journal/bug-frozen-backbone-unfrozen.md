@@ -5,7 +5,8 @@ Found by an independent test of the connectors to users' models. A frozen backbo
 **Cause.** Every batch began with `model.train()`.
 
 **Fix.** The modules that are in evaluation mode when the task is built stay so. That is not taken for a choice if the whole model is, or for a trainable part that has `from_pretrained`, which returns its models so.
+The first version stopped there, and failed the parity test of stages taken out of a pretrained ResNet. So if any trainable matrix is in evaluation mode, only frozen parts stay in it.
 
-**Cost.** A script whose loop undid its own `eval()` with `model.train()` must now call that before it hands the model over. Frozen statistics stay in the vector, so that earlier runs keep their tables.
+**Cost.** A trainable backbone that is meant to stay in evaluation mode needs `eval()` in the loss, as before. A script whose loop undid its own `eval()` with `model.train()` must now call that before it hands the model over. Frozen statistics stay in the vector, so that earlier runs keep their tables.
 
 **Test.** `test_a_part_that_the_script_put_in_evaluation_mode_keeps_its_statistics` in `tests/tasks/test_script_like_pytorch.py`.

@@ -89,6 +89,8 @@ LAYERS = "model = nn.Sequential(nn.Sequential(nn.Linear(12, 3), nn.BatchNorm1d(3
         ("model[0].requires_grad_(False).eval()", False),
         ("model[0][1].eval()", False),
         ("model.eval()", True),
+        ("model[0].eval()", True),
+        ("model.eval()[1].train(); model[0].requires_grad_(False)", False),
         ("model[0].eval().from_pretrained = None", True),
         ("model[0].requires_grad_(False).eval().from_pretrained = None", False),
     ],

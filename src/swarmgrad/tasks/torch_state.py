@@ -71,21 +71,23 @@ def kept_in_evaluation(model: nn.Module) -> list[nn.Module]:
     """The modules that were put in evaluation mode so that they would train in it.
 
     A whole model in that mode is merely at rest, and so is a trainable part that `from_pretrained` made.
+    Pieces of such a part show by a trainable matrix in that mode. Then only frozen pieces count.
     """
+    resting = (module.parameters(recurse=False) for module in model.modules() if not module.training)
+    at_rest = any(weight.requires_grad and weight.ndim > 1 for weights in resting for weight in weights)
 
-    def within(module: nn.Module) -> Iterator[nn.Module]:
+    def within(module: nn.Module, frozen: bool = False) -> Iterator[nn.Module]:
         if not module.training:
-            if hasattr(module, "from_pretrained") and _is_trainable(module):
+            trainable = [weight.requires_grad for weight in module.parameters()]
+            if hasattr(module, "from_pretrained") and any(trainable):
                 return
-            yield module
+            frozen = not any(trainable) if trainable else frozen
+            if frozen or not at_rest:
+                yield module
         for child in module.children():
-            yield from within(child)
+            yield from within(child, frozen)
 
     return list(within(model)) if any(module.training for module in model.modules()) else []
-
-
-def _is_trainable(module: nn.Module) -> bool:
-    return any(weight.requires_grad for weight in module.parameters())
 
 
 def hidden_matrices(model: nn.Module, slots: dict[str, Slot]) -> set[str]:
