@@ -61,7 +61,7 @@ def attempt(errors, monkeypatch):
             lambda error: told.put_nowait("disk" if error else "mended"),
             lambda error: told.put_nowait(type(error).__name__),
         )
-        job = SimpleNamespace(queue=next(iter(workers.Queue)), deferrable=False)
+        job = SimpleNamespace(queue=next(iter(workers.Queue)), deferrable=False, foreign=False)
         crew.submit(SimpleNamespace(job=job, wanted=lambda: True))
         heard = [await told.get()]
         while heard[-1] in ("disk", "done"):

@@ -53,6 +53,7 @@ FORKED = edited(life(0, STEPS), "applied", 4, state_hash="another")
 STALE = life(0, 3) + edited(life(6, STEPS), "resumed", 6, step=5)
 ABSTAINING = edited(life(0, STEPS), "committed", 5, marks={"commit": 0.3})
 BAN = line("banned", 5, peer=2, height=5, step=5)
+EVICTING = [*ABSTAINING, line("evicted", 1, peer=3, height=1, step=1)]
 CASES = {
     "nothing": ({}, set()),
     "an attacker's lie": ({6: [FORKED]}, set()),
@@ -61,6 +62,11 @@ CASES = {
     "tails lost with the power": ({peer: [life(0, 3) + life(6, STEPS)] for peer in range(4)}, set()),
     "two abstentions": ({0: [ABSTAINING], 1: [ABSTAINING]}, set()),
     "three abstentions": ({0: [ABSTAINING], 1: [ABSTAINING], 2: [ABSTAINING]}, {"two-thirds"}),
+    "two abstentions, and an absentee's vote": ({0: [EVICTING], 1: [ABSTAINING]}, set()),
+    "three abstentions, and an absentee's vote": (
+        {0: [EVICTING], 1: [ABSTAINING], 2: [ABSTAINING]},
+        {"two-thirds"},
+    ),
     "a fork": ({0: [FORKED]}, {"same-state"}),
     "an early resume": ({0: [STALE]}, {"saved-steps"}),
     "a lost block": ({0: [life(0, 3) + life(6, STEPS, height=2)]}, {"durable"}),

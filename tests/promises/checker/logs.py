@@ -28,6 +28,11 @@ class Roll:
                 if event["event"] != "joined" or event["peer"] not in on_probation
             }
         )
+        self.gone_for_good = {
+            (event["height"], event["peer"])
+            for _, event in history.of("left", "banned", "expired")
+            if event["event"] != "left" or event.get("reason")
+        }
 
     def after(self, height: int) -> set[int]:
         members = set(range(self.founders))
@@ -36,10 +41,20 @@ class Roll:
                 members = members | {peer} if enters else members - {peer}
         return members
 
+    def with_reserves(self, height: int) -> set[int]:
+        """The latest absentees keep as many seats as the floor lacks, and vote when they are back."""
+        present = self.after(height)
+        gone = {peer for at, peer in self.gone_for_good if at <= height}
+        since = {peer: at for at, peer, _ in self.changes if at <= height and peer not in present | gone}
+        hostile = (len(present) + len(since)) * 15 // 100
+        floor = 3 * (hostile + -(-hostile // 6)) + 1
+        return present.union(sorted(since, key=lambda peer: -since[peer])[: max(0, floor - len(present))])
+
     def around(self, height: int) -> list[set[int]]:
         most = self.founders + len({peer for _, peer, _ in self.changes if peer >= self.founders})
         notice = NOTICE_BLOCKS + min(ROSTER_BLOCKS, most // PEERS_PER_ROSTER_BLOCK)
-        return [self.after(height - back) for back in range(1, notice + 2)]
+        heights = range(height - 1, height - notice - 2, -1)
+        return [*map(self.after, heights), *map(self.with_reserves, heights)]
 
 
 def same_state(history: History) -> Verdict:
