@@ -2,7 +2,7 @@
 
 Why each design decision was made: the problem, what was tried, and what lost. Figures here belong to the code of
 their day, and [docs/](../docs) has the current ones. A rival that was built is named by its commit, where its
-scripts are too.
+scripts are too. Each bug has a file of its own, whose name begins with `bug-`, and which says if it is still open.
 
 | Entry | Question |
 |---|---|
@@ -94,3 +94,4 @@ scripts are too.
 | **Releases** | |
 | [The manual](manual.md) | What belongs in it, and which lesser limits does it leave out? |
 | [Migration](migration.md) | How do strangers change the rules of a run that has begun? |
+| [Reading run format 4](format-5.md) | How much of the old rules must a migration keep? |
