@@ -2,11 +2,12 @@
 
 import pytest
 
+from swarmgrad.lab.attacks.accusers import sham_charge
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.protocol.effects import Note
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS, accusation_of
-from swarmgrad.protocol.rules.gradients import disputed
 from swarmgrad.protocol.types.blocks import Verdict
+from swarmgrad.protocol.types.statements import read
 from swarmgrad.tasks.synthetic import SyntheticTask
 
 
@@ -22,7 +23,7 @@ def test_a_sham_case_lets_no_liar_back_in_before_its_trial(seed):
         if host.number == 0 and isinstance(effect, Note) and effect.event == "committed":
             cases = host.peer.ctx.view.state.cases.values()
             # Any case but the sham is true, even if one of the liar's own allies has brought it.
-            true = (case for case in cases if disputed(accusation_of(case))[1].digest != bytes(32))
+            true = (case for case in cases if sham_charge(read(accusation_of(case).statement)) is None)
             opened.update(case.opened for case in true)
 
     skirmish.simulation.observers.append(observe)

@@ -2,21 +2,30 @@
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.disputes import juror
 from swarmgrad.protocol.disputes.exhibits import Exhibits
 from swarmgrad.protocol.effects import Perform
 from swarmgrad.protocol.jobs import Recompute
-from swarmgrad.protocol.rules import evidence, juries
+from swarmgrad.protocol.rules import evidence, gradients, juries
 from swarmgrad.tasks.synthetic import SyntheticTask
 
 
 def test_a_hung_jury_recomputes_nothing_until_it_has_the_exhibit(monkeypatch):
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     skirmish = Skirmish("sham", peers=20, steps=30, gradient_seconds=1.0, task_options={"floats": 2000})
-    hung_at_each_attempt = []
+    hung_at_each_attempt, attempts, recomputation = [], [], juror.recomputation
+
+    def noted(accusation):
+        job = recomputation(accusation)
+        if gradients.disputed(accusation)[1].digest == bytes(32):
+            attempts.append(job)
+        return job
+
+    monkeypatch.setattr(juror, "recomputation", noted)
 
     def observe(host, effect):
         job = effect.job if isinstance(effect, Perform) else None
-        if isinstance(job, Recompute) and job.spec.state_hash == bytes(32):
+        if isinstance(job, Recompute) and any(job is attempt for attempt in attempts):
             state = host.peer.ctx.view.state
             cases = [case for case in state.cases.values() if job.spec.peer in case.accused]
             hung_at_each_attempt.append(all(juries.is_hung(state, case) for case in cases))

@@ -17,6 +17,7 @@ from swarmgrad.protocol.types.blocks import (
     Entry,
     Equivocation,
     Finding,
+    Outcome,
     Phase,
     Signed,
     Verdict,
@@ -146,25 +147,42 @@ class Purge(CryWolf):
         return [] if broadcast and author not in self.allies else [send]
 
 
-class Sham(_Petitioner):
-    """Accuses an ally of an input whose bytes nobody has, so the jury hangs and neither is banned.
+def phantom(attack: Attack) -> Signed:
+    """Work whose exhibit nobody has. An exact gradient needs none, so there it is a tile."""
+    view, blank, state_hash = attack.ctx.view, bytes(32), attack.state_hash
+    spec, columns = gradients.due(view, attack.ctx.me, state_hash), view.grid.columns
+    given = attack.sign_as_twin(spec.statement(view.height, 0, columns, blank))
+    if not view.run.calibration.exact:
+        return given
+    outcome = Outcome(blank, b"", 0.0)
+    return attack.sign_as_twin(
+        Tile(view.height, spec.step, 0, 0, columns, view.reaches[0], state_hash, (given,), blank, outcome)
+    )
 
-    It hopes for vetoes, and to keep real cases out of court. The ally obliges by signing such inputs.
+
+def sham_charge(statement: AnyStatement | None) -> Charge | None:
+    """The charge that suits a `phantom`, if this is one."""
+    if isinstance(statement, Input) and statement.digest == bytes(32):
+        return Charge.GRADIENT
+    return Charge.TILE if isinstance(statement, Tile) and statement.bundle == bytes(32) else None
+
+
+class Sham(_Petitioner):
+    """Accuses an ally of work whose bytes nobody has, so the jury hangs and neither is banned.
+
+    It hopes for vetoes, and to keep real cases out of court. The ally obliges by signing such work.
     """
 
     punishable: ClassVar[bool] = False
 
     def on_height(self) -> None:
-        view = self.ctx.view
-        blank = bytes(32)
-        phantom = gradients.due(view, self.ctx.me, blank).statement(view.height, 0, view.grid.columns, blank)
         others = sorted(self.allies & self.ctx.links)
-        self.send(self.ctx.random.sample(others, min(2, len(others))), self.sign_as_twin(phantom))
+        self.send(self.ctx.random.sample(others, min(2, len(others))), phantom(self))
 
     def hears(self, received: Received) -> bool:
         signed, given = received.message, statement_in(received.message)
-        if isinstance(signed, Signed) and isinstance(given, Input) and given.digest == bytes(32):
-            self.petition(self.accusation(Charge.GRADIENT, signed))
+        if isinstance(signed, Signed) and (charge := sham_charge(given)) is not None:
+            self.petition(self.accusation(charge, signed))
         return True
 
 

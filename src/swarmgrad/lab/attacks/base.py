@@ -83,6 +83,8 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True):
         self.ctx, self.allies, self._emit = ctx, allies, emit
         self.lied = False
         """Set it on signing something provably false. Changing a gradient, inputs or a result does so."""
+        self.state_hash = bytes(32)
+        """Of the parameters from which my current height began."""
         self.start()
 
     def start(self) -> None:

@@ -84,6 +84,7 @@ class HostilePeer(Peer):
             self._hooked_height = self.ctx.view.height
             if attack.covers and (checker := self._height._cell.checker):
                 checker._duties = sorted((rank * (p not in self._allies), p) for rank, p in checker._duties)
+            attack.state_hash = self._height.stage.model.state_hash
             attack.on_height()
             effects += super().handle(fx.Tick(), now)
         kept: list[fx.Effect] = []

@@ -2,7 +2,7 @@
 
 from typing import Any, ClassVar
 
-from swarmgrad.lab.attacks.accusers import CryWolf
+from swarmgrad.lab.attacks.accusers import CryWolf, phantom, sham_charge
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.lab.attacks.gradients import Drift, Size
 from swarmgrad.lab.attacks.harness import statement_in
@@ -28,9 +28,6 @@ from swarmgrad.protocol.types.statements import (
 )
 from swarmgrad.tasks.base import Vector
 
-_BLANK = bytes(32)
-"""As the digest of an input, it names bytes that nobody has."""
-
 
 class Bodyguard(Drift):
     """One ally opens a sham case against another, which lies while that case hangs.
@@ -46,17 +43,13 @@ class Bodyguard(Drift):
         return super().gradient(honest, scene) if any(is_hung(state, case) for case in shams) else honest
 
     def on_height(self) -> None:
-        view = self.ctx.view
         if self.ctx.me == min(self.allies):
-            phantom = gradients.due(view, self.ctx.me, _BLANK).statement(
-                view.height, 0, view.grid.columns, _BLANK
-            )
-            self.send([max(self.allies)], self.sign_as_twin(phantom))
+            self.send([max(self.allies)], phantom(self))
 
     def hears(self, received: Received) -> bool:
         signed, given, ctx = received.message, statement_in(received.message), self.ctx
-        if isinstance(signed, Signed) and isinstance(given, Input) and given.digest == _BLANK:
-            accusation = ctx.sign(Accusation(ctx.view.height, Charge.GRADIENT, signed))
+        if isinstance(signed, Signed) and (charge := sham_charge(given)) is not None:
+            accusation = ctx.sign(Accusation(ctx.view.height, charge, signed))
             self.tell_leaders(EntryBatch(ctx.view.height, (accusation,), ()))
         return True
 
@@ -121,8 +114,9 @@ class Backdate(Attack):
         view = self.ctx.view
         height, blank = view.height - self.statement_age, bytes(32)
         if height > 0 and view.leader(1) in self.allies:
-            phantom = gradients.due(view, self.ctx.me, blank).statement(height, 0, view.grid.columns, blank)
-            self.send([view.leader(1)], Routed(view.leader(1), self.sign_as_twin(phantom)))
+            spec = gradients.due(view, self.ctx.me, self.state_hash)
+            given = spec.statement(height, 0, view.grid.columns, blank)
+            self.send([view.leader(1)], Routed(view.leader(1), self.sign_as_twin(given)))
 
     def hears(self, received: Received) -> bool:
         message, view = received.message, self.ctx.view
