@@ -21,6 +21,7 @@ from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import DiskError, Invalid, describe
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.evaluation import Evaluate, Evaluator
+from swarmgrad.node.compute.history import later_addresses
 from swarmgrad.node.compute.workers import Workers
 from swarmgrad.node.events import Event, EventLog, recent_events
 from swarmgrad.node.home import Home
@@ -86,6 +87,10 @@ class Shell:
                 self._log.write("repaired", {"files": damaged})
             self.marks = Marks(home, run_id, parts.marks)
             memory = replace(self.marks.recall(store, run, Verifier()), owners_word=moved)
+            self._mended_at = memory.gaps.end
+            self._later = later_addresses(store) if self._mended_at else {}
+            """Whom to ask for a damaged block, since the members of its time may be gone."""
+            self._later.pop(identity.key, None)
             opened.pop_all()
         applied = [
             event["step"] for event in recent_events(home.events_file) if event.get("event") == "applied"
@@ -204,6 +209,7 @@ class Shell:
                 wanted = {member.key: member.address for member in effect.members}
                 members = self.peer.ctx.view.state.members
                 given = {contact.key: contact.address for contact in contacts}
+                given |= self._later if self.peer.ctx.view.state.height < self._mended_at else {}
                 # Either the ledger's address or the invitation's may be the newer.
                 listed = {key: members[self._ids[key]].address for key in given if self.is_member(key)}
                 spare = listed | {key: wanted[key] for key in given if key in wanted}

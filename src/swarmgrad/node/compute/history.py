@@ -31,6 +31,7 @@ SNAPSHOT = f"{CACHE}3"
 """A cache of the ledger's state. A new layout of `State` takes a new name, and the ledger is replayed."""
 WAL_RECORD = "promises"
 PAGE = 256
+LATER_CONTACTS = 8
 ANY_HEIGHT = 1 << 62
 
 _STATE = msgspec.msgpack.Decoder(State)
@@ -134,6 +135,16 @@ def latest_view(store: Store, first: View) -> View:
     for commit in commits(store, view.height):
         view = ledger.accept(view, commit, vouched=True)[1]
     return view
+
+
+def later_addresses(store: Store) -> dict[bytes, str]:
+    """A few members' addresses by key, from the cached state, which may lie beyond a damaged block."""
+    with suppress(Invalid):
+        state = parse(_STATE, store.get(SNAPSHOT) or b"")
+        dialable = [p for p, member in enumerate(state.members) if member.address and p not in state.banned]
+        dialable.sort(key=lambda peer: (peer in state.away, -state.seen[peer]))
+        return {state.members[peer].key: state.members[peer].address for peer in dialable[:LATER_CONTACTS]}
+    return {}
 
 
 def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> RecoveredState:
