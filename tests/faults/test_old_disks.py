@@ -65,14 +65,24 @@ def test_the_only_voter_waits_for_its_owners_word_after_a_reboot():
 
 
 @pytest.mark.parametrize("knowledge", [{}, {"unproven": False}, {"owners_word": True}], ids=str)
-def test_an_old_copy_that_catches_up_to_a_night_alone_does_not_go_on_from_there(knowledge):
+@pytest.mark.parametrize("whole", [False, True], ids=["without the last aggregate", "with it"])
+def test_an_old_copy_that_catches_up_to_a_night_alone_does_not_go_on_from_there(knowledge, whole):
     """Its mark may even be sound, if the later copy ran on another machine."""
     swarm = WatchedSwarm(2)
     owner, sleeper = swarm.hosts
     swarm.advance(3, swarm.hosts)
     backup = owner.store.copy()
     swarm.advance(3, swarm.hosts)
-    swarm.leave([sleeper], 30)
+    if whole:
+        swarm.feed(sleeper, fx.Leave())
+        assert swarm.run_until(lambda: swarm.checker.view.grid.voters == {0}, 30)
+        swarm.advance(2, swarm.hosts)
+        swarm.stop_running_peers_at(swarm.step + 2)
+        swarm.wait(5)
+        swarm.crash(sleeper)
+        swarm.restart([owner])
+    else:
+        swarm.leave([sleeper], 30)
     heir = swarm.join(Profile())
     swarm.advance(15, [heir])
     swarm.leave([owner], 30)
@@ -83,6 +93,7 @@ def test_an_old_copy_that_catches_up_to_a_night_alone_does_not_go_on_from_there(
     swarm.start(sleeper)
     assert waits_for_its_owner(swarm, owner)
     assert owner.store.height() == sleeper.store.height()
+    assert owner.peer.replica.current or not whole
     swarm.start(heir)
     swarm.advance(10, swarm.hosts)
 
@@ -101,6 +112,18 @@ def test_the_only_voter_gets_over_a_lost_disk_by_its_owners_word_once_it_has_cau
     assert waits_for_its_owner(swarm, owner)
     reboot(swarm, [owner], owners_word=True)
     swarm.advance(10, swarm.hosts)
+
+
+def test_a_founder_that_learns_that_it_has_no_seat_stops_asking_for_its_owners_word():
+    swarm = WatchedSwarm(1)
+    founder, heir = swarm.hosts[0], swarm.join(Profile())
+    swarm.advance(15, swarm.hosts)
+    swarm.leave([founder], 30)
+    reboot(swarm, [heir])
+    swarm.restart([founder], wipe=True)
+    assert waits_for_its_owner(swarm, heir)
+    assert founder.store.height() == heir.store.height()
+    assert "--moved" not in founder.peer.recovery.complaint
 
 
 def test_the_owners_word_yields_to_a_member_that_shows_later_blocks():

@@ -113,7 +113,8 @@ class Recovery:
 
     @property
     def complaint(self) -> str:
-        if self._needs_word and not self.done:
+        alone = self._ctx.view.grid.voters == {self._ctx.me} and not self._trusted
+        if (alone or self._needs_word) and not self.done:
             if self._owners_word and self._ctx.view.height == self._boot_height:
                 return ""
             fault = "its ledger was lost or is old" if self._lost_disk else "it may be an old copy"
@@ -285,6 +286,7 @@ class Recovery:
 
     def end(self) -> None:
         """The height is over."""
+        self._needs_word = False
         self._fence, self.muted_through, self._missing, self._asking_since = None, -1, set(), None
 
     def may_vote(self, round: int) -> bool:
