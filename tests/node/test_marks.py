@@ -170,3 +170,15 @@ def test_a_start_sweeps_away_the_old_marks_of_folders_that_have_gone(home, run, 
             os.utime(outers[name], (0, time.time() - 2 * marks.ORPHAN_SECONDS))
     start(home)
     assert [name for name, path in outers.items() if path.exists()] == ["just gone", "asleep"]
+
+
+def test_resuming_from_a_restored_folder_does_not_vouch_for_the_same_backup(home, tmp_path):
+    vote(home, 0)
+    shutil.copytree(home.path, tmp_path / "backup")
+    vote(home, 1)
+    shutil.copytree(tmp_path / "backup", home.path, dirs_exist_ok=True)
+    with closing(Store(home.path)) as store:
+        (mine := marks_of(home)).recall(store, home.run(), FakeVerifier())
+    mine.resumed(0)
+    shutil.copytree(tmp_path / "backup", home.path, dirs_exist_ok=True)
+    assert start(home) == "lost"

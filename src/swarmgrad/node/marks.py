@@ -107,6 +107,9 @@ class Marks:
         if inner is None or self._vote < max(inner, outer.vote if outer else inner):
             # On disk, since a reboot would take the outer mark's evidence away.
             store.put(WAL_RECORD, encode(replace(record, doubt=ANY_HEIGHT)))
+        if outer:
+            # Resuming must not lower it, or the same backup would pass if it were restored again.
+            self._vote = max(self._vote, outer.vote)
         memory = remember(store, run, self._run_id, verifier)
         height = max(memory.view.height, memory.gaps.end + 1)
         proven = outer and outer.folder == self._folder and outer.unproven_through < height
