@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_only_the_training_split_is_read_whatever_it_is_called` in `tests/tasks/test_data.py`.
+
+**A fault of the first fix.** It went by the first such word in a name, so `tweet_eval-test.jsonl` counted as `eval`, like its training split, and was trained on. An independent test of the fixes found that.
+A word that all the splits share is now taken for part of the data set's name.

@@ -2,10 +2,11 @@
 
 import hashlib
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, reduce
+from operator import and_
 from pathlib import Path
 
 from swarmgrad.errors import UserError
@@ -29,7 +30,7 @@ _ABOUT_THE_DATA = re.compile(
     re.IGNORECASE,
 )
 _SPLIT = re.compile(
-    r"(?:^|[-_.= ])(train|test|validation|valid|val|dev|evaluation|eval)(?:ing)?(?:$|[-_. \d])"
+    r"(?:^|[-_.= ])(train|test|validation|valid|val|dev|evaluation|eval)(?:ing)?(?=$|[-_. \d])"
 )
 
 
@@ -149,14 +150,14 @@ class _Search:
     def _visit_folder(self, folder: Path) -> None:
         entries = sorted(folder.iterdir())
         names = {entry.name for entry in entries}
-        splits = {found[1] for name in names if (found := _SPLIT.search(name.lower()))}
+        other_splits = _other_splits(names)
         for entry in entries:
-            if reason := self._objection(entry, names, splits):
+            if reason := self._objection(entry, names, other_splits):
                 self.source.remarks[f"Left out as {reason}"].append(str(entry))
             else:
                 self.visit(entry)
 
-    def _objection(self, entry: Path, neighbours: set[str], splits: set[str]) -> str | None:
+    def _objection(self, entry: Path, neighbours: set[str], other_splits: set[str]) -> str | None:
         if entry.name.startswith("."):
             return "hidden"
         if entry.is_dir() and (entry.resolve() == self._output or _is_peers_folder(entry, self._output)):
@@ -169,10 +170,18 @@ class _Search:
             return "the hub's own part of its cache"
         if self._text and entry.suffix in COMPRESSED and entry.stem in neighbours:
             return "unpacked already"
-        split = _SPLIT.search(entry.name.lower())
-        if self._text and "train" in splits and split and split[1] != "train":
+        if self._text and entry.name in other_splits:
             return "not of the training split"
         return None
+
+
+def _other_splits(names: set[str]) -> set[str]:
+    """Those that lie beside a training split. A word that all splits have is part of the data set's name."""
+    words = {name: Counter(found) for name in names if (found := _SPLIT.findall(name.lower()))}
+    shared = reduce(and_, words.values()) if words else Counter()
+    own = {name: found - shared for name, found in words.items()}
+    training = {name for name, found in own.items() if "train" in found}
+    return {name for name, found in own.items() if found} - training if training else set()
 
 
 def _is_peers_folder(folder: Path, output: Path | None) -> bool:
