@@ -10,9 +10,10 @@ from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import cases
+from swarmgrad.protocol.step.attester import Attester
 from swarmgrad.protocol.types.messages import Inspect, Want
 from swarmgrad.protocol.types.run import Rules
-from swarmgrad.protocol.types.statements import read
+from swarmgrad.protocol.types.statements import Charge, read
 from swarmgrad.tasks.synthetic import SyntheticTask
 
 PEERS = 14
@@ -95,7 +96,7 @@ def test_hiding_its_inputs_does_not_save_a_liar_in_an_exact_task():
 def test_a_liar_that_hides_its_inputs_loses_its_tile(monkeypatch):
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     # Four allies in three columns: two share one, and can attest each other's tiles.
-    skirmish, hidden, sought = Skirmish("hoard", 27, steps=40), {}, set()
+    skirmish, hidden, sought, challenged = Skirmish("hoard", 27, steps=40), {}, set(), {}
 
     def observe(host, effect):
         """Audits are samples, so only a tile whose inputs an honest peer asks for must cost its owner."""
@@ -105,12 +106,27 @@ def test_a_liar_that_hides_its_inputs_loses_its_tile(monkeypatch):
                 sought.add(hidden[message.digest])
         elif isinstance(message, Inspect) and set(effect.to) <= skirmish.attackers:
             hidden[read(message.tile).bundle] = host.number
+        state = skirmish.checker.view.state
+        for case in state.cases.values():
+            if case.charge is Charge.WITHHOLDING:
+                challenged.setdefault(case.accused[0], state.step)
 
     skirmish.simulation.observers.append(observe)
     assert_unharmed(skirmish.run())
-    # An auditor may prove the lie itself first, and its author is then suspended as a contributor.
-    assert sought <= skirmish.suspended.keys()
-    assert any(skirmish.suspended[peer].startswith("owner") for peer in sought)
+    assert sought <= skirmish.suspended.keys() and sought <= challenged.keys()
+    # A challenge that runs out after the last step punishes nobody.
+    last_chance = skirmish.steps - cases.TERMS * cases.CHALLENGE_TERM_BLOCKS
+    due = [peer for peer in sought if challenged[peer] < last_chance]
+    assert due and all(skirmish.suspended[peer].startswith("owner") for peer in due)
+
+
+def test_every_owner_that_serves_no_inputs_loses_its_tile_if_no_attester_serves_them(monkeypatch):
+    """Two of the four never hide a tile. They only leave their auditors to the attesters."""
+    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
+    monkeypatch.setattr(Attester, "_keep", lambda *_: None)
+    skirmish = Skirmish("hoard", 27, steps=40).run()
+    assert_unharmed(skirmish)
+    assert all(skirmish.suspended[peer].startswith("owner") for peer in skirmish.attackers)
 
 
 def test_an_honest_owner_answers_the_latest_possible_challenge():

@@ -124,7 +124,10 @@ def test_a_damaged_ledger_keeps_every_sound_block_and_the_loss_is_remembered(cha
     for _ in range(2):
         memory = remember(store, simulated.run, simulated.run_id, FakeVerifier())
         assert store.sound_heights() == sound and memory.view.state.height == store.height() < end
-        assert (memory.gaps.end, list(memory.gaps.blocks)) == (end, [memory.view.height]) or memory.blank
+        if end in sound:
+            assert (memory.gaps.end, list(memory.gaps.blocks)) == (end, [memory.view.height])
+        else:
+            assert memory.blank
 
 
 @settings(deadline=None)

@@ -17,7 +17,7 @@ from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import decode_message
-from swarmgrad.protocol.types.statements import Input, Tile
+from swarmgrad.protocol.types.statements import Attestation, Input, Tile
 
 
 def run(profiles, steps):
@@ -60,11 +60,12 @@ def fail_first_rounds(monkeypatch, *, every):
 def test_failed_proposals_make_nobody_sign_two_versions(monkeypatch):
     fail_first_rounds(monkeypatch, every=3)
     swarm, signed = WatchedSwarm(8, delay=0.05), {}
-    sent = [swarm.sent(kind) for kind in (Input, Tile)]
+    sent = [swarm.sent(kind) for kind in (Input, Tile, Attestation)]
     swarm.advance(10)
     for host, send, statement in (item for found in sent for item in found):
         if send.message.signer == host.number:
-            key = host.number, type(statement), statement.height, statement.slot
+            slot = statement.slot or (statement.row, statement.column)
+            key = host.number, type(statement), statement.height, slot
             signed.setdefault(key, set()).add(send.message)
     assert any(block.round for block in swarm.checker.blocks)
     assert signed and all(len(versions) == 1 for versions in signed.values())
@@ -107,4 +108,6 @@ def test_a_wrong_preview_changes_nothing():
     assert not [note for _, _, note in simulation.notes if note.event in ("diverged", "suspect", "accused")]
     assert not checker.view.state.banned
     assert all(block.work.share_of(peer) == 1 for block in checker.blocks[1:] for peer in range(6))
+    others = [peer for row in checker.view.grid.row_members if 0 not in row for peer in row]
+    assert others and all(checker.blocks[0].work.share_of(peer) == 1 for peer in others)
     assert not any(block.round for block in checker.blocks)
