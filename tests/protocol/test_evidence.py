@@ -112,10 +112,11 @@ def test_an_accusation_holds_nothing_that_its_charge_does_not_need(court):
 
 
 def test_an_ally_cannot_sign_a_tile_that_is_dear_or_impossible_to_try(court):
-    given = court.input(3)[0]
+    given, others = court.input(3)[0], read(court.tile(1)[0]).inputs[1:]
     for inputs, reason in [
         ((given,) * (3 * court.view.grid.columns + 4), "impossible tile"),
-        ((replace(given, body=bytes(bounds.MAX_INPUT_BYTES + 1)),), "oversized statement"),
+        # With fewer inputs, the tile's other fields would be too long as well.
+        ((replace(given, body=bytes(bounds.MAX_INPUT_BYTES + 1)), *others), "oversized statement"),
         # Wrong today and right once peer 20 has joined, which would make its honest accuser a liar.
         ((replace(given, signer=20),), "stranger's input"),
     ]:
