@@ -6,6 +6,6 @@ Found by an independent test of the connectors to users' models. In four epochs 
 
 **Fix.** A step takes a seeded place in the sampler's epoch, after giving it a seeded epoch and rank. Only PyTorch's own uniform samplers keep the short cut.
 
-**Cost.** Any other sampler lists a whole epoch for each batch. A slow peer still takes the first rows of its batch, which can part a sampler's pairs.
+**Cost.** Any other sampler lists a whole epoch for each batch, within [a bound](bug-endless-sampler.md). A slow peer still takes the first rows of its batch, which can part a sampler's pairs.
 
 **Test.** `test_every_row_is_trained_on_whatever_the_sampler` in `tests/tasks/test_script_like_pytorch.py`.

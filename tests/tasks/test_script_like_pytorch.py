@@ -69,6 +69,7 @@ def settings(charter, name):
         ("2, sampler=DistributedSampler(rows, 1, 0)", 40),
         ("2, sampler=DistributedSampler(rows, 3, 0, shuffle=False)", 6),
         ("2, sampler=list(range(12))", 6),
+        ('2, sampler=type("Understated", (list,), {"__len__": lambda _: 8})(range(12))', 6),
         ("2, sampler=WeightedRandomSampler([1e6] * 2 + [1] * 10, 12, replacement=False)", 20),
         ("batch_sampler=BatchSampler(DistributedSampler(rows, 2, 1), 2, False)", 40),
     ],
@@ -78,6 +79,24 @@ def test_every_row_is_trained_on_whatever_the_sampler(task_of, loader, kinds):
     seen = np.array([one.gradient(one.initial(), b"%32d" % seed, 1)[:12].copy() for seed in range(240)])
     assert seen.mean(0) * 12 == pytest.approx(np.ones(12), abs=0.5) and len(np.unique(seen, axis=0)) >= kinds
     assert (other.gradient(one.initial(), b"%32d" % 239, 1)[:12] == seen[-1]).all()
+
+
+ENDLESS = """class Endless:
+    def __len__(self):
+        return 12
+    def __iter__(self):
+        for _ in range(1000):
+            yield from torch.randperm(12).tolist()
+        raise AssertionError("read without end")
+loader = DataLoader(rows, 2, sampler=Endless())
+return ScriptTask(setup, model, loss, loader, loader, SGD(model.parameters(), 0.1))"""
+
+
+def test_a_sampler_that_never_ends_trains_and_validates(task_of):
+    task = task_of(*ENDLESS.splitlines())
+    seen = sum(task.gradient(task.initial(), b"%32d" % seed, 1)[:12] for seed in range(60))
+    assert seen.all() and seen.sum() == 60
+    assert task.loss(np.arange(13, dtype=np.float32)) == pytest.approx(5.5 + 12)
 
 
 LAYERS = "model = nn.Sequential(nn.Sequential(nn.Linear(12, 3), nn.BatchNorm1d(3)), nn.Linear(3, 1))"

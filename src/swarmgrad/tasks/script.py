@@ -2,6 +2,7 @@
 
 import warnings
 from collections.abc import Callable, Mapping
+from itertools import islice
 from typing import Any, SupportsFloat
 
 import torch
@@ -117,7 +118,7 @@ class ScriptTask(TorchTask[nn.Module]):
             _reshuffle(part)
         if loader.batch_size and _first_batch_is_fair(sampler):
             return list(next(iter(batches)))
-        epoch = [list(indices) for indices in batches]
+        epoch = _epoch(loader)
         return epoch[int(torch.randint(len(epoch), ()))]
 
     def _collate(self, loader: DataLoader[Any], indices: list[int]) -> Any:
@@ -126,7 +127,7 @@ class ScriptTask(TorchTask[nn.Module]):
         return tree_map(lambda part: part.to(self.device) if hasattr(part, "to") else part, batch)
 
     def _loss_on_validation(self, model: nn.Module) -> dict[str, SupportsFloat]:
-        batches = [list(indices) for indices in self._validation.batch_sampler or ()]
+        batches = _epoch(self._validation)
         total = sum(len(at) * float(self._loss(self._collate(self._validation, at))) for at in batches)
         return {**self._figures(model), "loss": total / sum(map(len, batches))}
 
@@ -139,6 +140,11 @@ class ScriptTask(TorchTask[nn.Module]):
         except Exception as error:
             warnings.warn(f"the script's metrics are left out while they raise {error!r}", stacklevel=1)
             return {}
+
+
+def _epoch(loader: DataLoader[Any]) -> list[list[int]]:
+    """A sampler may never end. The bound has room for one that only estimates its length."""
+    return [list(indices) for indices in islice(loader.batch_sampler or (), 2 * len(loader))]
 
 
 def _first_batch_is_fair(sampler: object) -> bool:
