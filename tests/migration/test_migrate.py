@@ -215,7 +215,7 @@ def test_a_folder_that_lacks_a_saved_step_founds_no_successor_but_may_follow_one
     (pack,) = damaged.packs.glob("aggregate.19.*")
     pack.write_bytes(pack.read_bytes()[:-1])
     before = contents(damaged.path)
-    with pytest.raises(UserError, match="only up to step 18, and its ledger has step 21"):
+    with pytest.raises(UserError, match="only up to step 18, and has saved step 21"):
         migrate(damaged)
     assert contents(damaged.path) == before
     migrate(sound), migrate(damaged, sound.run_file.read_bytes())
@@ -254,3 +254,13 @@ def test_the_shards_that_a_migration_writes_are_synced_before_it_counts(released
     migrate(home)
     written = set(home.shards.iterdir()) - before
     assert written and {path.stat().st_ino for path in (*written, home.shards)} <= synced
+
+
+@both_formats
+def test_a_ledger_that_has_lost_its_end_founds_no_successor(released):
+    """SQLite drops the tail of a damaged log in silence."""
+    home = peer(released, 0)
+    with closing(Store(home.path)) as store:
+        store.truncate(store.height() - 4)
+    with pytest.raises(UserError, match="has saved step 21"):
+        migrate(home)

@@ -32,6 +32,7 @@ def run(arguments: Namespace) -> None:
     founded, name = home.run(), home.run_blob().digest.hex()[:12]
     say(f"Migrated {founded.name!r}. It continues after step {founded.start:,} as run {name}.")
     say(f"The old ledger and packs are in {home.path / EARLIER}, where `swarmgrad verify` checks them.")
+    say("A run's only voter then waits until you join once with --moved, and tells you what to check first.")
     return say(
         "Members train together only if they have the same run. If another's differs, take the run.bin with "
         "the latest step, and migrate again with --follow."

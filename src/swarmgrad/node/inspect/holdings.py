@@ -46,6 +46,11 @@ def milestones(home: Home) -> list[Milestone]:
     return found
 
 
+def last_logged_step(home: Home) -> int:
+    """The log outlasts a ledger that has lost its end."""
+    return max((entry.step for entry in milestones(home) if entry.event == "applied"), default=0)
+
+
 @dataclass
 class Duty:
     """What the peer has had on its present disk, and so must still have unless it pruned it."""

@@ -10,7 +10,7 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.engine import regenerate
 from swarmgrad.node.compute.history import History, latest_view
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.holdings import milestones
+from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.storage.store import READY, Store
 from swarmgrad.numeric.model import Model
@@ -79,8 +79,7 @@ class Reader:
 
     def latest(self) -> Latest:
         """As far as the folder can be read, even if its peer is adding and pruning steps meanwhile."""
-        # The log outlasts a ledger that has lost its end. It is read first, so that it is never the newer.
-        logged = max((entry.step for entry in milestones(self.home) if entry.event == "applied"), default=0)
+        logged = last_logged_step(self.home)  # First, so that it is never the newer.
         view, model, saved_step = self._latest_sound()
         return Latest(view, model, max(saved_step, logged))
 

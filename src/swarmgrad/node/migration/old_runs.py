@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.protocol.types.run import Rules, Run
 
@@ -43,9 +44,10 @@ class ModelIsBehind(UserError):
 
 def check_reached(home: Home, held: int | None, saved: int) -> None:
     """A successor that started from an earlier model would lose the later steps for good."""
+    saved = max(saved, last_logged_step(home))
     if held != saved:
         model = "holds no model" if held is None else f"holds the model only up to step {held:,}"
         raise ModelIsBehind(
-            f"{home.path} {model}, and its ledger has step {saved:,}: add --follow with the run.bin of a "
+            f"{home.path} {model}, and has saved step {saved:,}: add --follow with the run.bin of a "
             "migrated member, or first catch up with the earlier release"
         )
