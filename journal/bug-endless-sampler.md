@@ -1,6 +1,6 @@
 # An endless sampler made `init` hang and fill the memory
 
-Found by an independent test of the fixes to the connectors (b-models-2). With a sampler that has a length but reshuffles for ever, `init` printed nothing and held 2 GB after 16 s.
+Found by an independent test of the fixes to the connectors. With a sampler that has a length but reshuffles for ever, `init` printed nothing and held 2 GB after 16 s.
 
 **Cause.** The fix in [bug-sampler-first-batch.md](bug-sampler-first-batch.md) listed a sampler's batches to their end. Validation always had.
 

@@ -1,14 +1,14 @@
-# Following a successor lost good steps, history and shards (t-ops-2, 5, 6, 8, 9)
+# Following a successor lost good steps, history and shards
 
 **Found by** an independent test of the operator's tools.
 
 | Showed | Cause | Fix |
 |---|---|---|
-| After a run diverged at step 200, a member followed a successor from step 26 (t-ops-2) | A bad last step let any start pass | The successor must have the member's last good step. The member is told which steps are given up |
-| `join LINE --archive` first pruned 96 of 118 aggregates (t-ops-5) | It made room by the settings on disk, and not the new ones | It goes by the new ones |
-| A repeated `init --from --home` kept a half-copied shard, and the run stalled (t-ops-6) | Shards were copied to their final names, and only their presence was checked | A copy gets its name once it is whole, and a founder hashes its shards |
-| After a kill while following, the next start reported a second ledger (t-ops-8) | The old invitation's block was forgotten only after the swap | The swap itself forgets it |
-| An archive without `settings.json` pruned itself (t-ops-9) | A missing file meant the defaults | A folder with packs then needs `--archive` or `--disk-gb` |
+| After a run diverged at step 200, a member followed a successor from step 26 | A bad last step let any start pass | The successor must have the member's last good step. The member is told which steps are given up |
+| `join LINE --archive` first pruned 96 of 118 aggregates | It made room by the settings on disk, and not the new ones | It goes by the new ones |
+| A repeated `init --from --home` kept a half-copied shard, and the run stalled | Shards were copied to their final names, and only their presence was checked | A copy gets its name once it is whole, and a founder hashes its shards |
+| After a kill while following, the next start reported a second ledger | The old invitation's block was forgotten only after the swap | The swap itself forgets it |
+| An archive without `settings.json` pruned itself | A missing file meant the defaults | A folder with packs then needs `--archive` or `--disk-gb` |
 
 **Cost.** Members whose machines judge another step the last good one refuse each other's successor, and must follow the one with the latest. `init --from` reads all the data once more.
 

@@ -13,7 +13,7 @@
 
 I first meant to start at the tip and fetch the block on the side. But a block's certificates can only be checked against the voters of its height, so the ledger must be replayed up to there anyway.
 
-An independent test of this fix then found that the peer dialled only the members of the damaged block's time, who might all be gone (b-forks-3). It now also dials those in the cached state beyond the gap. A member who joined after that cache, within the last 32 blocks, is still missed.
+An independent test of this fix then found that the peer dialled only the members of the damaged block's time, who might all be gone. It now also dials those in the cached state beyond the gap. A member who joined after that cache, within the last 32 blocks, is still missed.
 
 **Cost.** The peer checks all later blocks again. If nobody else has the damaged block, it waits and says so. `export` and `init --from` still work from such a folder.
 

@@ -1,6 +1,6 @@
 # An open run admits nobody once six volunteers have tried it and stopped
 
-**Found by** an independent test of the core (t-core-3).
+**Found by** an independent test of the core.
 
 **How it showed.** None of five later newcomers passed probation in 294 steps, and the organizer trained alone.
 

@@ -1,6 +1,6 @@
 # After a seventh member joins at night, one leave stops the run
 
-**Found by** an independent test of the core (t-core-5).
+**Found by** an independent test of the core.
 
 **How it showed.** Four of six slept, a seventh joined, and one of the two voters pressed Ctrl-C. When the four came back, six of seven were awake and no step came.
 

@@ -4,7 +4,7 @@
 
 | Showed | Cause | Fix |
 |---|---|---|
-| A fifth of an epoch was never read (P5, D4) | Only the count of dealt shards was carried over. A file without `seed` also began the data again (t-ops-10) | The run file lists the unused batches, which are dealt first. The seed is kept |
+| A fifth of an epoch was never read (P5, D4) | Only the count of dealt shards was carried over. A file without `seed` also began the data again | The run file lists the unused batches, which are dealt first. The seed is kept |
 | The batch shrank to an eighth, and the data began again (P8, D12) | `init` had joined small batches for rounds, and did not do so again | It joins them again if that gives the earlier batch, and keeps `trainers`. The founder now sees the list of changes too |
 | One epoch of new data took 20 steps of 120 (D11) | Epochs became steps from the first run's start | They count from the step at which their data began, which the run file records |
 | Keys that never passed an audit got votes (P12) | The successor began with nobody on probation | Probation is carried over. Members who were waiting for a seat must come back and wait again |
