@@ -9,7 +9,7 @@ import importlib
 import importlib.util
 import site
 import sysconfig
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
@@ -17,6 +17,7 @@ from pathlib import Path
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 
+HASH_BYTES = len(derive("task code"))
 LIBRARIES = sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages()
 
 
@@ -29,22 +30,24 @@ class Plugins:
     markers: Sequence[str]
     """The names of the decorators that mark one."""
 
-    def digest(self, name: str, *, helpers: bool = True) -> bytes:
+    def digest(self, name: str, helpers: Collection[str] | None = None) -> bytes:
         """Of the installed source of a marked function: its module, or the whole package around it.
 
-        `helpers` are the modules beside that one which it imports, directly or not.
+        `helpers` name modules beside that one, by default those which it imports, directly or not. The names
+        follow the hash, since a peer who installs them among libraries cannot tell them from those.
         """
         outermost = self._locate(name)[0]
         folder = outermost.parent
         files = set(folder.rglob("*.py")) if outermost.name == "__init__.py" else {outermost}
         labels = {path: path.relative_to(folder).as_posix() for path in files}
         root = folder.parent if outermost.name == "__init__.py" else folder
-        for path in _helpers(files, root) if helpers else ():
+        tops = sorted(_helpers(files, root) if helpers is None else helpers)
+        for path in {path for top in tops for path in _sources_of(top, root)} - files:
             labels[path] = "/" + path.relative_to(root).as_posix()
         named = sorted((label, path) for path, label in labels.items())
         # A checkout on Windows changes line ends, and not what the code does.
         parts = [(label.encode(), path.read_bytes().replace(b"\r\n", b"\n")) for label, path in named]
-        return derive("task code", *(part for pair in parts for part in pair))
+        return derive("task code", *(part for pair in parts for part in pair)) + " ".join(tops).encode()
 
     def marker(self, name: str) -> str:
         return self._locate(name)[1]
@@ -62,8 +65,8 @@ class Plugins:
         return sources[0], marker
 
     def check(self, name: str, expected_digest: bytes) -> None:
-        # A migrated run keeps a digest that covers no helpers.
-        if expected_digest not in (self.digest(name), self.digest(name, helpers=False)):
+        helpers = expected_digest[HASH_BYTES:].decode(errors="replace").split()
+        if expected_digest != self.digest(name, set(filter(str.isidentifier, helpers))):
             raise UserError(
                 f"the installed code of {name} differs from the run's: install the founder's version"
                 ", with the files that it imports"
@@ -75,21 +78,28 @@ class Plugins:
         return getattr(importlib.import_module(module), function, None)
 
 
-def _helpers(files: set[Path], root: Path) -> set[Path]:
-    """The other sources in `root` that these import. In a folder of libraries, none counts."""
+def _helpers(files: set[Path], root: Path) -> set[str]:
+    """The other modules in `root` that these import. In a folder of libraries, none counts."""
     found, unread = set(files), [] if any(map(root.is_relative_to, LIBRARIES)) else list(files)
+    tops = set()
     while unread:
         for top in _imported(unread.pop()) - {"swarmgrad"}:
-            new = {path for path in ((root / f"{top}.py"), *(root / top).rglob("*.py")) if path.is_file()}
-            if new - found and _is_found_in(top, root):
-                unread += new - found
+            if new := _sources_of(top, root) - found:
+                tops.add(top)
+                unread += new
                 found |= new
-    return found - files
+    return tops
+
+
+def _sources_of(top: str, root: Path) -> set[Path]:
+    """The files of a module or package, if importing it would take it from `root`."""
+    files = {path for path in ((root / f"{top}.py"), *(root / top).rglob("*.py")) if path.is_file()}
+    return files if files and _is_found_in(top, root) else set()
 
 
 def _is_found_in(top: str, root: Path) -> bool:
     """A folder of data may have a library's name."""
-    spec = importlib.util.find_spec(top)
+    spec = _find(top)
     places = spec.submodule_search_locations or [spec.origin or ""] if spec else ()
     return any(Path(place).parent == root for place in places)
 
@@ -107,10 +117,7 @@ def _imported(source: Path) -> set[str]:
 def _sources_on_the_way_to(module: str, noun: str) -> list[Path]:
     """The files that importing `module` would run: each enclosing `__init__.py`, then its own."""
     top, *rest = module.split(".")
-    try:
-        specs = [importlib.util.find_spec(top)]
-    except ValueError:  # `__main__` has no spec.
-        specs = [None]
+    specs = [_find(top)]
     for part in rest:
         # `find_spec` on a dotted name would import the parents.
         folders = specs[-1].submodule_search_locations if specs[-1] else None
@@ -124,6 +131,13 @@ def _sources_on_the_way_to(module: str, noun: str) -> list[Path]:
     if _source(specs[-1]) is None:
         raise UserError(f"the module {module} has no Python source, so it cannot hold a {noun}")
     return [source for spec in specs if spec and (source := _source(spec))]
+
+
+def _find(top: str) -> ModuleSpec | None:
+    try:
+        return importlib.util.find_spec(top)
+    except ValueError:  # `__main__` has no spec.
+        return None
 
 
 def _source(spec: ModuleSpec) -> Path | None:

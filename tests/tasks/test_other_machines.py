@@ -13,6 +13,7 @@ from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks import survey
 from swarmgrad.tasks.base import DamagedData
 from swarmgrad.tasks.calibrate import self_test
+from swarmgrad.tasks.custom import check_code
 
 pytest.importorskip("torch")
 
@@ -104,3 +105,30 @@ def test_a_volunteer_with_another_version_of_a_helper_is_refused(founder, instal
     install(edited, sources[edited] + "edited = True")
     with pytest.raises(UserError, match="differs from the run's"):
         founder.load(spec)
+
+
+@pytest.mark.parametrize("edited", ["helper.py", "parts/deep.py"])
+def test_a_volunteer_may_install_the_founders_files_among_libraries(
+    founder, install, monkeypatch, tmp_path, edited
+):
+    sources = {"helper.py": f"{PLAIN_HELPER}\nimport parts.deep\n", "parts/deep.py": ""}
+    for name, source in (sources | {"ported.py": SCRIPT.replace("OTHER", "False") + "import lib"}).items():
+        install(name, source)
+    (tmp_path / "libraries").mkdir()
+    (tmp_path / "libraries/lib.py").touch()
+    monkeypatch.syspath_prepend(tmp_path / "libraries")
+    spec = founder.prepare("ported:main")
+    monkeypatch.setattr("swarmgrad.plugins.LIBRARIES", (tmp_path / "site",))
+    install("lib.py", "version = 2")
+    founder.load(spec)
+    install(edited, sources[edited] + "edited = True")
+    with pytest.raises(UserError, match="differs from the run's"):
+        founder.load(spec)
+
+
+@pytest.mark.parametrize("names", [b"absent", b"../site", b"a.b", b"\xff", b"__main__"])
+def test_a_digest_that_names_impossible_helpers_is_refused(install, names):
+    install("ported.py", SCRIPT)
+    install("__main__.py", "")
+    with pytest.raises(UserError, match="differs from the run's"):
+        check_code("ported:main", bytes(32) + names)
