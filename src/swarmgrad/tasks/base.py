@@ -62,6 +62,8 @@ class Task(ABC):
     """True promises the same bytes from `initial` on every machine, so that nobody need store them."""
     lenient: bool = False
     """Set for a migrated task, as in `TaskSpec`."""
+    keeps_modes: bool = True
+    """Cleared for a migrated task, as in `TaskSpec`."""
     between_steps: Callable[[], None] = staticmethod(lambda: None)
     """A round calls this before each local step. Its peer may replace it, and raise to abandon the round."""
     check_files: Callable[[], None] = staticmethod(lambda: None)

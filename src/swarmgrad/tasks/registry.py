@@ -90,8 +90,9 @@ def prepare_task(
     for sentence in source.account():
         report(sentence)
     spec = TaskSpec(
-        name, {**options, SEED: seed}, shards, code, local_steps, arithmetic=arithmetic, dataset=dataset
-    )
+        name, {**options, SEED: seed}, shards, code, local_steps,
+        arithmetic=arithmetic, dataset=dataset, keeps_modes=True,
+    )  # fmt: skip
     if not script:
         return spec
     task = load_task(replace(spec, local_steps=1), Machine(lambda shard: shard_dir / shard.hex()))
@@ -119,7 +120,7 @@ def load_task(spec: TaskSpec, machine: Machine) -> Task:
         task = load(setup)
     if not isinstance(task, Task):
         raise UserError(f"{spec.name} returned a {type(task).__name__}: return a swarmgrad.tasks.Task")
-    task.lenient = spec.lenient
+    task.lenient, task.keeps_modes = spec.lenient, spec.keeps_modes
     if spec.arithmetic == "exact":
         task.set_arithmetic(exact=True)
     if spec.tensors:

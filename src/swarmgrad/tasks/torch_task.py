@@ -252,7 +252,7 @@ class TorchTask(Task, Generic[Model]):
         expected = {name: slot.fingerprint() for name, slot in weights.items()} | self._fixed
         versions = {name: slot.tensor._version for name, slot in weights.items()}
         try:
-            with torch.no_grad():
+            with torch.no_grad(), _unfused_attention() if self._exact else nullcontext():
                 yield self._model.eval()
         finally:
             written = [name for name in expected if self._slots[name].fingerprint() != expected[name]]
@@ -298,7 +298,7 @@ class TorchTask(Task, Generic[Model]):
 
     def _loss_parts(self, seed: bytes, share: float) -> Iterator[Tensor]:
         self._model.train()
-        for module in self._in_evaluation:
+        for module in self._in_evaluation if self.keeps_modes else ():
             module.training = False
         loss = self._batch_loss(self._model, Batch(seed, share, self.device))
         return loss if isinstance(loss, Iterator) else iter([loss])
@@ -338,6 +338,17 @@ class TorchTask(Task, Generic[Model]):
 
 def is_beside(one: Tensor, other: Tensor) -> bool:
     return one.device == other.device
+
+
+@contextmanager
+def _unfused_attention() -> Iterator[None]:
+    """In evaluation mode PyTorch would take fused operators, which have no exact version."""
+    before = torch.backends.mha.get_fastpath_enabled()
+    torch.backends.mha.set_fastpath_enabled(False)
+    try:
+        yield
+    finally:
+        torch.backends.mha.set_fastpath_enabled(before)
 
 
 @contextmanager

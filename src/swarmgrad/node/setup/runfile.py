@@ -141,6 +141,8 @@ class RunFile:
                 if kept.arithmetic == "exact":
                     options.setdefault(ARITHMETIC, "exact")
             spec = prepare_task(name, options, data, shards, seed, report, validation)
+            if kept and (name, spec.code_digest) == (kept.name, kept.code_digest):
+                spec = structs.replace(spec, keeps_modes=kept.keeps_modes)
         planned = expected.peers or (
             said if (said := max(rules.min_peers, rules.planned_peers)) > 1 else None
         )

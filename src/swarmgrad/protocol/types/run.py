@@ -108,6 +108,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """The disk that all the shards take, those of the dataset included. Zero if that is not known."""
     plain_bytes: Annotated[int, Meta(ge=0)] = 0
     """The part that every peer keeps: all but the dataset's, or in a migrated run the model's."""
+    keeps_modes: bool = False
+    """Whether parts in evaluation mode train in it. In runs from formats 3 and 4 they do not."""
 
     @property
     def has_rounds(self) -> bool:
