@@ -48,9 +48,9 @@ class _Listener(Peer):
         return super().handle(event, now)
 
     def has_left(self, farewell: Farewell) -> bool:
-        return farewell.is_done(
-            time.monotonic(), abreast=self._is_abreast(), paused=self._neighbourhood.blocked
-        )
+        near = self._neighbourhood
+        abreast, behind = self._is_abreast(), self._sync.is_behind(near.wanted)
+        return farewell.is_done(time.monotonic(), abreast=abreast, behind=behind, paused=near.blocked)
 
 
 class Attendance:

@@ -19,23 +19,27 @@ def not_left(reason: str, advice: str = "run `swarmgrad leave` again while the r
 class Farewell:
     def __init__(self, ctx: Context, now: float) -> None:
         self._ctx, self._height, self._moved_at = ctx, ctx.view.height, now
-        self._abreast_at: float | None = None
+        self._current = False
+        """The last that I heard was that I am abreast. Members may hang up as soon as I have left."""
+        self._current_seconds, self._asked_at = 0.0, now
 
-    def is_done(self, now: float, *, abreast: bool, paused: bool) -> bool:
+    def is_done(self, now: float, *, abreast: bool, behind: bool, paused: bool) -> bool:
         """Whether the run no longer needs my key. Raises `UserError` once there is no use in waiting."""
         ctx, state = self._ctx, self._ctx.view.state
         if ctx.me in state.banned:
             return True
-        if abreast and self._abreast_at is None:
-            self._abreast_at = now
+        if self._current and abreast:
+            self._current_seconds += now - self._asked_at
+        # The first to answer may have lied.
+        self._current, self._asked_at = abreast or (self._current and not behind), now
         if self._height != ctx.view.height or (ctx.links and abreast and not paused):
             self._height, self._moved_at = ctx.view.height, now
         # An old ledger may not know that I have joined, or that I have come back.
-        if self._abreast_at is not None:
+        if self._current:
             if ctx.me != NOBODY and roll.has_left(state, ctx.me):
                 if membership.can_spare(state, ctx.me):
                     return True
-            elif now > self._abreast_at + LAST_BLOCKS_SECONDS:
+            elif self._current_seconds > LAST_BLOCKS_SECONDS:
                 self._check_that_i_may_leave()
         waited = now - self._moved_at
         if not ctx.links and waited > PAUSE_SECONDS:

@@ -26,7 +26,9 @@ class Addresses:
 
     def tell(self, peer: PeerId) -> None:
         ctx = self._ctx
-        if ctx.me >= 0 and ctx.view.state.members[ctx.me].address != ctx.membership.address:
+        moved = ctx.me >= 0 and ctx.view.state.members[ctx.me].address != ctx.membership.address
+        # This is also a ledger entry, with which anybody could undo my leave. My notice has the address.
+        if moved and not ctx.membership.leaving:
             ctx.send([peer], ctx.sign(Presence(ctx.view.height, ctx.membership.address)))
         for mover, moves in self._moves.items():
             if mover != peer:

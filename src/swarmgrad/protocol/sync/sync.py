@@ -74,15 +74,22 @@ class Sync:
         return self._ahead.get(peer, 0) > self._ctx.view.height
 
     def is_abreast(self, chosen: Collection[PeerId]) -> bool:
-        """Most of these, when they last said, were not far ahead. Callers may be any number of liars.
+        return bool(self._witnessed(chosen)) and not self.is_behind(chosen)
+
+    def is_behind(self, chosen: Collection[PeerId]) -> bool:
+        """Most of these, when they last said, were far ahead. Until one has said, I am neither."""
+        heights = self._witnessed(chosen)
+        return bool(heights) and median_low(heights) > self._ctx.view.height + NEAR_BLOCKS
+
+    def _witnessed(self, chosen: Collection[PeerId]) -> list[int]:
+        """The heights of those whom I chose. Callers may be any number of liars.
 
         But all whom I can dial may be hostile or gone, so voters count instead once most must be honest.
         """
         view = self._ctx.view
         voters = view.grid.voters.intersection(self._heights)
         asked = voters if len(voters) > 2 * view.hostile else chosen
-        heights = [height for peer, height in self._heights.items() if peer in asked]
-        return bool(heights) and median_low(heights) <= view.height + NEAR_BLOCKS
+        return [height for peer, height in self._heights.items() if peer in asked]
 
     def hear(self, peer: PeerId, height: int, *, chosen: bool) -> None:
         self._heights[peer] = height

@@ -1,0 +1,79 @@
+"""A liar tries to undo a leave, and to make a leaver trust an old ledger."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from swarmgrad.errors import UserError
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node import attendance
+from swarmgrad.node.farewell import LAST_BLOCKS_SECONDS, Farewell
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules import roll
+from swarmgrad.protocol.types.messages import Status
+from swarmgrad.protocol.types.statements import Presence
+
+LIAR, HONEST = 6, range(6)
+
+
+@pytest.mark.parametrize("for_good", [True, False])
+def test_a_leaver_that_has_moved_signs_nothing_that_could_bring_it_back(for_good):
+    swarm = WatchedSwarm(8)
+    swarm.advance(2)
+    leaver, signed = swarm.hosts[7], swarm.sent(Presence)
+    leaver.peer.ctx.membership.reached = False
+    swarm.feed(leaver, fx.Leave(for_good))
+    # As when the liar has hung up and is called again. The ledger takes any later presence for a return.
+    leaver.peer._neighbourhood.addresses.tell(LIAR)
+    swarm.leave([leaver], 30, for_good=for_good)
+    assert {presence.leaving for host, _, presence in signed if host is leaver} == {True}
+    assert roll.has_left(swarm.checker.view.state, 7) == for_good
+
+
+class Leaver:
+    """A late joiner that has lost its ledger. The test says what it hears, and when."""
+
+    def __init__(self, monkeypatch):
+        swarm = WatchedSwarm(7)
+        host = swarm.join(Profile())
+        assert swarm.run_until(lambda: swarm.contributed(host), 60)
+        swarm.restart([host], wipe=True)
+        self.peer, self.now = host.peer, 0.0
+        self.farewell = Farewell(self.peer.ctx, self.now)
+        monkeypatch.setattr(attendance, "time", SimpleNamespace(monotonic=lambda: self.now))
+
+    def hear(self, peers, height):
+        for peer in peers:
+            self.peer.ctx.links.add(peer)
+            self.peer.handle(fx.Received(peer, Status("tell", height), None), self.peer.ctx.now)
+
+    def is_done_within(self, seconds):
+        for _ in range(round(10 * seconds)):
+            self.now += 0.1
+            if attendance._Listener.has_left(self.peer, self.farewell):
+                return True
+        return False
+
+
+def test_a_liar_that_answers_first_does_not_convince_a_member_that_it_never_joined(monkeypatch):
+    leaver = Leaver(monkeypatch)
+    leaver.hear([LIAR], 1)
+    assert not leaver.is_done_within(0.5)
+    leaver.hear(HONEST, 200)
+    assert not leaver.is_done_within(3 * LAST_BLOCKS_SECONDS)
+
+
+def test_a_stranger_that_keeps_falling_behind_still_learns_that_it_never_joined(monkeypatch):
+    leaver = Leaver(monkeypatch)
+    with pytest.raises(UserError, match="never joined"):
+        for height in [1, 200] * 4:
+            leaver.hear(HONEST, height)
+            assert not leaver.is_done_within(LAST_BLOCKS_SECONDS / 3)
+
+
+@pytest.mark.xfail(strict=True, raises=UserError, reason="a leaver believes the only voter that it has heard")
+def test_a_liar_that_alone_answers_does_not_convince_a_member_that_it_never_joined(monkeypatch):
+    leaver = Leaver(monkeypatch)
+    leaver.hear([LIAR], 1)
+    assert not leaver.is_done_within(2 * LAST_BLOCKS_SECONDS)
