@@ -19,3 +19,5 @@ The nudge is what lets deep networks stay exact. These are residual networks wit
 **Still open.** The comparison is not repeated during the run, so weights that become badly conditioned later go unnoticed. It looks at one batch, and at the whole gradient and not each tensor's.
 
 **Tests.** `test_founding_notices_a_gradient_of_the_right_length_in_a_wrong_direction` and `test_founding_checks_a_fresh_text_model_too_and_with_its_dropout` in `tests/tasks/exact/test_like_pytorch.py`.
+
+For the open parts, two cases of `test_founding_notices_a_reversed_gradient` in `tests/tasks/exact/test_blind_spots.py` are expected to fail: one tensor, and other batches. Later weights have no test.

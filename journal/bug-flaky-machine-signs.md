@@ -31,3 +31,5 @@ A fault that repeats exactly cannot be told from a lie. Tiles, slices and the pa
 ## Tests
 
 `test_a_machine_signs_no_gradient_that_it_cannot_repeat` and `test_machines_that_spoil_a_few_of_their_computations_are_not_banned` in `tests/faults/test_flaky.py`.
+
+For what remains, `test_a_machine_that_spoils_one_sum_is_not_banned` in `tests/faults/test_honest_losers.py` is expected to fail, for a tile and for a slice.

@@ -26,3 +26,5 @@ Neither kind is its own witness, and both sit out two heights behind a fence. Th
 An unproven disk still counts as a witness for others ([the rest of K2](bug-old-disks-as-witnesses.md)), since a swarm in which all have rebooted looks the same as one in which all disks went back.
 
 **Tests.** tests/node/test_marks.py, tests/faults/test_old_disks.py and tests/cli/test_restores.py. tests/cli/test_one_ledger.py puts real peers through a seeded mix of these faults, and each of its three seeds fails on dad6e3a.
+
+For the folder whose copy goes on elsewhere, `test_the_only_voter_does_not_fork_a_run_that_its_copy_took_further` in `tests/faults/test_copied_folders.py` is expected to fail.

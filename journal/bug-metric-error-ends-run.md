@@ -9,3 +9,5 @@ Found by an independent test of tasks. A precision divided by zero for a few ear
 **Still open.** An error in the held-out loss itself, or in another kind of task's `metrics`, still ends the peer.
 
 **Test.** `tests/tasks/test_script_like_pytorch.py`, `test_metrics_that_fail_at_some_steps_leave_the_loss`.
+
+For the open part, `test_an_evaluation_that_fails_at_one_step_does_not_end_the_peer` in `tests/tasks/test_whole_runs.py` is expected to fail.

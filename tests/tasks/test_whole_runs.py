@@ -1,0 +1,97 @@
+"""What a run makes of its task over many steps: its buffers, its evaluations and its verdict."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from swarmgrad.errors import Diverged
+from swarmgrad.lab.simulator import simulation
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute.divergence import Watch, has_blown_up
+from swarmgrad.node.compute.evaluation import Evaluator
+from swarmgrad.node.setup.runfile import RunFile
+from swarmgrad.tasks.synthetic import SyntheticTask
+
+SCRIPT = """
+import torch
+from torch import nn
+from torch.utils.data import DataLoader, Subset, TensorDataset
+from swarmgrad.tasks import training_script
+from swarmgrad.tasks.script import ScriptTask
+
+def deep():
+    block = lambda inputs: [nn.Linear(inputs, 32, bias=False), nn.BatchNorm1d(32), nn.ReLU()]
+    return nn.Sequential(*(layer for inputs in [8] + 5 * [32] for layer in block(inputs)), nn.Linear(32, 2))
+
+class Flagged(nn.Linear):
+    def __init__(self):
+        super().__init__(8, 2)
+        self.register_buffer("fresh", torch.ones(()))
+    def forward(self, x):
+        if self.training and self.fresh:
+            self.fresh.zero_()
+        return super().forward(x)
+
+@training_script
+def main(setup):
+    x = torch.randint(-64, 65, (2048, 8), generator=torch.Generator().manual_seed(0)) / 32
+    data, model = TensorDataset(x, (x[:, 0] * x[:, 1] > 0).long()), MODEL()
+    loss = lambda batch: nn.functional.cross_entropy(model(batch[0]), batch[1])
+    optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9, weight_decay=0.02)
+    loaders = DataLoader(data, 64, shuffle=True), DataLoader(Subset(data, range(256)), 256)
+    return ScriptTask(setup, model, loss, *loaders, optimizer, epochs=20, average_decay=0.999)
+"""
+
+
+@pytest.fixture
+def swarm_of(install, tmp_path, monkeypatch):
+    """One simulated peer, which trains a model with the script's optimizer."""
+    pytest.importorskip("torch")
+
+    def start(model):
+        install("whole.py", SCRIPT.replace("MODEL", model))
+        (tmp_path / "run.toml").write_text('name = "n"\n[task]\nname = "whole:main"')
+        charter = RunFile(tmp_path / "run.toml").charter(tmp_path / "shards")
+        monkeypatch.setattr(simulation, "default_optimizer", lambda *_: charter.optimizer)
+        return WatchedSwarm(1, task="whole:main", options={"arithmetic": "plain"})
+
+    return start
+
+
+@pytest.mark.xfail(strict=True, raises=Diverged, reason="the watch judges the average")
+def test_a_lagging_average_does_not_end_a_healthy_run(swarm_of):
+    swarm = swarm_of("deep")
+    engine = swarm.hosts[0].engine
+    evaluator = Evaluator(engine, None, None)
+    for _ in range(20):
+        swarm.advance(16, swarm.hosts)
+        assert not has_blown_up(swarm.run, swarm.task.loss(engine.model.parameters))
+        evaluator.measure()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a buffer that would reach zero only shrinks")
+def test_a_flag_that_a_batch_clears_is_zero_afterwards(swarm_of):
+    swarm = swarm_of("Flagged")
+    swarm.advance(8, swarm.hosts)
+    assert swarm.task.tensors(swarm.hosts[0].engine.model.parameters)["fresh"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=ZeroDivisionError, reason="only a script's metrics may fail")
+@pytest.mark.parametrize("part", ["loss", "metrics"])
+def test_an_evaluation_that_fails_at_one_step_does_not_end_the_peer(monkeypatch, part):
+    swarm = WatchedSwarm(1)
+    swarm.advance(2, swarm.hosts)
+    evaluator = Evaluator(swarm.hosts[0].engine, None, None)
+    with monkeypatch.context() as patch:
+        patch.setattr(SyntheticTask, part, lambda *_: 1 / 0)
+        evaluator.measure()
+    swarm.advance(1, swarm.hosts)
+    assert "loss" in evaluator.measure()[1]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only ten times the first loss counts")
+def test_a_run_that_ends_with_five_times_its_first_loss_is_no_success():
+    watch = Watch(SimpleNamespace(steps=1000, calibration=SimpleNamespace(initial_loss=2.0)))
+    with pytest.raises(Diverged):
+        for step in range(1001):
+            watch.check(step, 2 + 8 * step / 1000)
