@@ -1,4 +1,4 @@
-# A frozen encoder in evaluation mode could not train exactly (b-models-1)
+# A frozen encoder in evaluation mode could not train exactly
 
 Found by an independent test of the fixes to the connectors to users' models. An exact run with a frozen `nn.TransformerEncoder` in `eval()` could be neither founded nor migrated.
 

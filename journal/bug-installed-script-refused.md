@@ -1,6 +1,6 @@
 # A volunteer who installed the founder's very files was refused for different code
 
-Found by an independent test of the fixes to the connectors (b-models-4). The founder ran `train.py` and `nets.py` from the project's folder, and the volunteer had the same bytes in `site-packages`.
+Found by an independent test of the fixes to the connectors. The founder ran `train.py` and `nets.py` from the project's folder, and the volunteer had the same bytes in `site-packages`.
 
 **Cause.** Since [bug-helper-not-in-digest.md](bug-helper-not-in-digest.md), each peer decided for itself which imports are helpers, and counted none in a folder of libraries.
 

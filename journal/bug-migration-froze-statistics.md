@@ -1,4 +1,4 @@
-# A migrated run went on in evaluation mode (b-models-5)
+# A migrated run went on in evaluation mode
 
 Found by an independent test of the fixes to the connectors to users' models. A script handed over a part in `eval()`, which the release trained in training mode. After `migrate` its running statistics stood still, and the upgrade step was refused, since it changes the code.
 

@@ -48,3 +48,5 @@ wherever the challenge has time to run out. A new test beside it keeps the old a
 that keep nothing, so that all four attackers are challenged. The old assertion on the old workload does not hold.
 
 Without running ahead, an honest step of this swarm takes 0.15 s, against 0.115 s.
+
+One later change has had no second reader: the test of kinks in `tests/tasks/test_wobble.py` now shows [an open bug](bug-rounding-suspends-honest-peers.md) on its own seed, and passes on the next.
