@@ -1,6 +1,6 @@
 # One liar made `leave` tell a member that it never joined
 
-Id: b-liars-2. An independent test with hostile members found it. The case that it showed is fixed, and a narrower one is open.
+An independent test with hostile members found it. The case that it showed is fixed, and a narrower one is open.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # One liar put a member back on the roll after `leave` had succeeded
 
-Id: b-liars-1. An independent test with hostile members found it.
+An independent test with hostile members found it.
 
 ## How it showed
 
