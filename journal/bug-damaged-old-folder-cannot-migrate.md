@@ -6,6 +6,8 @@
 
 **Cause.** The reader works out the state from the first block on.
 
-**Open.** No fix has been tried. The way round is `init --from` with the old release, and then `migrate`. That release's `--repair` would erase the later blocks.
+**Fix.** Both old readers stop before the first damaged block. Such a folder can follow another member's migration, and refuses one that starts before the step of its last readable block. Alone it is refused, with the ways out: to follow, or `init --from` with the old release and then `migrate`. That release's `--repair` would erase the later blocks.
 
-**Test.** `test_a_folder_with_one_damaged_old_block_can_follow_another_member` in `tests/migration/test_format4.py` is expected to fail.
+**Cost.** The follower checks members and bans only up to the damage, and is told that it cannot check the model. `verify` goes on reporting the damaged old ledger.
+
+**Test.** `test_a_folder_with_a_damaged_old_block_can_follow_a_member_that_loses_none_of_its_steps` in tests/migration/test_migrate.py, for both formats.

@@ -23,6 +23,7 @@ Neither kind is its own witness, and both sit out two heights behind a fence. Th
 **Cost.** One more sync for each vote. A peer that is the only voter needs `--moved` once after each reboot, in each new container, and after a migration. After a reboot, other voters sit out up to two heights.
 
 **What is left.** A virtual machine that is restored with its memory still vouches for itself. So does a folder that stays on a running machine while its copy goes on elsewhere, if it was the only voter when it stopped.
+In both, the disk and the memory are just what they were before a plain restart, and nobody else need be up, so no rule can tell. Asking for the owner's word at every start would end resuming after a crash, and would put `--moved` into every script, where it guards nothing.
 An unproven disk still counts as a witness for others ([the rest of K2](bug-old-disks-as-witnesses.md)), since a swarm in which all have rebooted looks the same as one in which all disks went back.
 
 **Tests.** tests/node/test_marks.py, tests/faults/test_old_disks.py and tests/cli/test_restores.py. tests/cli/test_one_ledger.py puts real peers through a seeded mix of these faults, and each of its three seeds fails on dad6e3a.

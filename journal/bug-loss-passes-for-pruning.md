@@ -1,4 +1,4 @@
-# `verify` took deleted steps for pruned ones (K24, partly open)
+# `verify` took deleted steps for pruned ones (K24)
 
 **Found by** the earlier work on offline verification, which listed it as a limit.
 
@@ -8,6 +8,8 @@
 
 **Cost.** Two more syncs of the folder for each pruned checkpoint. Whoever deletes old steps by hand must run `join --repair` before the folder verifies.
 
-**Still open.** What a peer has held is known only from its event log, so a folder that loses steps and the log together passes. Deleted exhibits pass too. Auditors who sign without computing leave no trace in a folder, and a migrated ledger's bans are not tried again. I did not attempt these.
+**Without the log.** What a peer has skipped is known only from its event log, and a folder that had lost steps and the log together passed. Such a folder is now held to every step that it has not pruned. A latecomer's folder without its log therefore fails until `join --repair`.
 
-**Tests.** In tests/cli/test_verify.py, `test_steps_that_were_deleted_up_to_a_checkpoint_do_not_pass_for_pruned`, and `test_missing_steps_are_a_fault_without_the_event_log_too`, which is expected to fail.
+**What is left.** Once a peer has begun a new log, older gaps look like skipped steps. `verify` names those steps, and the bans whose exhibits are gone, as resting on certificates alone. A folder holds no gradients of a step, so auditors who signed without computing leave no trace in it. The bans of an earlier format are not tried again, since that would take that release's arithmetic.
+
+**Tests.** In tests/cli/test_verify.py, `test_steps_that_were_deleted_up_to_a_checkpoint_do_not_pass_for_pruned` and `test_missing_steps_are_a_fault_without_the_event_log_too`.

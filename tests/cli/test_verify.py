@@ -190,11 +190,10 @@ def test_steps_that_were_deleted_up_to_a_checkpoint_do_not_pass_for_pruned(home,
     assert "step 1 is missing" in cli("verify", home, fails=True)
 
 
-@pytest.mark.xfail(strict=True, reason="only the event log says what a peer has held")
 def test_missing_steps_are_a_fault_without_the_event_log_too(home, cli):
     remove(home, "aggregate.5")
     (home / "events.jsonl").unlink()
-    cli("verify", home, fails=True)
+    assert "step 5 is missing" in cli("verify", home, fails=True)
 
 
 def test_pruned_history_is_no_fault_and_is_named(home, cli):

@@ -1,7 +1,6 @@
 """The reader of format 4 agrees with what that release worked out for itself."""
 
 import shutil
-import sqlite3
 from contextlib import closing
 
 import numpy as np
@@ -12,7 +11,6 @@ from safetensors.numpy import load_file
 
 from swarmgrad.cli.main import main
 from swarmgrad.crypto.keys import Verifier
-from swarmgrad.errors import Invalid
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.format3.records import Commit, decode
@@ -97,12 +95,3 @@ def test_a_swap_that_the_old_release_left_unfinished_is_finished_first(released)
     shutil.copy(old.run_file, home.run_file)
     migrate(home)
     assert home.run().start == 7
-
-
-@pytest.mark.xfail(strict=True, raises=Invalid, reason="the reader needs every block")
-def test_a_folder_with_one_damaged_old_block_can_follow_another_member(released):
-    founder, follower = (Home(released / "synthetic" / "peers" / number) for number in "01")
-    with closing(sqlite3.connect(follower.path / "ledger.sqlite")) as database, database:
-        database.execute("UPDATE ledger SET value = zeroblob(9) WHERE height = 2")
-    migrate(founder), migrate(follower, founder.run_file.read_bytes())
-    assert follower.run().start == 21

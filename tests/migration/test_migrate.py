@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import shutil
+import sqlite3
 import subprocess
 import sys
 from contextlib import closing
@@ -137,12 +138,52 @@ def test_a_successor_that_contradicts_the_old_ledger_is_refused(released):
     for false in (
         replace(run, checkpoint=bytes(32)),
         replace(run, founders=run.founders[::-1]),
+        replace(run, founders=(replace(run.founders[0], bls_key=run.founders[1].bls_key), *run.founders[1:])),
         replace(run, origin=replace(run.origin, banned=())),
         replace(run, origin=replace(run.origin, run_id=bytes(32))),
     ):
         with pytest.raises(UserError, match=r"that run|another run"):
             migrate(home, false.encode())
     assert contents(home.path) == before
+
+
+@both_formats
+def test_a_follower_is_shown_what_a_migration_should_not_have_changed(released):
+    migrate(peer(released, 0))
+    run, home = peer(released, 0).run(), peer(released, 1)
+    before = contents(home.path)
+
+    def told(successor):
+        def refuse(changes):
+            raise UserError("|".join(changes))
+
+        with pytest.raises(UserError) as refusal:
+            migrate(home, successor.encode(), refuse)
+        return str(refusal.value)
+
+    assert told(run) == "it starts from step 21"
+    assert "another organizer" in told(replace(run, inviter=bytes(32)))
+    assert "becomes 'other:task'" in told(replace(run, task=replace(run.task, name="other:task")))
+    assert "1 members whom" in told(replace(run, founders=(*run.founders, run.founders[0])))
+    assert "does not wait for peer 2" in told(replace(run, origin=replace(run.origin, probation=((2, 3),))))
+    assert contents(home.path) == before
+
+
+@both_formats
+def test_a_folder_with_a_damaged_old_block_can_follow_a_member_that_loses_none_of_its_steps(released):
+    late, early, damaged = peer(released, 0), peer(released, 3), peer(released, 1)
+    with closing(sqlite3.connect(damaged.path / "ledger.sqlite")) as database, database:
+        database.execute("UPDATE ledger SET value = zeroblob(9) WHERE height = 2")
+    damaged.events_file.unlink(missing_ok=True)
+    migrate(late), migrate(early)
+    with pytest.raises(UserError, match=r"block 2 .* is damaged: add --follow"):
+        migrate(damaged)
+    with pytest.raises(UserError, match="has saved step 21"):
+        migrate(damaged, early.run_file.read_bytes())
+    migrate(damaged, late.run_file.read_bytes())
+    assert damaged.run_blob() == late.run_blob()
+    with pytest.raises(Invalid, match=r"block 2 .* is damaged"):
+        check_old_ledgers(damaged)
 
 
 @both_formats

@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from msgspec import structs
@@ -182,3 +183,10 @@ def test_resuming_from_a_restored_folder_does_not_vouch_for_the_same_backup(home
     mine.resumed(0)
     shutil.copytree(tmp_path / "backup", home.path, dirs_exist_ok=True)
     assert start(home) == "lost"
+
+
+def test_the_example_service_keeps_its_marks_between_starts_and_shares_them_with_its_owner():
+    lines = (Path(__file__).parents[2] / "examples" / "swarmgrad.service").read_text().splitlines()
+    unit = dict(line.split("=", 1) for line in lines if "=" in line and not line.startswith("#"))
+    assert not unit.keys() & {"DynamicUser", "RemoveIPC", "TemporaryFileSystem"}
+    assert any(f"sudo -u {unit['User']} " in line and "--moved" in line for line in lines)

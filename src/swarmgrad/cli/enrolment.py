@@ -99,19 +99,19 @@ def _is_founder(home: Home, run: Run) -> bool:
     return home.key_file.exists() and home.identity().key in {member.key for member in run.founders}
 
 
-def _follow(home: Home, data: bytes, run: Run, settings: Settings) -> None:
-    def consent(changes: list[str]) -> None:
-        say("This run continues the one that your peer was in:")
-        for change in changes:
-            say(f"  {change}")
-        if not confirm("Follow it?"):
-            raise UserError("this peer stays in its run, and nothing was changed")
+def ask_to_follow(changes: list[str]) -> None:
+    say("This run continues the one that your peer was in:")
+    for change in changes:
+        say(f"  {change}")
+    if not confirm("Follow it?"):
+        raise UserError("this peer stays in its run, and nothing was changed")
 
+
+def _follow(home: Home, data: bytes, run: Run, settings: Settings) -> None:
     if needs_migration(predecessor(home, run)):
-        consent([f"it starts from step {run.start:,}, under the rules of this release"])
-        follow_migration(home, data)
+        follow_migration(home, data, ask_to_follow)
     else:
-        follow(home, data, consent, settings)
+        follow(home, data, ask_to_follow, settings)
 
 
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:

@@ -22,7 +22,7 @@ from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.founding import Charter, found, settle
 from swarmgrad.node.setup.invitations import Invite, terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
-from swarmgrad.node.succession.changes import changes
+from swarmgrad.node.succession.changes import changed_roll, changed_settings
 from swarmgrad.node.succession.continuation import copy_peer, found_successor
 from swarmgrad.node.succession.swap import exclusive, vacant
 from swarmgrad.node.succession.undoing import undo
@@ -92,7 +92,8 @@ def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -
     with stages() as tell:
         founded = found_successor(old, home, charter, settings, arguments.without, arguments.at_step, tell)
     say("Compared with the earlier run:")
-    for change in changes(earlier, founded, len(founded.founders), len(founded.founders)):
+    everybody = len(founded.founders)
+    for change in (*changed_settings(earlier, founded), *changed_roll(founded, everybody, everybody)):
         say(f"  {change}")
     return founded, charter
 

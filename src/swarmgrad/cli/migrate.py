@@ -3,6 +3,7 @@
 from argparse import ArgumentParser, Namespace
 from pathlib import Path
 
+from swarmgrad.cli.enrolment import ask_to_follow
 from swarmgrad.cli.options import add_folder
 from swarmgrad.lab.local.swarm import homes_in
 from swarmgrad.node.home import Home
@@ -27,7 +28,7 @@ def run(arguments: Namespace) -> None:
     home = homes[0]
     if len(homes) > 1:
         migrate_together(homes)
-    elif not migrate(home, arguments.follow.read_bytes() if arguments.follow else None):
+    elif not migrate(home, arguments.follow.read_bytes() if arguments.follow else None, ask_to_follow):
         return say(f"{home.path} needs no migration.")
     founded, name = home.run(), home.run_blob().digest.hex()[:12]
     say(f"Migrated {founded.name!r}. It continues after step {founded.start:,} as run {name}.")

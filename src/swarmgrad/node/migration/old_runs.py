@@ -1,6 +1,7 @@
 """What a migration needs of a run of an earlier format."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Iterable
 from typing import ClassVar
 
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
+from swarmgrad.node.migration.damage import Damage
 from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.protocol.types.run import Rules, Run
 
@@ -20,6 +22,8 @@ class OldRun(ABC):
     steps: int
     """The ledger's last step."""
     blocks: int
+    damage: Damage | None
+    """If there is some, all else that is known comes from the blocks before it."""
 
     @abstractmethod
     def successor(self) -> tuple[Run, list[Blob]]:
@@ -28,6 +32,10 @@ class OldRun(ABC):
     @abstractmethod
     def knowledge(self, successor: Run) -> Knowledge:
         """What the folder has to check another member's successor against."""
+
+    @abstractmethod
+    def changes(self, successor: Run) -> Iterable[str]:
+        """Whatever `successor` changes that a migration would not, in words."""
 
     @abstractmethod
     def close(self) -> None: ...

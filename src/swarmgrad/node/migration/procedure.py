@@ -1,22 +1,28 @@
 """Migrating a folder: founding or following the successor of its old run, and checking the old ledgers."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from swarmgrad.errors import UserError
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.migration.format3.successor import Format3
 from swarmgrad.node.migration.format4.successor import Format4
 from swarmgrad.node.migration.old_runs import ModelIsBehind, OldRun
 from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.store import EARLIER
+from swarmgrad.node.succession.changes import starting_point
 from swarmgrad.node.succession.checks import check_successor, predecessor
 from swarmgrad.node.succession.swap import exclusive, is_pending, swap
 from swarmgrad.protocol.types.run import decode_run, format_of
 
 _READERS: dict[int, Callable[[Home, Path], OldRun]] = {Format3.format: Format3, Format4.format: Format4}
+
+
+Consent = Callable[[list[str]], None]
+"""It is shown what a successor changes, and raises to refuse."""
 
 
 class Checked(NamedTuple):
@@ -38,16 +44,22 @@ def needs_migration(home: Home) -> bool:
     return _format(home) in _READERS
 
 
-def migrate(home: Home, follow: bytes | None = None) -> bool:
+def migrate(home: Home, follow: bytes | None = None, consent: Consent = lambda _: None) -> bool:
     """Returns whether it changed the folder. `follow` is the run file of a successor to take for my own."""
     if not needs_migration(home):
         home.run()  # It refuses any format but today's.
     resumed = is_pending(home)
     with exclusive(home):
         if follow and follow != home.run_blob().data:
-            follow_migration(home, follow)
+            follow_migration(home, follow, consent)
         elif needs_migration(home):
             with _open(home, home) as old:
+                if old.damage:
+                    raise ModelIsBehind(
+                        f"block {old.damage.block:,} of the ledger in {home.path} is damaged: add "
+                        "--follow with the run.bin of a migrated member, or first found a successor with the "
+                        "earlier release"
+                    )
                 run, first_checkpoint = old.successor()
             # A migration may have written shards, which nobody else need have.
             if shards := list(filter(Path.exists, (home.shards / name.hex() for name in run.task.shards))):
@@ -58,13 +70,15 @@ def migrate(home: Home, follow: bytes | None = None) -> bool:
     return True
 
 
-def follow_migration(home: Home, data: bytes) -> None:
+def follow_migration(home: Home, data: bytes, consent: Consent) -> None:
     run = decode_run(data)
     if not needs_migration(folder := predecessor(home, run)):
         raise UserError("that run is not a migration: follow it with `swarmgrad join` and its invitation")
     with _open(folder, home) as old:
-        known = old.knowledge(run)
-    check_successor(run, known._replace(run_id=folder.run_blob().digest))
+        known, changes = old.knowledge(run), list(old.changes(run))
+        saved = max(old.damage.saved, last_logged_step(folder)) if old.damage else known.step
+    check_successor(run, known._replace(step=saved, run_id=folder.run_blob().digest))
+    consent([starting_point(run, checked=bool(known.checkpoint)), *changes])
     swap(home, data, known.checkpoint)
 
 
@@ -72,8 +86,7 @@ def migrate_together(homes: Sequence[Home]) -> None:
     """Give all of a swarm's folders the successor of the one whose ledger is longest."""
 
     def length(home: Home) -> tuple[int, int]:
-        newest = max(check_old_ledgers(home), default=Checked(0, 0, 0))
-        return newest.steps, newest.blocks
+        return max(((old.steps, old.blocks) for _, old in _old_runs(home)), default=(0, 0))
 
     *others, first = sorted(homes, key=length)
     # A peer that was killed or banned may have the last block without the last model.
@@ -89,9 +102,16 @@ def migrate_together(homes: Sequence[Home]) -> None:
 
 def check_old_ledgers(home: Home) -> list[Checked]:
     """Check the certificates of each ledger of an earlier format in the folder."""
-    folders = [home, *(Home(path.parent) for path in home.path.glob(f"{EARLIER}/*/{home.run_file.name}"))]
     checked = []
+    for folder, old in _old_runs(home):
+        if old.damage:
+            raise Invalid(f"block {old.damage.block:,} of the ledger in {folder.path} is damaged")
+        checked.append(Checked(old.format, old.steps, old.blocks))
+    return sorted(checked)
+
+
+def _old_runs(home: Home) -> Iterator[tuple[Home, OldRun]]:
+    folders = [home, *(Home(path.parent) for path in home.path.glob(f"{EARLIER}/*/{home.run_file.name}"))]
     for folder in filter(needs_migration, folders):
         with _open(folder, home) as old:
-            checked.append(Checked(old.format, old.steps, old.blocks))
-    return sorted(checked)
+            yield folder, old

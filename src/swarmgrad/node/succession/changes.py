@@ -23,8 +23,11 @@ def _settings(run: Run) -> dict[str, Any]:
     return flat | {"task.local_steps": run.task.local_steps, "task.arithmetic": run.task.arithmetic}
 
 
-def changes(old: Run, new: Run, members: int, banned: int) -> Iterator[str]:
-    """`members` and `banned` count those that the volunteer's own ledger has."""
+def starting_point(run: Run, *, checked: bool) -> str:
+    return f"it starts from step {run.start:,}" + ("" if checked else ", which this peer cannot check")
+
+
+def changed_settings(old: Run, new: Run) -> Iterator[str]:
     before, after = _settings(old), _settings(new)
     for key in {**before, **after}:
         if before.get(key) != after.get(key):
@@ -35,9 +38,13 @@ def changes(old: Run, new: Run, members: int, banned: int) -> Iterator[str]:
         yield "the task's code is new"
     if old.inviter != new.inviter:
         yield "it has another organizer"
+
+
+def changed_roll(new: Run, members: int, banned: int) -> Iterator[str]:
+    """`members` and `banned` count those that the volunteer's own ledger has."""
     if len(new.founders) > members:
         yield f"it has {len(new.founders) - members} members whom this peer has not seen join"
     if new.origin and len(new.origin.banned) > banned:
         yield f"it bans {len(new.origin.banned) - banned} members whom this peer has not seen banned"
-    if new.origin and new.origin.former:
-        yield f"it does not wait for {name_peers(new.origin.former)}, who may come back"
+    if new.origin and (off_roll := {*new.origin.former, *dict(new.origin.probation)} - {*new.origin.banned}):
+        yield f"it does not wait for {name_peers(off_roll)}, who may come back"

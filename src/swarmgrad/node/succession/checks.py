@@ -9,7 +9,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.succession.swap import earlier
-from swarmgrad.protocol.types.run import FORMAT, Run, format_of, origin_of
+from swarmgrad.protocol.types.run import FORMAT, Member, Run, format_of, origin_of
 
 
 class Knowledge(NamedTuple):
@@ -17,7 +17,7 @@ class Knowledge(NamedTuple):
 
     step: int
     """The last that must not be lost."""
-    keys: Sequence[bytes]
+    members: Sequence[Member]
     banned: Collection[int]
     checkpoint: Sequence[Blob]
     """The state at the successor's start, if the folder holds it."""
@@ -67,6 +67,11 @@ def continues(home: Home, run_id: bytes) -> bool:
     return run_id in _lineage(home)
 
 
+def _keys(members: Sequence[Member]) -> list[tuple[bytes, bytes]]:
+    """Whoever chose a member's BLS key could cast its votes."""
+    return [(member.key, member.bls_key) for member in members]
+
+
 def check_successor(run: Run, known: Knowledge) -> None:
     start = run.origin.lineage.get(known.run_id, run.start) if run.origin else 0
     if start < known.step:
@@ -76,6 +81,6 @@ def check_successor(run: Run, known: Knowledge) -> None:
         )
     if known.checkpoint and known.checkpoint[0].digest != run.checkpoint:
         raise UserError(f"that run has another model at step {run.start} than this peer: do not follow it")
-    keys, banned = [member.key for member in run.founders], run.origin.banned if run.origin else ()
-    if list(known.keys) != keys[: len(known.keys)] or not set(known.banned).issubset(banned):
+    founders, banned = run.founders[: len(known.members)], run.origin.banned if run.origin else ()
+    if _keys(known.members) != _keys(founders) or not set(known.banned).issubset(banned):
         raise UserError("that run lacks members or bans that this peer knows: have it follow this peer")

@@ -15,7 +15,7 @@ from swarmgrad.node.inspect.salvage import last_good_model, step_to_keep
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.founding import Charter, Inheritance, found, settle
 from swarmgrad.node.storage.shelf import Shelf, is_right
-from swarmgrad.node.succession.changes import changes
+from swarmgrad.node.succession.changes import changed_roll, changed_settings, starting_point
 from swarmgrad.node.succession.checks import Knowledge, check_successor, predecessor
 from swarmgrad.node.succession.room import make_room
 from swarmgrad.node.succession.swap import earlier, share_shards, swap
@@ -165,10 +165,9 @@ def follow(
             kept = step_to_keep(reader, reader.latest_model(view), reader.task, kept)
         model = reader.history.model_at(run.start) if run.start == left_at <= state.step else None
     held = checkpoints.initial(model.parameters, model.step, model.arrays[1:]) if model else ()
-    keys = [member.key for member in state.members]
-    check_successor(run, Knowledge(kept, keys, state.banned, held, reader.run_id))
-    start = f"it starts from step {run.start:,}" + ("" if model else ", which this peer cannot check")
-    told = [start, *changes(reader.run, run, len(state.members), len(state.banned))]
+    check_successor(run, Knowledge(kept, state.members, state.banned, held, reader.run_id))
+    told = [starting_point(run, checked=bool(model)), *changed_settings(reader.run, run)]
+    told += changed_roll(run, len(state.members), len(state.banned))
     if left_at < state.step:
         told.append(f"it gives up steps {left_at + 1:,} to {state.step:,}, in which the run diverged")
     if is_source := home.run().is_source(home.identity().key):

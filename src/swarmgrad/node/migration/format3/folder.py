@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.node.migration.damage import stop_at_damage
 from swarmgrad.node.migration.format3 import arithmetic, records
 from swarmgrad.node.migration.format3.arithmetic import Floats
 from swarmgrad.node.migration.format3.ledger import Ledger
@@ -35,6 +36,7 @@ class Folder:
         self.run: records.Run = records.decode(data, records.Run)
         self.ledger = Ledger(self.run, digest(data))
         self._store = Store(path, readonly=True) if (path / DATABASE).exists() else None
+        self.damage = stop_at_damage(self._store, records.Block) if self._store else None
         if self._store:
             self.ledger.read(self._store)
 

@@ -5,6 +5,7 @@ found the same one without talking to each other.
 """
 
 import dataclasses
+from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
@@ -25,6 +26,7 @@ from swarmgrad.node.migration.format3.records import FORMAT
 from swarmgrad.node.migration.old_runs import OldRun, check_reached, rules_after
 from swarmgrad.node.setup.founding import Charter, Inheritance, found
 from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.node.succession.changes import changed_roll, changed_settings
 from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
@@ -47,6 +49,7 @@ class Format3(OldRun):
     def __init__(self, home: Home, shards: Path) -> None:
         self._home, self._shards, self._old = home, shards, Folder(home.path)
         self.steps, self.blocks = len(self._old.ledger.steps), self._old.ledger.height
+        self.damage = self._old.damage
 
     def close(self) -> None:
         self._old.close()
@@ -60,7 +63,21 @@ class Format3(OldRun):
     def knowledge(self, successor: Run) -> Knowledge:
         ledger, state = self._old.ledger, _latest_state(self._old, self._shards, successor.calibration.floats)
         held = _first_checkpoint(state) if state and state.step == successor.start else ()
-        return Knowledge(self.steps, [member.key for member in ledger.members], ledger.banned, held)
+        return Knowledge(self.steps, _members(ledger), ledger.banned, held)
+
+    def changes(self, successor: Run) -> Iterator[str]:
+        """Founding works out the task's and the optimizer's settings afresh, so those are not compared."""
+        run, ledger = self._old.run, self._old.ledger
+        kept = replace(
+            successor,
+            name=run.name,
+            seed=run.seed,
+            steps=run.steps,
+            inviter=run.inviter,
+            task=replace(successor.task, name=run.task["name"]),
+        )
+        yield from changed_settings(kept, successor)
+        yield from changed_roll(successor, len(ledger.members), len(ledger.banned))
 
 
 def _carried(kind: type[S], fields: dict[str, Any]) -> S:

@@ -9,6 +9,7 @@ from swarmgrad.node.compute.engine import regenerate
 from swarmgrad.node.compute.history import PAGE, History
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.migration.damage import stop_at_damage
 from swarmgrad.node.migration.format3.records import Commit, decode
 from swarmgrad.node.migration.format4 import ledger, records
 from swarmgrad.node.storage.store import Store
@@ -49,6 +50,7 @@ class Folder(Reader):
         self.run: Run = decode(bytes(blob.data), Run)
         self.home, self.run_id, self._shards = home, blob.digest, shards
         self.store = Store(home.path, readonly=True)
+        self.damage = stop_at_damage(self.store, records.Block)
         self.history = _History(self.store, self.run, lambda: regenerate(self.task, self.run))
         self.state = ledger.genesis(self.run, self.run_id)
         self.at_last_step, self.radii, verifier = self.state, tuple[float, ...](), Verifier()

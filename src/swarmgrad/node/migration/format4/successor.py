@@ -4,6 +4,7 @@ It keeps all that the founder chose and measured, apart from what depends on the
 arithmetic. So peers that stopped at the same step found the same one without talking to each other.
 """
 
+from collections.abc import Iterator
 from contextlib import suppress
 from math import fsum, sqrt
 from pathlib import Path
@@ -19,6 +20,7 @@ from swarmgrad.node.migration.format4 import hands
 from swarmgrad.node.migration.format4.folder import Folder
 from swarmgrad.node.migration.format4.records import FORMAT as OLD_FORMAT
 from swarmgrad.node.migration.old_runs import OldRun, check_reached, rules_after
+from swarmgrad.node.succession.changes import changed_roll, changed_settings
 from swarmgrad.node.succession.checks import Knowledge
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.rules import batches
@@ -32,6 +34,7 @@ class Format4(OldRun):
     def __init__(self, home: Home, shards: Path) -> None:
         self._old = Folder(home, shards)
         self.steps, self.blocks = self._old.state.step, self._old.state.height
+        self.damage = self._old.damage
 
     def close(self) -> None:
         self._old.close()
@@ -49,7 +52,7 @@ class Format4(OldRun):
             calibration=self._calibration(model),
             rules=rules_after(old.run.rules, self.steps),
             checkpoint=blobs[0].digest,
-            founders=tuple(Member(*astuple(member)) for member in old.state.members),
+            founders=self._members(),
             origin=self._origin(model.step),
         )
         return run, [] if run.task.portable_initial and not run.start else blobs
@@ -61,7 +64,15 @@ class Format4(OldRun):
                 kept = step_to_keep(old, latest, old.task, kept)
         model = old.model(successor.start) if successor.start <= self.steps else None
         held = _checkpoint(model) if model and model.step == successor.start else ()
-        return Knowledge(kept, [member.key for member in old.state.members], old.state.banned, held)
+        return Knowledge(kept, self._members(), old.state.banned, held)
+
+    def changes(self, successor: Run) -> Iterator[str]:
+        run, state = self._old.run, self._old.state
+        yield from changed_settings(replace(run, rules=rules_after(run.rules, successor.start)), successor)
+        yield from changed_roll(successor, len(state.members), len(state.banned))
+
+    def _members(self) -> tuple[Member, ...]:
+        return tuple(Member(*astuple(member)) for member in self._old.state.members)
 
     def _origin(self, step: int) -> Origin:
         state = self._old.state
