@@ -24,7 +24,7 @@ Only the last was built. The others fell on paper.
 
 A buffer of 1,024 batches from the start would have 1,800 members pull 230 GB of 128 kB batches before the first step, and would
 make a short run fetch many times what it uses. So it starts at 32, grows by half a batch a step, and drains at the end. The price
-is that a run's first few hundred steps and its last are easier to steer.
+is that a run's first few hundred steps and its last are easier to steer. So is [the end of each epoch](bug-epoch-skips-and-repeats.md).
 
 The batch's number rides in the last six bytes of the draw, and so of the seed. That left `Task.gradient`, the signed input, resent
 slices and trials as they were, and any seed names a batch, which calibration relies on.

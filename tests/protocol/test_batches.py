@@ -1,6 +1,7 @@
 """A dataset's batches are each used once, and no hand tells attackers what a debt will displace."""
 
 import random
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol.rules import batches
-from swarmgrad.protocol.rules.debts import NOTHING_OWED, Batch, Lane, Source
+from swarmgrad.protocol.rules.debts import NOTHING_OWED, Batch, Dues, Lane, Source
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import Rules
 
@@ -43,7 +44,7 @@ def test_members_with_debts_draw_from_any_hand_and_no_batch_is_drawn_twice(view)
     drawn = [int.from_bytes(view.dues.batch(peer).draw[-4:]) for peer in MEMBERS]
     after = view.state.draft()
     after.step += 1
-    batches.strike_off(after, view.dues, view.picks)
+    batches.strike_off(view.run, after, view.picks)
     assert len(set(drawn)) == len(MEMBERS)
     assert sorted(drawn + numbers_in(*after.hands.values())) == numbers_in(*view.state.hands.values())
 
@@ -52,7 +53,24 @@ def test_a_kept_batch_takes_none_from_the_hand_and_is_dealt_again_after_a_redraw
     view = with_lane(view, kept={3: Batch(0, bytes(16) + (777).to_bytes(6), ())})
     after = view.state.draft()
     after.step += 1
-    batches.strike_off(after, view.dues, view.picks)
+    batches.strike_off(view.run, after, view.picks)
     assert [peer for peer in MEMBERS if after.hands[peer] == view.state.hands[peer]] == [3]
     batches.take_back(after)
     assert numbers_in(after.returned) == [777]
+
+
+@pytest.mark.parametrize("total", [1, 7, 20, 33, 250, 1000])
+@pytest.mark.parametrize("idle", [0, 13])
+def test_no_batch_comes_again_before_all_others_have_come(view, total, idle):
+    task = replace(view.run.task, dataset=replace(view.run.task.dataset, batches=total))
+    run, state = replace(view.run, task=task, rules=Rules()), replace(view.state, hands={}, dealt=0)
+    counts, chance = Counter(dict.fromkeys(range(total), 0)), random.Random(0)
+    while counts.total() < 3 * total + 100:
+        batches.deal(run, state)
+        state.draw, resting = chance.randbytes(16), frozenset(chance.sample(MEMBERS, idle))
+        picks = batches.draw(run, state, Dues(Lane(), state.step + 1, state.draw, view.grid, idle=resting))
+        assert picks.keys() == set(MEMBERS) - resting
+        state.step += 1
+        batches.strike_off(run, state, picks)
+        counts.update(int.from_bytes(pick.number) for pick in picks.values())
+        assert len(counts) == total and max(counts.values()) - min(counts.values()) <= 1

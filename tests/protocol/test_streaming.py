@@ -160,9 +160,6 @@ def test_some_audits_ask_for_their_batch_only_after_the_target_has_signed(stream
     assert not asked[False, False]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the next epoch's batches join the shuffle buffer"
-)
 def test_one_epoch_trains_on_nearly_every_batch(streaming):
     swarm = streaming([Profile() for _ in range(4)], 256, 64, room=None, shuffle_batches=1024)
     reaches(swarm, 64)

@@ -143,7 +143,7 @@ class Sight:
     def hands(self) -> dict[PeerId, Vector]:
         """The mean lean of each member's shuffle buffer, for a task whose gradients are pure noise."""
         view, known, found = self.view, self._coalition.known_leans, {}
-        for peer in view.state.hands:
+        for peer in filter(view.state.hands.get, view.state.hands):
             numbers = batches.in_buffer(view.run, view.state, peer)
             if new := [number for number in numbers if (number, view.grid.columns) not in known]:
                 leans = self._products([number.to_bytes(32) for number in new])

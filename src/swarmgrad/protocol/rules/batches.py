@@ -6,10 +6,13 @@ chooses its next batch nor knows it early.
 
 Anybody can work out how a hand leans, and could make its member run up debts that displace the worst slices.
 So a member with debts draws from the hand of a random member, and fetches that one batch.
+
+An epoch is dealt only once the one before has been drawn. Until then, an empty hand borrows too.
 """
 
 import zlib
 from collections.abc import Iterable
+from itertools import count
 from math import gcd
 from typing import NamedTuple
 
@@ -71,45 +74,57 @@ def in_buffer(run: Run, state: State, peer: PeerId) -> list[int]:
 
 
 class Pick(NamedTuple):
-    holder: PeerId
+    holder: PeerId | None
+    """None if the hands have too few batches for the step, and this one is from the next epoch."""
     place: int
     """In the holder's hand."""
     number: bytes
     """As a draw ends with it."""
 
 
-def draw(run: Run, state: State) -> dict[PeerId, Pick]:
-    """Each member's batch for the coming step, should it need a new one."""
-    if run.task.dataset is None:
+def draw(run: Run, state: State, dues: Dues) -> dict[PeerId, Pick]:
+    """The batch of each member that needs a new one for the coming step."""
+    if (dataset := run.task.dataset) is None:
         return {}
-    holders, size, width = (
-        sorted(state.hands),
-        buffer_size(run, run.task.dataset, state.step),
-        _NUMBER.itemsize,
-    )
+    size, width = buffer_size(run, dataset, state.step), _NUMBER.itemsize
+    most = size + _in_rounds(run, NOTICE_BATCHES)
+    reach = {peer: min(len(hand) // width, most) for peer, hand in sorted(state.hands.items()) if hand}
+    holders, supply = list(reach), sum(reach.values())
+    following = dict(zip(holders, holders[1:] + holders[:1], strict=True))
+    spares = (number for turn in count(state.dealt) for number in _shard_in_turn(run, dataset, turn))
     picks: dict[PeerId, Pick] = {}
     taken: set[tuple[PeerId, int]] = set()
-    for peer in holders:
-        lot, place = divmod(int.from_bytes(derive("next batch", state.draw, peer)), size)
-        holder = holders[lot % len(holders)] if peer in state.lanes[0].debts else peer
+    for peer in sorted(state.hands.keys() & dues.members - dues.idle):
+        if dues.batch(peer).step <= state.step:
+            continue
+        if len(taken) == supply:
+            picks[peer] = Pick(None, 0, next(spares).to_bytes(BATCH_NUMBER_BYTES))
+            continue
+        lot = int.from_bytes(derive("next batch", state.draw, peer))
+        borrows = peer in state.lanes[0].debts or peer not in reach
+        holder = holders[lot // size % len(holders)] if borrows else peer
+        place = lot % min(size, reach[holder])
         while (holder, place) in taken:
             place += 1
-            if place == size + _in_rounds(run, NOTICE_BATCHES):
-                holder, place = holders[(holders.index(holder) + 1) % len(holders)], 0
+            if place == reach[holder]:
+                holder, place = following[holder], 0
         taken.add((holder, place))
         number = state.hands[holder][place * width : (place + 1) * width]
         picks[peer] = Pick(holder, place, number.rjust(BATCH_NUMBER_BYTES, b"\0"))
     return picks
 
 
-def strike_off(state: State, dues: Dues, picks: dict[PeerId, Pick]) -> None:
+def strike_off(run: Run, state: State, picks: dict[PeerId, Pick]) -> None:
     """Take a step's new batches out of the hands, used or not, or its leader could shift the next draw."""
-    new = (
-        picks[peer] for peer in picks.keys() & dues.members - dues.idle if dues.batch(peer).step == state.step
-    )
-    for holder, place, _ in sorted(new, reverse=True):
-        hand, at = state.hands[holder], place * _NUMBER.itemsize
-        state.hands[holder] = hand[:at] + hand[at + _NUMBER.itemsize :]
+    width, coming = _NUMBER.itemsize, b""
+    held = [(holder, place) for holder, place, _ in picks.values() if holder is not None]
+    for holder, place in sorted(held, reverse=True):
+        hand, at = state.hands[holder], place * width
+        state.hands[holder] = hand[:at] + hand[at + width :]
+    spares = (len(picks) - len(held)) * width
+    while run.task.dataset and len(coming) < spares:
+        coming += _next_shard(run, run.task.dataset, state)
+    state.returned += coming[spares:]
 
 
 def take_back(state: State) -> None:
@@ -151,25 +166,32 @@ def deal(run: Run, state: State) -> None:
         state.returned += state.hands.pop(peer)
     length = (buffer_size(run, dataset, state.step) + _in_rounds(run, NOTICE_BATCHES)) * _NUMBER.itemsize
     for peer in sorted(seated):
-        while len(hand := state.hands.get(peer, b"")) < length:
-            state.hands[peer] = hand + _next_batches(run, dataset, state)
+        while len(hand := state.hands.setdefault(peer, b"")) < length:
+            if not (more := _next_batches(run, dataset, state)):
+                break
+            state.hands[peer] = hand + more
 
 
 def _next_batches(run: Run, dataset: Dataset, state: State) -> bytes:
-    """A shard's worth. What departed members have left goes first."""
-    size = 1 << dataset.shard_level
-    if batches := state.returned[: size * _NUMBER.itemsize]:
+    """A shard's worth, or nothing while an epoch ends. What departed members have left goes first."""
+    if batches := state.returned[: _NUMBER.itemsize << dataset.shard_level]:
         state.returned = state.returned[len(batches) :]
         return batches
-    first = _shard_in_turn(run, dataset.shards, state.dealt) * size
+    ending = state.dealt % dataset.shards == 0 and any(state.hands.values())
+    return b"" if ending else _next_shard(run, dataset, state)
+
+
+def _next_shard(run: Run, dataset: Dataset, state: State) -> bytes:
     state.dealt += 1
-    return np.arange(first, min(first + size, dataset.batches), dtype=_NUMBER).tobytes()
+    return np.array(_shard_in_turn(run, dataset, state.dealt - 1), _NUMBER).tobytes()
 
 
-def _shard_in_turn(run: Run, shards: int, turn: int) -> int:
-    """Each epoch walks through all shards, from a start and with a stride of its own."""
+def _shard_in_turn(run: Run, dataset: Dataset, turn: int) -> range:
+    """Its batches. Each epoch walks through all shards, from a start and with a stride of its own."""
+    shards, size = dataset.shards, 1 << dataset.shard_level
     epoch, place = divmod(turn, shards)
     stride = draws.below(shards, derive("shard stride", run.seed, epoch))
     while gcd(stride, shards) != 1:
         stride += 1
-    return (draws.below(shards, derive("first shard", run.seed, epoch)) + place * stride) % shards
+    first = (draws.below(shards, derive("first shard", run.seed, epoch)) + place * stride) % shards * size
+    return range(first, min(first + size, dataset.batches))

@@ -237,7 +237,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     settled, waived = view.dues.settle(work, state_hash, view.effort, state.waivers)
     state.lanes, state.draw = (*state.lanes[1:], settled), state.beacon[:DRAW_BYTES]
     forfeits.count(state.waivers, sorted(waived))
-    batches.strike_off(state, view.dues, view.picks)
+    batches.strike_off(view.run, state, view.picks)
     confirmations.prune(state, work)
     excused = view.audits.on_duty | view.benched
     state.speeds = state.speeds.after(state.step, state.step - view.run.start, view.dues, work, excused)

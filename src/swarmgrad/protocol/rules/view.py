@@ -206,11 +206,13 @@ class View:
 
     @cached_property
     def picks(self) -> dict[PeerId, batches.Pick]:
-        return batches.draw(self.run, self.state)
+        return batches.draw(self.run, self.state, self._dues({})) if self.state.hands else {}
 
     @cached_property
     def dues(self) -> Dues:
-        numbers = {peer: pick.number for peer, pick in self.picks.items()}
+        return self._dues({peer: pick.number for peer, pick in self.picks.items()})
+
+    def _dues(self, numbers: dict[PeerId, bytes]) -> Dues:
         idle = frozenset(self.grid.place.keys() - self.lineup.trainers if self.lineup else ())
         return Dues(self.state.lanes[0], self.state.step + 1, self.state.draw, self.grid, numbers, idle)
 
