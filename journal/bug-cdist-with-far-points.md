@@ -4,8 +4,10 @@
 
 **How it showed.** With padding points at 100 the error was 30%, against 1% on dad6e3a, where it was 8% on other samples.
 
-**Cause.** It is probably that the points are now centred on their mean.
+**Cause.** There were two. The points were centred on their mean, which the padding carried far from all of them. And the backward pass of a stack of points used the coarse product for stacks, whose error follows the largest point. Mending only the first left the test failing.
 
-**Open.** No fix has been tried.
+**Fix.** Nothing is centred. Each point is rounded to whole numbers in its own unit, of about 24 bits, and float64 holds every partial sum. The backward pass takes the finest product. No kernel changed.
 
-**Test.** None yet.
+**Cost.** The forward pass is a float64 product, which is slow on a consumer's GPU.
+
+**Test.** `test_distances_owe_nothing_to_far_points_or_to_the_origin` in `tests/tasks/exact/test_like_pytorch.py`.

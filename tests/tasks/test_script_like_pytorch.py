@@ -99,6 +99,12 @@ def test_a_sampler_that_never_ends_trains_and_validates(task_of):
     assert task.loss(np.arange(13, dtype=np.float32)) == pytest.approx(5.5 + 12)
 
 
+def test_a_sampler_that_claims_a_huge_length_is_refused_unread(task_of):
+    huge = 'type("Huge", (), {"__len__": lambda _: 2**62, "__iter__": lambda _: iter(range(12))})()'
+    with pytest.raises(UserError, match="Huge claims"):
+        task_of(f"loader = DataLoader(rows, 2, sampler={huge})")
+
+
 LAYERS = "model = nn.Sequential(nn.Sequential(nn.Linear(12, 3), nn.BatchNorm1d(3)), nn.Linear(3, 1))"
 
 

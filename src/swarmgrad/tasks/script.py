@@ -32,6 +32,9 @@ from swarmgrad.tasks.torch_random import seeded
 from swarmgrad.tasks.torch_roles import unused_weights
 from swarmgrad.tasks.torch_task import Batch, TorchTask
 
+MOST_LISTED_BATCHES = 1 << 20
+"""A sampler that claims more, and more than it has examples, is taken for an endless one."""
+
 
 class ScriptTask(TorchTask[nn.Module]):
     """It takes the place of the script's training loop."""
@@ -56,6 +59,13 @@ class ScriptTask(TorchTask[nn.Module]):
         for given in loader, validation:
             if isinstance(given.dataset, IterableDataset) or given.batch_sampler is None or not len(given):
                 raise UserError("give loaders with a batch size, over map-style datasets that are not empty")
+        for given in [validation] if _first_batch_is_fair(loader) else [loader, validation]:
+            if len(given) > MOST_LISTED_BATCHES and len(given) > len(given.dataset):  # type: ignore[arg-type]
+                sampler = given.sampler if given.batch_size else given.batch_sampler
+                raise UserError(
+                    f"{type(sampler).__name__} claims {len(given):,} batches, and a swarm lists an epoch "
+                    "to draw one: give it the length of one pass over the data, and raise `epochs`"
+                )
         stepped = {weight for group in optimizer.param_groups for weight in group["params"]}
         if stepped - set(model.parameters()):
             raise UserError("the optimizer has parameters that the model lacks: put them all in one module")
@@ -116,7 +126,7 @@ class ScriptTask(TorchTask[nn.Module]):
         batches: Any = loader.batch_sampler
         for part in batches, getattr(batches, "sampler", None):
             _reshuffle(part)
-        if loader.batch_size and _first_batch_is_fair(sampler):
+        if _first_batch_is_fair(loader):
             return list(next(iter(batches)))
         epoch = _epoch(loader)
         return epoch[int(torch.randint(len(epoch), ()))]
@@ -147,8 +157,9 @@ def _epoch(loader: DataLoader[Any]) -> list[list[int]]:
     return [list(indices) for indices in islice(loader.batch_sampler or (), 2 * len(loader))]
 
 
-def _first_batch_is_fair(sampler: object) -> bool:
+def _first_batch_is_fair(loader: DataLoader[Any]) -> bool:
     """That spares listing a whole epoch. A subclass may order its examples in any way."""
+    sampler = loader.sampler if loader.batch_size else None
     if type(sampler) is WeightedRandomSampler:
         return sampler.replacement
     return type(sampler) in (RandomSampler, SubsetRandomSampler)

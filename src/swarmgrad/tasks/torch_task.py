@@ -3,9 +3,8 @@
 import math
 import os
 import warnings
-from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import cached_property, partial
 from itertools import islice
@@ -36,6 +35,7 @@ from swarmgrad.tasks.torch_state import (
     raw_bytes,
     tensor_digest,
 )
+from swarmgrad.tasks.torch_totals import backward_into
 from swarmgrad.tasks.torch_workspace import TorchWorkspace
 from swarmgrad.tasks.workspace import Workspace
 
@@ -199,9 +199,7 @@ class TorchTask(Task, Generic[Model]):
         weights = [(self._slots[e.name].tensor, gradients.get(e.name)) for e in self._with_role("trained")]
         with self._holding(point):
             with seeded(seed, self.device), torch.enable_grad(), arithmetic:
-                for part in islice(self._loss_parts(seed, share), None if out else 1):
-                    with _adding_to(weights):
-                        torch.autograd.backward(part)
+                backward_into(weights, islice(self._loss_parts(seed, share), None if out else 1), is_beside)
             before = self._views(point)
             for entry in self._with_role("averaged") if out else ():
                 after = self._slots[entry.name].current()
@@ -296,16 +294,26 @@ class TorchTask(Task, Generic[Model]):
     def _with_role(self, *roles: Role) -> list[TensorSpec]:
         return [entry for entry in self.table() if entry.role in roles]
 
-    def _loss_parts(self, seed: bytes, share: float) -> Iterator[Tensor]:
+    def _training_loss(self, seed: bytes, share: float) -> Tensor | Iterator[Tensor]:
         self._model.train()
         for module in self._in_evaluation if self.keeps_modes else ():
             module.training = False
-        loss = self._batch_loss(self._model, Batch(seed, share, self.device))
+        return self._batch_loss(self._model, Batch(seed, share, self.device))
+
+    def _loss_parts(self, seed: bytes, share: float) -> Iterator[Tensor]:
+        loss = self._training_loss(seed, share)
         return loss if isinstance(loss, Iterator) else iter([loss])
 
     def _trial_batch(self, seed: bytes, share: float) -> Tensor:
+        """The last part of the loss. There is no backward pass, but the task may expect a `grad`."""
         with seeded(seed, self.device), torch.enable_grad():
-            return deque(self._loss_parts(seed, share), maxlen=1)[0]
+            loss = self._training_loss(seed, share)
+            for part in loss if isinstance(loss, Iterator) else ():
+                last = part
+                for slot in self._slots.values():
+                    if slot.trainable and slot.tensor.grad is None:
+                        slot.tensor.grad = torch.zeros_like(slot.tensor)
+            return last if isinstance(loss, Iterator) else loss
 
     def _trial_held_out(self) -> float:
         return self._held_out()["loss"]
@@ -349,31 +357,6 @@ def _unfused_attention() -> Iterator[None]:
         yield
     finally:
         torch.backends.mha.set_fastpath_enabled(before)
-
-
-@contextmanager
-def _adding_to(weights: Sequence[tuple[Tensor, Tensor | None]]) -> Iterator[None]:
-    """Add each weight's gradient to its total.
-
-    At other times `grad` is the task's own, which may make a backward pass and then keep or clear it.
-    """
-    with ExitStack() as hooks:
-        for weight, total in weights:
-            _hand_over(total, weight)
-            if total is not None and is_beside(total, weight):
-                weight.grad = total
-            else:
-                hook = weight.register_post_accumulate_grad_hook(partial(_hand_over, total))  # type: ignore[no-untyped-call]
-                hooks.enter_context(hook)
-        yield
-    for weight, _ in weights:
-        weight.grad = None
-
-
-def _hand_over(total: Tensor | None, weight: Tensor) -> None:
-    if total is not None and weight.grad is not None:
-        total += weight.grad.to(total.device)
-    weight.grad = None
 
 
 def _form(name: str, slot: Slot) -> tuple[tuple[int, ...], str, tuple[str, ...]]:

@@ -198,3 +198,40 @@ def test_every_covered_operator_matches_pytorch_on_its_own_samples(part):
     pytest.importorskip("expecttest")
     program = Path(__file__).with_name("samples.py")
     assert subprocess.check_output([sys.executable, program, str(part), "4"], text=True) == ""
+
+
+@pytest.mark.parametrize("padding", [0, 100, 10_000])
+@pytest.mark.parametrize("offset", [0, 30])
+def test_distances_owe_nothing_to_far_points_or_to_the_origin(padding, offset):
+    x, y = torch.randn(2, 3, 40, 8, generator=torch.Generator().manual_seed(0)) + offset
+    y[:, 20:] += padding
+
+    def nearest(points, others):
+        points = points.clone().requires_grad_()
+        distances = torch.cdist(points, others).amin(-1)
+        return distances, *torch.autograd.grad(distances.sum(), points)
+
+    with ExactMode():
+        found = nearest(x, y)
+        assert not torch.cdist(y, y).diagonal(0, 1, 2).any()
+    for ours, true, most in zip(found, nearest(x.double(), y.double()), (1e-4, 0.02), strict=True):
+        assert (ours - true).norm() < most * true.norm()
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda x, at, values: x.scatter(1, at, values),
+        lambda x, at, values: x.scatter_add(1, at, values),
+        lambda x, at, values: x.index_put((at[:, :1] % 4, at), values),
+        lambda x, at, values: x.index_put((at[:, :1] % 4, at), values, accumulate=True),
+        lambda x, at, values: x.index_copy(1, at[0], values),
+        lambda x, at, values: x.index_add(1, at[0], values),
+    ],
+)
+def test_a_few_writes_to_a_large_tensor_need_little_more_memory_than_the_result(write):
+    x, at, values = torch.ones(4, 100_000), torch.tensor([[7, 99_999, 7]] * 4), torch.arange(12.0).view(4, 3)
+    with torch.profiler.profile(profile_memory=True) as profile, ExactMode():
+        found = write(x, at, values)
+    assert found.equal(write(x, at, values))
+    assert sum(max(event.self_cpu_memory_usage, 0) for event in profile.events()) < 3 * x.nbytes

@@ -15,9 +15,9 @@ from torch.autograd import Function
 from swarmgrad.errors import Inexact
 from swarmgrad.tasks.exact import functions
 from swarmgrad.tasks.exact.attention import Attention
-from swarmgrad.tasks.exact.compute import kernels_for, total
+from swarmgrad.tasks.exact.compute import kernels_for, product, total
 from swarmgrad.tasks.exact.noise import Dropout
-from swarmgrad.tasks.exact.products import LONGEST_SNAP, evener
+from swarmgrad.tasks.exact.products import LONGEST_SNAP, distances, evener
 
 NO_REDUCTION, MEAN = 0, 1
 
@@ -209,12 +209,49 @@ def batch_norm(x: Tensor, *arguments: Any) -> Tensor | None:
     return torch.native_batch_norm(x, *arguments[:-1])[0] if x.numel() else None
 
 
+class _Distances(_Fused):
+    """For stacks of points. Their usual product would lose the near points' pull beside far ones."""
+
+    @staticmethod
+    def forward(context: Any, x: Tensor, y: Tensor) -> Tensor:
+        with below_mode():
+            lengths = distances(x, y)
+        context.save_for_backward(x, y, lengths)
+        return lengths
+
+    @staticmethod
+    def backward(context: Any, *slopes: Tensor) -> tuple[Tensor, Tensor]:
+        x, y, lengths = context.saved_tensors
+        pulls = slopes[0] / lengths.where(lengths != 0, math.inf)
+        return _pulled(x, pulls, y), _pulled(y, pulls.mT, x)
+
+
+def _pulled(points: Tensor, pulls: Tensor, others: Tensor) -> Tensor:
+    def finest(a: Tensor, b: Tensor) -> Tensor:
+        if torch.is_grad_enabled():  # For a second derivative.
+            return a @ b
+        with below_mode():
+            return product(a, b, parts=3)
+
+    return points * pulls.sum(-1, keepdim=True) - torch.stack(list(map(finest, pulls, others)))
+
+
+def cdist(x: Tensor, y: Tensor, p: float = 2, compute_mode: int | None = None) -> Tensor | None:
+    usable = all(z.ndim > 1 and z.numel() and z.dtype == torch.float32 for z in (x, y))
+    if not (p == 2 and usable and x.shape[-1] == y.shape[-1]):
+        return None
+    stack = (x[..., 0, 0] == y[..., 0, 0]).shape  # The stacks broadcast.
+    x, y = (z.expand(*stack, -1, -1).reshape(-1, *z.shape[-2:]) for z in (x, y))
+    return _Distances.run(x, y).view(*stack, x.shape[1], y.shape[1])
+
+
 COMPOSITES: dict[str, Callable[..., Tensor | None]] = {
     "dropout": dropout,
     "scaled_dot_product_attention": attention,
     "cross_entropy_loss": cross_entropy,
     "rms_norm": rms_norm,
     "batch_norm": batch_norm,
+    "cdist": cdist,
 }
 SAME_DRAWS: dict[str, Callable[..., Tensor | None]] = {
     "dropout": dropout,

@@ -18,6 +18,9 @@ from swarmgrad.tasks.exact.sampling import SAMPLERS
 
 Operator = Callable[..., Any]
 Number = Tensor | float
+Read = Callable[[Tensor], Tensor]
+SPARSE = 8
+"""A write to one place in so many keeps tables only of those places. That changes no bit."""
 
 _UNROUNDED = """
     _local_scalar_dense _to_copy _unsafe_index _unsafe_view abs all amax amin aminmax any argmax argmin
@@ -121,8 +124,21 @@ def _running_sums(x: Tensor, dim: int, *, dtype: object = None) -> Tensor:
     return sums.float().movedim(-1, dim).contiguous()
 
 
-def _places(x: Tensor) -> Tensor:
-    return torch.arange(x.numel(), device=x.device).view(x.shape)
+def _places(x: Tensor, read: Read) -> Tensor:
+    """The flat positions that `read` picks from a tensor like `x`, without a table of them all."""
+    places = read(x.new_zeros((), dtype=torch.int64).expand(x.shape))
+    for dim, size in enumerate(x.shape):
+        along = torch.arange(size, device=x.device).view(size, *[1] * (x.ndim - 1 - dim))
+        places.mul_(size).add_(read(along.expand(x.shape)))
+    return places
+
+
+def _numbered(places: Tensor, count: int) -> tuple[Tensor, Tensor]:
+    """A row with the positions that may be in use out of `count`, and `places` as indices of that row."""
+    if SPARSE * places.numel() > count:
+        return torch.arange(count, device=places.device), places
+    used, indices = places.unique(return_inverse=True)  # type: ignore[no-untyped-call]
+    return used, indices
 
 
 def _spread(values: Tensor, places: Tensor) -> Tensor:
@@ -132,14 +148,22 @@ def _spread(values: Tensor, places: Tensor) -> Tensor:
     return torch.broadcast_to(values, (1,) * values.ndim + places.shape).flatten()
 
 
-def _scattered(x: Tensor, values: Tensor, read: Callable[[Tensor], Tensor]) -> Tensor:
+def _scattered(x: Tensor, values: Tensor, read: Read) -> Tensor:
     """Zeros like `x`, with `values` added at the places that `read` picks from such a tensor."""
-    places = read(_places(x))
-    return functions.totals(_spread(values, places), places.flatten(), x.numel()).view(x.shape)
+    used, places = _numbered(_places(x, read), x.numel())
+    sums = functions.totals(_spread(values, places), places.flatten(), len(used))
+    return (sums if len(used) == x.numel() else x.new_zeros(x.numel()).index_copy_(0, used, sums)).view(
+        x.shape
+    )
+
+
+def _along(dim: int, index: Tensor) -> Read:
+    """As `index_select`, which would first copy an expanded tensor whole."""
+    return lambda x: x[(slice(None),) * (dim % x.ndim) + (index.flatten(),)] if x.ndim else x.clone()
 
 
 def _index_add(x: Tensor, dim: int, index: Tensor, values: Tensor, alpha: float = 1) -> Tensor:
-    return x + _scattered(x, _scaled(values, alpha), lambda places: places.index_select(dim, index))
+    return x + _scattered(x, _scaled(values, alpha), _along(dim, index))
 
 
 def _scatter_add(x: Tensor, dim: int, index: Tensor, values: Tensor) -> Tensor:
@@ -158,19 +182,19 @@ def _embedding_backward(slope: Tensor, index: Tensor, rows: int, padding: int, b
         raise NotImplementedError
     used, places = index.flatten().long().unique(return_inverse=True)  # type: ignore[no-untyped-call]
     slope = slope.reshape(len(places), -1)
-    sums = _scattered(slope[: len(used)], slope, lambda every: every.index_select(0, places))
+    sums = _scattered(slope[: len(used)], slope, _along(0, places))
     sums.masked_fill_((used == padding)[:, None], 0)
     return slope.new_zeros(rows, slope.shape[1]).index_copy_(0, used, sums)
 
 
-def _last_wins(x: Tensor, values: Tensor, read: Callable[[Tensor], Tensor]) -> Tensor:
+def _last_wins(x: Tensor, values: Tensor, read: Read) -> Tensor:
     """`values`, where all that go to one place of `x` equal the last of them. Then any may be written last.
 
     `read` picks from a tensor like `x` the places that are to be written.
     """
-    places = read(_places(x))
+    used, places = _numbered(_places(x, read), x.numel())
     order = torch.arange(places.numel(), device=x.device)
-    last = order.new_zeros(x.numel()).scatter_reduce_(0, places.flatten(), order, "amax")
+    last = order.new_zeros(len(used)).scatter_reduce_(0, places.flatten(), order, "amax")
     return _spread(values, places)[last[places]]
 
 
@@ -200,7 +224,8 @@ def _max_pool_backward(slope: Tensor, x: Tensor, *options: Any) -> Tensor:
     if max(kernel) <= min(stride or kernel) and max(dilation) == 1:  # No two windows overlap.
         moved: Tensor = torch.ops.aten.max_pool2d_with_indices_backward(slope, x, *options)
         return moved
-    return _scattered(x, slope, lambda places: places.flatten(-2).gather(-1, winners.flatten(-2)))
+    planes = x.flatten(-2)
+    return _scattered(planes, slope, lambda places: places.gather(-1, winners.flatten(-2))).view(x.shape)
 
 
 def _sort(x: Tensor, dim: int = -1, descending: bool = False, *, stable: bool | None = None) -> Any:
@@ -242,15 +267,6 @@ def _add_product(start: Tensor, a: Tensor, b: Tensor, *, beta: float = 1, alpha:
         return product(a, b, _scaled(start, beta) if beta else None)
     y = _scaled(product(a, b) if a.ndim == 2 else batched_product(a, b), alpha)
     return y + _scaled(start, beta) if beta else y
-
-
-def _distances(x: Tensor, y: Tensor) -> Tensor:
-    """Squares cancel here, so the points are centred, and get a finer product than stacks usually do."""
-    centre = mean(y, -2, keepdim=True)
-    x, y = (points.reshape(-1, *points.shape[-2:]) for points in (x - centre, y - centre))
-    dots = torch.stack([product(a, b.T) for a, b in zip(x, y, strict=True)])
-    squares = total(x * x, -1, keepdim=True) + total(y * y, -1)[:, None] - dots * 2
-    return curve("sqrt", squares.clamp(min=0)).view(*centre.shape[:-2], *dots.shape[1:])
 
 
 def _solve_triangular(
@@ -313,7 +329,7 @@ ANY_TYPE: dict[str, Operator] = {
     "topk": _top,
     "scatter": _scatter,
     "index_copy": lambda x, dim, index, values: x.index_copy(
-        dim, index, _last_wins(x, values, lambda places: places.index_select(dim, index))
+        dim, index, _last_wins(x, values, _along(dim, index))
     ),
     "index_put": _index_put,
     "_index_put_impl": _index_put,
@@ -326,7 +342,6 @@ FLOAT32: dict[str, Operator] = {
     "mv": lambda a, b: product(a, b[:, None])[:, 0],
     "dot": lambda a, b: total(a * b),
     "bmm": batched_product,
-    "_euclidean_dist": _distances,
     "linalg_solve_triangular": _solve_triangular,
     "addmm": _add_product,
     "baddbmm": _add_product,

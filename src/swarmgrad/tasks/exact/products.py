@@ -7,7 +7,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from swarmgrad.tasks.exact.functions import TINY, bits, from_bits, peak, sqrt
+from swarmgrad.tasks.exact.functions import TINY, bits, from_bits, peak, sqrt, two_to
 
 ROTATED = 64
 """How many inner columns one Hadamard matrix turns."""
@@ -87,3 +87,22 @@ def batched_product(left: Tensor, right: Tensor) -> Tensor:
         (a, left_unit), (b, right_unit) = snap(a, -1), snap(b, -2)
         y += (a @ b) * left_unit * right_unit
     return y
+
+
+def distances(x: Tensor, y: Tensor) -> Tensor:
+    """Between each row of `x` and each of `y`.
+
+    Squares cancel here. So each point is rounded to whole numbers in a unit of its own, as finely as lets
+    float64 hold every partial sum of their products.
+    """
+    digits = (53 - x.shape[-1].bit_length()) // 2
+
+    def whole(points: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+        top = peak(points, -1)
+        unit = two_to((bits(top) >> 23 & 255) - 126 - digits).double() + (top - top)
+        counts = (points / unit).round()
+        return counts, unit, (counts * counts).sum(-1, keepdim=True) * unit * unit
+
+    (a, a_unit, a_square), (b, b_unit, b_square) = whole(x), whole(y)
+    squares = (a @ b.mT).mul_(a_unit * -2).mul_(b_unit.mT).add_(a_square).add_(b_square.mT)
+    return sqrt(squares.clamp_(min=0).float())
