@@ -14,7 +14,7 @@ from swarmgrad.protocol.types.blocks import Finding, Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT, Member, PeerId
 from swarmgrad.protocol.types.statements import Charge
 
-Role = Literal["contributor", "owner", "accuser", "challenger"]
+Role = Literal["contributor", "owner", "accuser", "challenger", "probationer"]
 FIRST_SUSPENSION_BLOCKS = 16
 
 
@@ -142,12 +142,20 @@ class State(Struct, kw_only=True):
     """Those of them that are still on the roll, with the clock as they went."""
     waiting: set[PeerId] = set()
     """Admitted, and off the roll until enough of the other invited have come."""
+    uncounted: set[PeerId] = set()
+    """On the roll, but since the layout's bound on the hostile was fixed."""
+    counted_next: set[PeerId] = set()
+    """Those of them that the bound of the roster or the coming layout covers."""
+    returned_at: dict[PeerId, int] = {}
+    """The step at which each member last came back."""
     founding_members: int = 0
     """Members with lower numbers were never newcomers."""
     newcomers: dict[PeerId, int] = {}
     """The clock at the admission of each recent member."""
     probation: dict[PeerId, int] = {}
     """How many more audits each probationer must pass."""
+    unproven_steps: dict[PeerId, int] = {}
+    """The steps in which each of them has had a place since it last passed one."""
     invitations: set[bytes] = set()
     """The keys of those that have been used."""
     withdrawn: set[bytes] = set()
