@@ -25,6 +25,8 @@ from swarmgrad.protocol.types.run import PeerId
 POLL_SECONDS, BREAK_POLL_SECONDS = 0.05, 1.0
 LEAVE_SECONDS = 60.0
 """The longest that a leaver waits, which it does only while the others need its vote and fail to use it."""
+LAST_STEP_SECONDS = 10.0
+"""The longest that it then waits for the aggregates of its last blocks."""
 LINGER_SECONDS = 120.0
 REPORT_SECONDS = 5.0
 QUIET_SECONDS = 3.0
@@ -50,7 +52,10 @@ class _Listener(Peer):
     def has_left(self, farewell: Farewell) -> bool:
         near = self._neighbourhood
         abreast, behind = self._is_abreast(), self._sync.is_behind(near.wanted)
-        return farewell.is_done(time.monotonic(), abreast=abreast, behind=behind, paused=near.blocked)
+        level = self._sync.level_with(near.wanted & self.ctx.view.grid.voters)
+        return farewell.is_done(
+            time.monotonic(), abreast=abreast, behind=behind, paused=near.blocked, level_voters=level
+        )
 
 
 class Attendance:
@@ -194,6 +199,9 @@ class Attendance:
             await self._until(lambda: self._departed or self._finished or not ctx.links, LEAVE_SECONDS)
             # The block that released me may have come from me, and others cannot go on without it.
             await self._neighbours_reach(ctx.view.height, QUIET_SECONDS)
+        self._peer.wind_down()
+        if (replica := self._peer.replica).nearly_current and not self._for_good:
+            await self._until(lambda: replica.stocked or not ctx.links, LAST_STEP_SECONDS)
         released = ctx.me not in ctx.view.grid.voters
         self.shell.note("stopped", seat_released=released, for_good=self._for_good, reason=self._break_reason)
 
