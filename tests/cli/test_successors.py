@@ -130,10 +130,7 @@ def test_a_successor_that_the_members_have_outrun_can_be_undone(collective):
     member.advances()
     member.leave()
     (folder / "more.toml").write_text('name = "test"\nsteps = 200000\n')
-    # A leaver may have a last block without its aggregate, and must then name the step that it holds.
-    with closing(Reader(Home(folder / "organizer"))) as reader:
-        _, held, _ = reader.latest()
-    link = continue_run(collective, "--at-step", held.step)
+    link = continue_run(collective)
     organizer = collective.join("organizer")
     refused = collective.join("a", link)
     assert refused.wait() == 2 and "init --undo" in refused.output

@@ -8,7 +8,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node import attendance
-from swarmgrad.node.farewell import LAST_BLOCKS_SECONDS, Farewell
+from swarmgrad.node.farewell import LAST_BLOCKS_SECONDS, PAUSE_SECONDS, Farewell
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import roll
 from swarmgrad.protocol.types.messages import Status
@@ -72,8 +72,23 @@ def test_a_stranger_that_keeps_falling_behind_still_learns_that_it_never_joined(
             assert not leaver.is_done_within(LAST_BLOCKS_SECONDS / 3)
 
 
-@pytest.mark.xfail(strict=True, raises=UserError, reason="a leaver believes the only voter that it has heard")
 def test_a_liar_that_alone_answers_does_not_convince_a_member_that_it_never_joined(monkeypatch):
     leaver = Leaver(monkeypatch)
     leaver.hear([LIAR], 1)
     assert not leaver.is_done_within(2 * LAST_BLOCKS_SECONDS)
+    with pytest.raises(UserError, match=r"too few voters confirm.*Keep its folder"):
+        leaver.is_done_within(PAUSE_SECONDS)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_one_voter_is_believed_only_about_a_leave_that_has_just_been_signed(restarted):
+    swarm = WatchedSwarm(8)
+    swarm.advance(2)
+    swarm.feed(leaver := swarm.hosts[7], fx.Leave(for_good=True))
+    assert swarm.run_until(lambda: 7 not in leaver.peer.ctx.view.grid.voters, 30)
+    swarm.wait(0.02)
+    if restarted:
+        swarm.restart([leaver])
+    farewell, said = Farewell(leaver.peer.ctx, 0), {"abreast": True, "behind": False, "paused": False}
+    assert farewell.is_done(1, level_voters=1, **said) != restarted
+    assert farewell.is_done(2, level_voters=3, **said)

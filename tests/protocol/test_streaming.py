@@ -55,6 +55,16 @@ def used_batches(swarm):
     return list(used.values())
 
 
+def test_a_contributor_without_a_seat_uses_no_batch_twice(streaming):
+    swarm = streaming([Profile(), Profile()], 400, 100)
+    swarm.feed(swarm.hosts[0], fx.Issued(11))
+    assert reaches(swarm, 2)
+    newcomer = swarm.join(Profile(data_bytes=400_000))
+    assert reaches(swarm, 100) and newcomer.peer.ctx.view.grid.voters == {0, 1}
+    used = used_batches(swarm)
+    assert len(set(used)) == len(used) > 250
+
+
 def test_no_batch_is_used_twice_in_an_epoch_and_little_more_is_fetched(streaming):
     profiles = [Profile(dialable=number % 3 == 0) for number in range(12)]
     swarm = streaming(profiles, 4000, 80, mesh_peers=4)

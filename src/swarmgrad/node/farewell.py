@@ -10,6 +10,8 @@ DOWNLOAD_SECONDS = 60.0
 """The longest that I wait for more of the blocks that I lack."""
 LAST_BLOCKS_SECONDS = 3.0
 """A ledger that counts as abreast may lack a few blocks, which come within this time."""
+MOST_WITNESSES = 7
+"""Of the voters that I have chosen to dial, so many are all but never all hostile."""
 
 
 def not_left(reason: str, advice: str = "run `swarmgrad leave` again while the run is training") -> UserError:
@@ -23,8 +25,11 @@ class Farewell:
         """The last that I heard was that I am abreast. Members may hang up as soon as I have left."""
         self._current_seconds, self._asked_at = 0.0, now
 
-    def is_done(self, now: float, *, abreast: bool, behind: bool, paused: bool) -> bool:
-        """Whether the run no longer needs my key. Raises `UserError` once there is no use in waiting."""
+    def is_done(self, now: float, *, abreast: bool, behind: bool, paused: bool, level_voters: int) -> bool:
+        """Whether the run no longer needs my key. Raises `UserError` once there is no use in waiting.
+
+        `level_voters` counts those of my choice who say that they are not far ahead of me.
+        """
         ctx, state = self._ctx, self._ctx.view.state
         if ctx.me in state.banned:
             return True
@@ -32,10 +37,16 @@ class Farewell:
             self._current_seconds += now - self._asked_at
         # The first to answer may have lied.
         self._current, self._asked_at = abreast or (self._current and not behind), now
-        if self._height != ctx.view.height or (ctx.links and abreast and not paused):
-            self._height, self._moved_at = ctx.view.height, now
+        dialable = len(ctx.view.dialable & ctx.view.grid.voters - {ctx.me})
+        vouched = level_voters >= min(ctx.view.tolerated + 1, MOST_WITNESSES, dialable)
+        # A liar can show me any old part of the ledger, but none with a notice that I have just signed.
+        gone = ctx.me == NOBODY or roll.has_left(state, ctx.me)
+        doubtful = gone and not (vouched or ctx.membership.heeded)
+        moved, self._height = self._height != ctx.view.height, ctx.view.height
+        if (moved or (ctx.links and abreast and not paused)) and not (abreast and doubtful):
+            self._moved_at = now
         # An old ledger may not know that I have joined, or that I have come back.
-        if self._current:
+        if self._current and not doubtful:
             if ctx.me != NOBODY and roll.has_left(state, ctx.me):
                 if membership.can_spare(state, ctx.me):
                     return True
@@ -45,7 +56,9 @@ class Farewell:
         if not ctx.links and waited > PAUSE_SECONDS:
             raise not_left("no other member can be reached")
         if abreast and waited > PAUSE_SECONDS:
-            raise not_left("the run is paused")
+            raise not_left(
+                "too few voters confirm its copy of the ledger" if doubtful else "the run is paused"
+            )
         if waited > DOWNLOAD_SECONDS:
             raise not_left("nobody has sent it the run's latest blocks")
         return False

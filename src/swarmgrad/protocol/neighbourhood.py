@@ -20,6 +20,8 @@ GUEST_LINKS = 12
 """The members that I dial while I have no seat."""
 CALLERS = 3
 """The voters that keep dialling an absent organizer."""
+CENSUS_VOTERS = 100
+"""Up to so many, I poll every voter once one has given notice. Those polls grow with their square."""
 REJECTS_PER_BEAT = 200
 """The invalid messages between two heartbeats at which I drop a link."""
 PAUSE_SECONDS, STUCK_SECONDS = 2, 10
@@ -35,7 +37,7 @@ class Neighbourhood:
         self.blocked = False
         """Too few voters answer for me to take part in any block."""
         self.unanswered: set[PeerId] = set()
-        """The distant voters that have failed to answer my polls."""
+        """The voters that have failed to answer my polls."""
         self.seated: set[PeerId] = set()
         """My neighbours in the current grid, apart from those that only punching can link."""
         self._request = Connect(frozenset(), [], searching=False)
@@ -117,11 +119,11 @@ class Neighbourhood:
             self._ctx.effects.append(Disconnect(peer, reason))
 
     def watch(
-        self, complaint: str, look_for: Callable[[set[PeerId]], set[PeerId]], *, counting: bool
+        self, complaint: str, look_for: Callable[[set[PeerId], bool], set[PeerId]], *, counting: bool
     ) -> None:
         """Call on each heartbeat, with any other reason why I cannot go on, and `StatusPoll.look_for`.
 
-        `counting` has the distant voters polled although nothing is stuck.
+        `counting` has the voters polled although nothing is stuck, and even those whose links are open.
         """
         ctx = self._ctx
         ctx.detector.forget_strangers(ctx.links)
@@ -139,9 +141,12 @@ class Neighbourhood:
         quiet = min(still, ctx.now - ctx.certified_at)
         overdue = quiet > max(STUCK_SECONDS, 1 + 1.5 * ctx.step_seconds)
         stuck = ctx.seated and (overdue or (cut_off and quiet > PAUSE_SECONDS))
-        wanted = stuck or (counting and ctx.seated)
-        self.unanswered = look_for(set(voters - near - ctx.links) if wanted else set())
-        missing = (near - ctx.links) | self.unanswered
+        sought, counting = set(voters - near - ctx.links), counting and ctx.seated
+        # The silent hold up a handover like the dead, and voters that count differently call for none.
+        thorough = counting and still > PAUSE_SECONDS and len(voters) <= CENSUS_VOTERS
+        sought |= voters & ctx.links if thorough else set()
+        self.unanswered = look_for(sought if stuck or counting else set(), thorough)
+        missing = (near | self.unanswered) - ctx.links
         if not ctx.seated and (ctx.me != NOBODY or ctx.membership.applied_at):
             stuck, missing = still > PAUSE_SECONDS, ctx.down & voters
         paused = complaint if still > PAUSE_SECONDS else ""

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 from swarmgrad.protocol.effects import (
     Issued,
 )
-from swarmgrad.protocol.types.blocks import Application
+from swarmgrad.protocol.types.blocks import Application, Block, Signed
 from swarmgrad.protocol.types.statements import Presence
 
 if TYPE_CHECKING:
@@ -16,6 +16,8 @@ class OwnMembership:
     def __init__(self, ctx: "Context") -> None:
         self._ctx = ctx
         self.leaving = self.for_good = False
+        self.heeded = False
+        """I am leaving, and a block holds something that I have signed since this start."""
         self.issued = Issued()
         self.applied_at: float | None = None
         """When I last asked a voter for a seat, unless the ledger has that request."""
@@ -36,6 +38,11 @@ class OwnMembership:
         """Whether I offer to own tiles although I cannot be dialled."""
         known = self._ctx.me in self._ctx.view.state.offering if self.punches is None else self.punches
         return known and not self.address
+
+    def learn(self, block: Block) -> None:
+        mine = self._ctx.me, self._ctx.nonce
+        if self.leaving and any(isinstance(e, Signed) and (e.signer, e.nonce) == mine for e in block.entries):
+            self.heeded = True
 
     def application(self, address: str, height: int) -> Application | None:
         given = self._ctx.options.application

@@ -82,7 +82,7 @@ class Peer:
         self._height: Height | None = None
         self._begun = 0
         """The last height that I have taken part in."""
-        self._finished = False
+        self._finished = self._winding_down = False
         self._last_auditor: Auditor | None = None
         self._announced = 0
         """The last height whose first round I have announced as its leader."""
@@ -132,6 +132,10 @@ class Peer:
     def deadline(self) -> float | None:
         """When the host owes me a `Tick`."""
         return self.ctx.timers[0][0] if self.ctx.timers else None
+
+    def wind_down(self) -> None:
+        """Take no further block, so that I can stop with the aggregates of all those that I have."""
+        self._winding_down = True
 
     def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
         ctx = self.ctx
@@ -268,7 +272,7 @@ class Peer:
                 self._rivals.on_message(sender, message)
             case wire.Status():
                 self._on_status(sender, message)
-            case wire.Commits() if message.start <= ctx.view.height:
+            case wire.Commits() if message.start <= ctx.view.height and not self._winding_down:
                 taking_part = height is not None
                 if self._commit(message.commits[ctx.view.height - message.start :]):
                     self._sync.answered(sender)
@@ -410,7 +414,7 @@ class Peer:
 
     def _review(self, height: Height) -> None:
         match height.review():
-            case Commit() as commit:
+            case Commit() as commit if not self._winding_down:
                 self._commit([commit])
             case ModelInDoubt():
                 self._rebuild()
@@ -485,6 +489,7 @@ class Peer:
             self._status_poll.adopt_pace()
         ctx.attempt(self._court.exhibits.record, ctx.view.news, self._evidence_backfill.attempted)
         ctx.attempt(self._loader.keep_evidence)
+        ctx.membership.learn(block)
         self.replica.learn(block)
         if block.work:
             self._contributor.learn(block.work)
@@ -508,6 +513,8 @@ class Peer:
         self._check_finished()
         if not ctx.seated:
             return self._knock()
+        if self._departures.standing_by:
+            return None
         rest = ctx.committed_at + rest_seconds(ctx.view) - ctx.now
         if rest > 0 and ctx.me in ctx.view.grid.voters:
             return ctx.forever.after(rest, self._begin)
@@ -596,6 +603,8 @@ class Peer:
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))
             self.replica.advance()
+        if self._winding_down:
+            self.fetcher.hurry_all()
         self._check_finished()
         self._review_departures()
         self._knock()

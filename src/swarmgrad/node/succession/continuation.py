@@ -54,8 +54,9 @@ def found_successor(
         model = last_good_model(reader, latest, reader.task)
     if model is latest and model.step < saved_step and at_step != model.step:
         raise UserError(
-            f"the ledger has step {saved_step}, but damaged or missing files leave {old.path} at step "
-            f"{model.step}: catch up with `swarmgrad join --repair`, have another member found the "
+            f"the ledger has step {saved_step}, but {old.path} is at step {model.step}, since its peer "
+            "stopped before it had the later steps, or their files are damaged or missing: "
+            "catch up with `swarmgrad join --repair`, have another member found the "
             f"successor, or give up the later steps with --at-step {model.step}"
         )
     if at_step not in (None, model.step):

@@ -6,14 +6,14 @@ until a layout without the leavers has begun. The leavers vote in those. They pu
 voter can take part while a long gradient keeps it from applying the last step.
 """
 
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable, Iterator, Set
 from math import inf
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.net.routing import Router
-from swarmgrad.protocol.rules import ledger, membership
+from swarmgrad.protocol.rules import ledger, membership, roll
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.grid import quorum
 from swarmgrad.protocol.rules.view import View
@@ -30,6 +30,8 @@ GRACE_SECONDS = 1.0
 """Quick steps free the seats by themselves, so nobody calls for a handover sooner than this."""
 LEADER_SECONDS = 4.0
 """A leader that has not proposed a due handover in this time loses its round."""
+SUCCESSOR_SECONDS = 45.0
+"""A leaver that the run needs waits this long for successors to get ready. A handover fills its minute."""
 CALL_ROUNDS = 8
 """So many leaders of one height are asked, and then its step goes on without a handover."""
 
@@ -42,12 +44,16 @@ class Departures:
         self._ctx, self._router, self._pending, self._on_change = ctx, router, pending, on_change
         self._notices: dict[PeerId, tuple[Signed, Presence]] = {}
         self._heard_at: dict[PeerId, float] = {}
+        self._retracted: dict[PeerId, int] = {}
+        """The step at which each peer last gave notice and then stayed."""
         self._unanswered: Set[PeerId] = frozenset()
         self._due_since: float | None = None
         self._first_call = (0, 0)
         """The height and round of my first call for a handover at that height."""
         self._told_at: float | None = None
         self._departed = False
+        self.standing_by = False
+        """I stay only for successors that are catching up, and further steps would outrun them."""
 
     @property
     def notices(self) -> list[Signed]:
@@ -63,7 +69,7 @@ class Departures:
 
     @property
     def counting(self) -> bool:
-        """Whether to poll the voters to which I have no link, since their loss may make a leaver needed."""
+        """Whether to poll the voters, since their loss may make a leaver needed."""
         return self._due_since is not None or self._ctx.now < self.noticed_at + QUICK_SECONDS
 
     def hear(self, signed: Signed, presence: Presence) -> None:
@@ -88,33 +94,46 @@ class Departures:
             return False
         return membership.changes_standing(self._ctx.view.state, signed.signer, presence)
 
-    def _spare_votes_gone(self) -> float:
-        """The voters known to be gone, as a share of those that this layout or the next can spare."""
-        ctx, view = self._ctx, self._ctx.view
-        gone, coming = (
-            {*view.state.away, *self._notices, *ctx.down, *self._unanswered},
-            view.state.next_layout,
-        )
-        if view.state.height >= view.state.next_layout_at:
-            gone |= view.state.unanswered
-        groups = view.grid.voters, coming.seats if coming else ()
-        return max(len(gone.intersection(g)) / max(1, len(g) - quorum(len(g))) for g in groups)
+    def _gone(self) -> set[PeerId]:
+        return {*self._ctx.view.state.away, *self._notices, *self._ctx.down, *self._unanswered}
+
+    def _is_fickle(self, peer: PeerId) -> bool:
+        state = self._ctx.view.state
+        return roll.is_fickle(state, peer) or state.step < self._retracted.get(peer, -inf) + roll.FICKLE_STEPS
+
+    def _losses(self) -> Iterator[tuple[int, int]]:
+        """For this layout and the next, how many voters are known to be gone, and how many it can spare.
+
+        The hostile could come and go for ever. So the fickle, up to that number, count only once the quorum
+        is lost without them, when they could as well stop the run by silence.
+        """
+        view, state, gone = self._ctx.view, self._ctx.view.state, self._gone()
+        if state.height >= state.next_layout_at:
+            gone |= state.unanswered
+        for seats in view.grid.voters, state.next_layout.seats if state.next_layout else ():
+            lost, spare = gone.intersection(seats), max(1, len(seats) - quorum(len(seats)))
+            doubted = min(view.hostile, sum(map(self._is_fickle, lost))) if len(lost) <= spare else 0
+            yield len(lost) - doubted, spare
+
+    def _is_short_of_votes(self) -> bool:
+        """Above the floor, half of the spare votes is more than the hostile hold."""
+        return any(2 * lost > spare for lost, spare in self._losses())
 
     def _frees_seats(self, entries: Iterable[Entry]) -> bool:
         view = self._ctx.view
         return membership.needs_handover(view.run.rules, ledger.foresee(view, [*self.notices, *entries]))
 
     def _is_due(self) -> bool:
-        # Half of the spare votes is a sixth of the voters, which the hostile cannot reach alone.
-        if self._spare_votes_gone() <= 1 / 2:
+        if not self._is_short_of_votes():
             return False
         if self._frees_seats(()):
             return True
         if not self._frees_seats(pending := self._pending()):
             return False
-        # The successors have told only a few voters that they are here.
+        # The successors have told only a few voters that they are here. One asks only once it is ready.
         ctx = self._ctx
-        if self._due_since is None or ctx.now < self._due_since + QUICK_SECONDS:
+        early = self._due_since is None or ctx.now < self._due_since + QUICK_SECONDS
+        if early and ctx.me in ctx.view.grid.voters:
             for entry in pending:
                 ctx.send(sorted(ctx.links & ctx.view.grid.voters), Submit(entry))
         return True
@@ -128,7 +147,8 @@ class Departures:
 
     def allows_handover(self, after: View) -> bool:
         """At less than I would call for one, since voters do not all know of the same absences."""
-        return self._spare_votes_gone() > 1 / 3 and (after.handing_over or self._frees_seats(()))
+        likely = any(3 * lost > spare and lost > self._ctx.view.hostile for lost, spare in self._losses())
+        return (likely or self._is_short_of_votes()) and (after.handing_over or self._frees_seats(()))
 
     def calls_for_handover(self, round: int) -> bool:
         ctx = self._ctx
@@ -150,12 +170,17 @@ class Departures:
         ctx, self._unanswered = self._ctx, unanswered
         if ctx.me != NOBODY and ctx.me not in ctx.view.state.away:
             ctx.membership.applied_at = None
-        self._notices = {peer: notice for peer, notice in self._notices.items() if self._is_news(*notice)}
+        for peer in [peer for peer, notice in self._notices.items() if not self._is_news(*notice)]:
+            del self._notices[peer]
+            if peer not in ctx.view.state.away:
+                self._retracted[peer] = ctx.view.state.step
         if not self._is_due():
             self._due_since = None
         elif self._due_since is None:
             self._due_since = ctx.now
-        if self._notices or self._due_since is not None or ctx.view.handing_over:
+        stood_by = self.standing_by
+        self.standing_by = self._due_since is None and self._expects_successors(trainees=False)
+        if self._notices or self._due_since is not None or ctx.view.handing_over or stood_by:
             self._on_change()
         if ctx.membership.leaving:
             self._give_notice()
@@ -199,4 +224,23 @@ class Departures:
         quick = ctx.now < min(ctx.committed_at + NOTICE_SECONDS, self._told_at + QUICK_SECONDS)
         if quick and membership.needs_handover(view.run.rules, view.state):
             return False
+        if self._expects_successors(trainees=ctx.now < ctx.committed_at + QUICK_SECONDS):
+            return False
         return self._due_since is None and not view.handing_over
+
+    def _expects_successors(self, *, trainees: bool) -> bool:
+        """The run stops when I go, unless it passes to peers that are catching up, or to `trainees` too."""
+        ctx, view = self._ctx, self._ctx.view
+        if self._told_at is None or ctx.now >= self._told_at + SUCCESSOR_SECONDS or view.handing_over:
+            return False
+        if ctx.me not in view.grid.voters or len(view.grid.voters - (gone := self._gone())) >= view.quorum:
+            return False
+        rules, state = view.run.rules, ledger.foresee(view, [*self.notices, *self._pending()])
+        if membership.could_go_on(rules, state, gone):
+            return False
+        # Unlike a leaver that lingers, these have called since the ledger last heard of them.
+        callers = {peer for peer in ctx.links & state.away if ctx.linked.get(peer, 0) > state.seen[peer]}
+        guests = len(ctx.admitted) if rules.admission != "open" else 0
+        promoted = state.probation.keys() - state.away - state.banned if trainees else set()
+        roll.imagine(rules, state, callers - state.banned, promoted, guests)
+        return membership.could_go_on(rules, state, gone - callers)

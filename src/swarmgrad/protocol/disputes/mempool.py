@@ -89,7 +89,11 @@ class Mempool:
             membership.changes_terms(state, ctx.me, ctx.membership.presence)
             or membership.changes_standing(state, ctx.me, ctx.membership.presence)
             or membership.owes_answer(view, ctx.me)
-            or (unseen and not ctx.membership.leaving and ctx.me not in state.waiting)
+            or (
+                unseen
+                and not ctx.membership.leaving
+                and (state.first_step != b"" or ctx.me not in state.waiting)
+            )
         )
 
     def _news_of_invitations(self) -> Invitations | None:

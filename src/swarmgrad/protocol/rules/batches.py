@@ -158,10 +158,11 @@ def inherited(run: Run, packed: bytes) -> bytes:
 
 
 def deal(run: Run, state: State) -> None:
-    """Take back the hands of those who have lost their seats, and fill those of all who have or get one."""
+    """Take back the hands of those who have lost their places, and fill those of all who have or get one."""
     if (dataset := run.task.dataset) is None:
         return
-    seated = {*state.layout.seats, *(state.next_layout.seats if state.next_layout else ())} - state.banned
+    layouts = filter(None, (state.layout, state.next_layout))
+    seated = {peer for layout in layouts for peer in layout.seats + layout.probationers} - state.banned
     for peer in sorted(state.hands.keys() - seated):
         state.returned += state.hands.pop(peer)
     length = (buffer_size(run, dataset, state.step) + _in_rounds(run, NOTICE_BATCHES)) * _NUMBER.itemsize

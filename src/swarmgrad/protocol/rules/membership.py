@@ -1,6 +1,7 @@
 """Ledger rules for coming, going and seating. Only a ban changes the voters without a new layout."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -36,22 +37,35 @@ CONTRIBUTORS_PER_SEAT = 3
 """The most without a vote. Voters then fill half of the rows, so a step needs none of the others."""
 PROBATION_AUDITS = 3
 """The audits that a member on probation must pass."""
+PROBATION_STEPS = 64
+"""After so many steps without passing one, it makes way. It has a step more for each other place."""
 NO_ROOM_ON_PROBATION = "too many peers are on probation: try later"
 
 
+class _Seating(NamedTuple):
+    voters: list[PeerId]
+    hostile: int
+    whole: bool
+    """It is of the whole roll, and not only of those whom the present layout has counted."""
+
+
 def _active(state: State) -> list[PeerId]:
-    gone = state.banned | state.away | state.waiting
+    """Until the first step, those who wait have nothing to do, and need not show that they are there."""
+    gone = state.banned | state.away | (set() if state.first_step else state.waiting)
     return [PeerId(peer) for peer in range(len(state.members)) if peer not in gone]
 
 
-def _room_without_votes(state: State) -> int:
+def _room_without_votes(seats: Sequence[PeerId]) -> int:
     """So few contributors besides the voters that a slice's bounds hold even if all are hostile."""
-    return max(1, len(state.layout.seats) // 10)
+    return max(1, len(seats) // 10)
+
+
+def _has_room_on_probation(state: State) -> bool:
+    return len(state.probation.keys() - state.away - state.banned) < _room_without_votes(state.layout.seats)
 
 
 def check_room_on_probation(state: State) -> None:
-    waiting = state.probation.keys() - state.away - state.banned
-    require(len(waiting) < _room_without_votes(state), NO_ROOM_ON_PROBATION)
+    require(_has_room_on_probation(state), NO_ROOM_ON_PROBATION)
 
 
 def announce(view: View, state: State, signed: Signed, presence: Presence) -> list[LedgerEvent]:
@@ -65,8 +79,11 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
     overdue = state.height - seen >= max(2, clock.absence_blocks(rules, view.state) // 4)
     news = changes_terms(state, peer, presence)
     require(overdue or moves or news or peer in view.state.unanswered, "a needless presence")
-    if moves and peer in state.probation and not presence.leaving:
-        check_room_on_probation(state)
+    if moves and not presence.leaving:
+        require(not (view.handing_over and roll.is_fickle(state, peer)), "another return during a handover")
+        if peer in state.probation:
+            check_room_on_probation(state)
+            require(peer not in state.suspended("probationer"), "it is the turn of other applicants")
     if presence.leaving and presence.for_good:
         require(not roll.is_indispensable(rules, state, peer), "a leaver that the run cannot do without")
     view.check_signed(signed)
@@ -102,10 +119,25 @@ def count_audit(state: State, target: PeerId, work: Work) -> list[LedgerEvent]:
     if target not in state.probation or work.share_of(target) < 0.5:
         return []
     state.probation[target] -= 1
+    state.unproven_steps.pop(target, None)
     if state.probation[target]:
         return []
-    del state.probation[target]
+    roll.promote(state, target)
     return [LedgerEvent("promoted", target)]
+
+
+def _end_probations(state: State) -> list[LedgerEvent]:
+    """Call at each step. Whoever passes no audit must not keep others out, so it waits ever longer."""
+    term, news = PROBATION_STEPS + _room_without_votes(state.layout.seats) - 1, []
+    for peer in state.layout.probationers:
+        if peer in state.probation and peer not in state.away and peer not in state.banned:
+            state.unproven_steps[peer] = steps = state.unproven_steps.get(peer, 0) + 1
+            if steps > term and not _has_room_on_probation(state):
+                del state.unproven_steps[peer]
+                roll.mark_away(state, peer)
+                state.suspend(peer, "probationer")
+                news.append(LedgerEvent("suspended", peer, "probationer"))
+    return news
 
 
 def note_signers(state: State, signers: bytes) -> None:
@@ -134,6 +166,8 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
         absent = sorted({*absent, *_call_roll(view, state, state.next_layout, block)})
     for peer in absent:
         roll.mark_away(state, peer)
+    if block.work:
+        news += _end_probations(state)
 
     if block.redraw:
         state.layout = narrowed(state, _draw(state, _seated(state), state.redraws))
@@ -144,7 +178,7 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
         _add_contributors(rules, state)
     if state.next_layout is None:
         _prepare_layout(view, state, block)
-    if block.handover:
+    if block.handover and state.height > state.handover_until:
         state.handover_until = state.height + HANDOVER_BLOCKS
     if state.height < state.handover_until and not needs_handover(rules, state):
         state.handover_until = state.height
@@ -152,25 +186,34 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
 
 
 def _add_contributors(rules: Rules, state: State) -> None:
-    """A member's gradients count at once. Only its vote must wait for a layout that nobody could steer.
-
-    That wait has no end while too few of a grown roll are awake, so the room is spent only on those who may
-    be hostile: all on probation, and the roll's hostile share.
-    """
+    """A member's gradients count at once. Only its vote must wait for a layout that nobody could steer."""
     layout = state.layout
-    if len(state.members) == len(layout.seats):
-        return
-    added, placed = list(layout.probationers), {*layout.seats, *layout.probationers}
-    room, hostile = _room_without_votes(state), roll.hostile(rules, state)
-    untried = sum(peer in state.probation for peer in added)
-    for peer in _active(state):
-        doubted = untried + (peer in state.probation)
-        if peer not in placed and doubted + min(len(added) + 1 - doubted, hostile) <= room:
+    if (added := _contributors(rules, state, layout.seats, layout.probationers)) != layout.probationers:
+        state.layout = replace(layout, probationers=added)
+
+
+def _contributors(
+    rules: Rules, state: State, seats: Sequence[PeerId], kept: Sequence[PeerId] = ()
+) -> tuple[PeerId, ...]:
+    """Who has a place without a vote, beginning with those who are `kept`.
+
+    The wait for a vote may have no end, so the room is spent only on those who may be hostile: all on
+    probation, and the hostile share of the others. Probation goes first, since nothing else ends it.
+    """
+    if len(state.members) == len(seats):
+        return tuple(kept)
+    added, placed, room = list(kept), {*seats, *kept}, _room_without_votes(seats)
+    hostile, planned = roll.hostile(rules, state), roll.planned_hostile(rules, state)
+    untried, unenrolled = len(state.probation.keys() & kept), not state.waiting.isdisjoint(kept)
+    others = (peer for peer in _active(state) if peer not in placed)
+    for peer in sorted(others, key=lambda peer: (peer not in state.probation, peer in state.waiting)):
+        doubted, most = untried + (peer in state.probation), hostile
+        if unenrolled or peer in state.waiting:
+            most = planned
+        if doubted + min(len(added) + 1 - doubted, most) <= room:
             added.append(peer)
             untried = doubted
-    del added[max(len(layout.probationers), CONTRIBUTORS_PER_SEAT * len(layout.seats)) :]
-    if len(added) > len(layout.probationers):
-        state.layout = replace(layout, probationers=tuple(added))
+    return tuple(added[: max(len(kept), CONTRIBUTORS_PER_SEAT * len(seats))])
 
 
 def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[PeerId]:
@@ -186,6 +229,7 @@ def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[Pe
     silent = state.unanswered - state.away - state.banned if overdue else set()
     if due and ready:
         state.layout, state.layout_since = layout, state.height
+        state.uncounted -= state.counted_next
     if due and (ready or overdue or not _has_quorum(state, layout.seats, gone)):
         state.next_layout, state.unanswered = None, set()
     return silent
@@ -199,6 +243,7 @@ def _absentees(rules: Rules, state: State) -> list[PeerId]:
 def _prepare_layout(view: View, state: State, block: Block) -> None:
     if state.roster is None and _layout_is_due(view, state, block):
         state.roster = _roster(view.run.rules, state)
+        state.counted_next = set(state.uncounted) if _seating(view.run.rules, state).whole else set()
     if state.roster and state.roster.deal_at <= state.height:
         state.next_layout = layout = _draw(state, state.roster, 0)
         state.roster, state.answered_at = None, state.height
@@ -260,9 +305,10 @@ def _layout_is_due(view: View, state: State, block: Block) -> bool:
 
 
 def seating_is_outdated(rules: Rules, state: State) -> bool:
-    voters, probationers = _seating(rules, state)
-    layout = state.layout
-    return set(voters) != set(layout.seats) or set(probationers) != set(layout.probationers)
+    voters, layout = _seating(rules, state).voters, state.layout
+    if set(voters) != set(layout.seats):
+        return True
+    return set(_contributors(rules, state, voters)) != set(layout.probationers)
 
 
 def needs_handover(rules: Rules, state: State) -> bool:
@@ -271,7 +317,7 @@ def needs_handover(rules: Rules, state: State) -> bool:
     def dependence(seats: Collection[PeerId]) -> tuple[bool, int]:
         return not _has_quorum(state, seats, state.away), len(state.away.intersection(seats) - state.banned)
 
-    now, fresh = dependence(state.layout.seats), dependence(_seating(rules, state)[0])
+    now, fresh = dependence(state.layout.seats), dependence(_seating(rules, state).voters)
     coming = dependence(state.next_layout.seats) if state.next_layout else now
     return coming < now or fresh < max(now, coming)
 
@@ -280,7 +326,12 @@ def awaits_layout(view: View) -> bool:
     """Whether more blocks would change the seats by themselves."""
     rules, state = view.run.rules, view.state
     changing = state.roster or state.next_layout or seating_is_outdated(rules, state)
-    return bool(changing) and _has_quorum(state, _seating(rules, state)[0], state.away)
+    return bool(changing) and _has_quorum(state, _seating(rules, state).voters, state.away)
+
+
+def could_go_on(rules: Rules, state: State, gone: set[PeerId]) -> bool:
+    """Whether a new layout would have a quorum without these, and without those who are away."""
+    return _has_quorum(state, _seating(rules, state).voters, state.away | gone)
 
 
 def cause_of_wait(view: View) -> str:
@@ -288,31 +339,47 @@ def cause_of_wait(view: View) -> str:
     rules, state = view.run.rules, view.state
     if not len(view.grid.voters) < view.voters_to_begin <= roll.size(state):
         return ""
-    seats, absent = _seating(rules, state)[0], state.away_since.keys() - state.banned
+    seats, absent = _seating(rules, state).voters, state.away_since.keys() - state.banned
     if absent and (len(seats) < view.voters_to_begin or not _has_quorum(state, seats, state.away)):
         return f"too few members are awake for the first step; missing: {name_peers(absent)}"
     return ""
 
 
-def _seating(rules: Rules, state: State) -> tuple[list[PeerId], list[PeerId]]:
-    """Who sits in the next layout: those present, and enough of the latest absentees for the floor."""
-    active, seated, since = _active(state), set(state.layout.seats), state.away_since
-    voters = [peer for peer in active if peer not in state.probation]
-    absent = (state.away - state.waiting - state.probation.keys()) | (seated - set(voters))
+def _seating(rules: Rules, state: State) -> _Seating:
+    """Who sits in the next layout.
+
+    The roll may have grown while too few are awake for its new floor. Until they are, the seats still pass
+    among those whom the present layout has counted. Its bound on the hostile holds for any choice of them.
+    """
+    hostile, seated = roll.hostile(rules, state), set(state.layout.seats)
+    voters = _fill_floor(state, hostile, set())
+    if state.uncounted and not _has_quorum(state, voters, state.away):
+        former, bound = state.away - state.away_since.keys(), min(hostile, state.layout.hostile)
+        counted = _fill_floor(state, bound, (state.uncounted | former) - seated)
+        if len(counted) >= fewest_voters(bound) and _has_quorum(state, counted, state.away):
+            return _Seating(counted, bound, whole=False)
+    return _Seating(voters, hostile, whole=True)
+
+
+def _fill_floor(state: State, hostile: int, barred: set[PeerId]) -> list[PeerId]:
+    """Those present, and enough of the latest absentees for the floor."""
+    seated, since = set(state.layout.seats), state.away_since
+    voteless = barred.union(state.probation, state.waiting)
+    voters = [peer for peer in _active(state) if peer not in voteless]
+    absent = (state.away - voteless) | (seated - set(voters))
     # Those who are off the roll come last. They are needed only while unused invitations swell it.
     reserves = sorted(absent - state.banned, key=lambda p: (-since.get(p, -1), p not in seated, p))
-    fewest = fewest_voters(roll.hostile(rules, state))
-    voters += reserves[: max(0, fewest - len(voters))]
-    return sorted(voters), [peer for peer in active if peer in state.probation]
+    return sorted(voters + reserves[: max(0, fewest_voters(hostile) - len(voters))])
 
 
 def _roster(rules: Rules, state: State) -> Roster:
-    (voters, probationers), hostile = _seating(rules, state), roll.hostile(rules, state)
+    voters, hostile, _ = _seating(rules, state)
+    probationers = _contributors(rules, state, voters)
     willing = preferred_owners(state, voters)
     dialable = tuple(peer for peer in willing if state.members[peer].address)
     capturable = capture_odds(len(voters), committee_count(len(voters), len(voters), hostile), hostile) > 0
     wait = min(ROSTER_BLOCKS, len(voters) // 16) if capturable else 0
-    return Roster(tuple(voters), willing, dialable, tuple(probationers), hostile, state.height + wait)
+    return Roster(tuple(voters), willing, dialable, probationers, hostile, state.height + wait)
 
 
 def _seated(state: State) -> Roster:

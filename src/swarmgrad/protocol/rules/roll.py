@@ -13,6 +13,8 @@ from swarmgrad.protocol.types.run import PeerId, Rules
 DAY_SECONDS = 86_400
 NEWCOMER_SECONDS = DAY_SECONDS
 """For so long after their admission, members cannot convict without some of those who were there before."""
+FICKLE_STEPS = 16
+"""For so long after it has come back, a member may be coming and going only to hold up the run."""
 
 
 def _outsiders(state: State) -> set[PeerId]:
@@ -43,9 +45,13 @@ def planned_size(state: State) -> int:
     return size(state) + len(state.waiting - state.banned) + state.unused_invitations
 
 
+def planned_hostile(rules: Rules, state: State) -> int:
+    return most_hostile(planned_size(state), rules.hostile_percent)
+
+
 def planned_voters(rules: Rules, state: State) -> int:
     """The fewest members among whom all the hostile of the planned roll are under a third."""
-    return fewest_voters(most_hostile(planned_size(state), rules.hostile_percent))
+    return fewest_voters(planned_hostile(rules, state))
 
 
 def enrol(rules: Rules, state: State) -> None:
@@ -53,7 +59,17 @@ def enrol(rules: Rules, state: State) -> None:
     if state.waiting and planned_size(state) - state.unused_invitations >= planned_voters(rules, state):
         for peer in state.waiting:
             state.seen[peer] = state.height
+        state.uncounted |= state.waiting
         state.waiting, state.counted_invitations = set(), state.unused_invitations
+
+
+def promote(state: State, peer: PeerId) -> None:
+    del state.probation[peer]
+    state.uncounted.add(peer)
+
+
+def is_fickle(state: State, peer: PeerId) -> bool:
+    return peer in state.returned_at and state.step < state.returned_at[peer] + FICKLE_STEPS
 
 
 def has_left(state: State, peer: PeerId) -> bool:
@@ -82,8 +98,24 @@ def mark_away(state: State, peer: PeerId, *, for_good: bool = False) -> None:
 
 def mark_back(state: State, peer: PeerId) -> None:
     state.away.remove(peer)
+    state.returned_at[peer] = state.step
     if state.away_since.pop(peer, None) is None and peer not in state.probation:
         state.waiting.add(peer)
+
+
+def imagine(
+    rules: Rules, state: State, back: Collection[PeerId], promoted: Collection[PeerId], invited: int
+) -> None:
+    """Change a draft as if these had come back or passed probation, and so many of the invited had joined."""
+    for peer in back:
+        mark_back(state, peer)
+    for peer in promoted:
+        promote(state, peer)
+    state.waiting.update(map(PeerId, range(len(state.members), len(state.members) + invited)))
+    state.members += state.members[:1] * invited
+    state.seen += [state.height] * invited
+    state.unused_invitations = max(0, state.unused_invitations - invited)
+    enrol(rules, state)
 
 
 def _strike_off(state: State, peer: PeerId) -> None:

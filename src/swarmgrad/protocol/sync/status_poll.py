@@ -51,11 +51,11 @@ class StatusPoll:
             else:
                 self._router.to(peer, signed, detour=detour)
 
-    def look_for(self, peers: set[PeerId]) -> set[PeerId]:
+    def look_for(self, peers: set[PeerId], everybody: bool = False) -> set[PeerId]:
         """Call on each heartbeat with the voters to keep asking. Returns those that have failed to answer.
 
-        I ask a sample, and more only while a third of it is silent. If all asked everybody whenever a step
-        was slow, the signatures alone would keep a large swarm from finishing that step.
+        Unless it must be `everybody`, I ask a sample, and more only while a third of it is silent. If all
+        asked everybody in each slow step, the signatures alone would keep a large swarm from finishing it.
         """
         ctx, now = self._ctx, self._ctx.now
         self._sought = {peer: since for peer, since in self._sought.items() if peer in peers}
@@ -67,9 +67,13 @@ class StatusPoll:
         if peers and (not self._sought or now >= self._asked_at + SEARCH_SECONDS):
             again, others = sorted(unheard(ANSWER_LIFE_SECONDS / 2)), sorted(peers - self._sought.keys())
             doubtful = 3 * len(unheard(ANSWER_LIFE_SECONDS)) >= len(self._sought)
-            new = ctx.random.sample(others, min(SOUGHT_AT_ONCE, len(others))) if doubtful else []
+            most = len(peers) if everybody else SOUGHT_AT_ONCE
+            new = ctx.random.sample(others, min(most, len(others))) if doubtful or everybody else []
             self._sought |= dict.fromkeys(new, now)
-            self.poll([*new, *ctx.random.sample(again, min(SOUGHT_AT_ONCE, len(again)))], detour=True)
+            asked = [*new, *ctx.random.sample(again, min(most, len(again)))]
+            self.poll(asked, detour=True)
+            if linked := sorted(ctx.links.intersection(asked)):
+                ctx.send(linked, ctx.sign(Poll(ctx.view.height)))
             self._asked_at = now
         if not ctx.links:
             return peers

@@ -81,6 +81,11 @@ class Sync:
         heights = self._witnessed(chosen)
         return bool(heights) and median_low(heights) > self._ctx.view.height + NEAR_BLOCKS
 
+    def level_with(self, peers: Collection[PeerId]) -> int:
+        """How many of these, when they last said, were not far ahead."""
+        most = self._ctx.view.height + NEAR_BLOCKS
+        return sum(peer in peers and height <= most for peer, height in self._heights.items())
+
     def _witnessed(self, chosen: Collection[PeerId]) -> list[int]:
         """The heights of those whom I chose. Callers may be any number of liars.
 

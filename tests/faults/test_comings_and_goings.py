@@ -1,0 +1,255 @@
+"""Comings and goings hold up neither the run nor its newcomers."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules import ledger, membership, roll
+from swarmgrad.protocol.rules.view import View
+
+
+def training(peers, **options):
+    swarm = WatchedSwarm(peers, **options)
+    swarm.advance(2, swarm.hosts)
+    return swarm
+
+
+def goes_on(swarm, seconds):
+    goal = swarm.step + 3
+    return swarm.run_until(lambda: swarm.step >= goal, seconds)
+
+
+def is_promoted(swarm, host):
+    return any(note["peer"] == host.peer.ctx.me for note in swarm.noted("promoted", swarm.hosts[0]))
+
+
+def test_liars_notices_alone_justify_no_handover():
+    swarm = training(27)
+    voter = swarm.hosts[0].peer
+    for liar in swarm.hosts[-voter.ctx.view.hostile :]:
+        notice = replace(liar.peer.ctx.membership.presence, height=voter.ctx.view.height, leaving=True)
+        swarm.feed(swarm.hosts[0], fx.Received(liar.peer.ctx.me, liar.peer.ctx.sign(notice)))
+    assert len(voter._departures.notices) == 4, "the notices were not heard"
+    assert not voter._departures.allows_handover(voter.ctx.view)
+
+
+def test_a_handover_under_way_is_not_renewed():
+    swarm = training(14)
+    view = swarm.checker.view
+    state, call = view.state.draft(), replace(swarm.checker.blocks[-1], work=None, handover=True)
+    roll.mark_away(state, 13)
+    state.handover_until = end = state.height + 5
+    membership.reseat(view, state, call)
+    assert state.handover_until <= end
+
+
+def test_a_slow_newcomer_does_not_keep_a_quick_one_out():
+    swarm = training(7, rules={"admission": "open"})
+    swarm.join(Profile(gradient_seconds=2), invited=False)
+    assert swarm.run_until(lambda: swarm.checker.view.state.probation, 30), "the first was not admitted"
+    quick = swarm.join(Profile(), invited=False)
+    swarm.advance(150)
+    assert is_promoted(swarm, quick)
+
+
+def test_an_open_run_admits_a_newcomer_after_six_visitors():
+    swarm = training(1, rules={"admission": "open"})
+    for _ in range(6):
+        visitor = swarm.join(Profile(), invited=False)
+        assert swarm.run_until(lambda v=visitor: is_promoted(swarm, v), 30), "a visitor was not promoted"
+        swarm.advance(5)
+        swarm.leave([visitor], 30)
+    newcomer = swarm.join(Profile(), invited=False)
+    swarm.advance(150)
+    assert is_promoted(swarm, newcomer)
+
+
+def test_six_of_seven_train_after_the_seventh_joined_at_night():
+    swarm = training(6)
+    swarm.leave(sleepers := swarm.hosts[2:], 30)
+    swarm.advance(10)
+    swarm.advance(10, [swarm.join(Profile())])
+    swarm.leave(swarm.hosts[1:2], 60)
+    for host in sleepers:
+        swarm.start(host)
+    assert goes_on(swarm, 90)
+
+
+def test_the_last_voter_waits_for_a_successor_that_is_catching_up():
+    swarm = training(2)
+    voter, successor = swarm.hosts
+    swarm.leave([successor], 30)
+    swarm.advance(100)
+    successor.profile.disk_seconds = 1
+    swarm.start(successor)
+    swarm.wait(1)
+    assert successor.links and swarm.step_of(successor) < swarm.step - 50, "it is not catching up"
+    swarm.leave([voter], 600)
+    successor.profile.disk_seconds = Profile().disk_seconds
+    assert goes_on(swarm, 120)
+
+
+def test_leavers_hand_over_beside_silent_and_dead_voters():
+    swarm = WatchedSwarm(
+        40, hidden=range(9, 40), hostile=range(1, 7), attack="silent", options={"floats": 64}
+    )
+    swarm.advance(3, seconds=300)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 100
+    swarm.wait(10)
+    going = random.Random(0).sample(swarm.hosts[9:], 8)
+    for host in going[:4]:
+        swarm.crash(host)
+    swarm.wait(5)
+
+    def go(host, effect):
+        if isinstance(effect, fx.Note) and effect.event == "departed":
+            swarm.at(0.2, lambda: swarm.crash(host))
+
+    swarm.observers.append(go)
+    for host in going[4:]:
+        swarm.feed(host, fx.Leave())
+    swarm.wait(60)
+    assert [host.number for host in going if host.peer] == []
+
+
+def test_a_newcomer_contributes_although_invitations_are_spare():
+    swarm = training(4)
+    swarm.feed(swarm.hosts[0], fx.Issued(11))
+    swarm.advance(2)
+    newcomer = swarm.join(Profile())
+    assert swarm.run_until(lambda: len(swarm.checker.view.state.members) == 5, 30), "it was not admitted"
+    swarm.advance(40)
+    assert any(
+        block.work.share_of(newcomer.peer.ctx.me) for block in swarm.checker.blocks[-20:] if block.work
+    )
+
+
+def presence_of(host, height, **changes):
+    ctx = host.peer.ctx
+    return ctx.sign(replace(ctx.membership.presence, height=height, **changes))
+
+
+@pytest.mark.parametrize("past", ["steady", "returned", "retracted"])
+def test_members_that_come_and_go_justify_no_handover_beside_one_true_leaver(past):
+    swarm = training(14)
+    host, liars = swarm.hosts[0], swarm.hosts[-2:]
+    departures, ctx = host.peer._departures, host.peer.ctx
+
+    def give_notice(leavers):
+        for leaver in leavers:
+            notice = presence_of(leaver, ctx.view.height, leaving=True)
+            swarm.feed(host, fx.Received(leaver.peer.ctx.me, notice))
+
+    if past == "returned":
+        swarm.leave(liars, 30)
+        for liar in liars:
+            swarm.start(liar)
+        assert swarm.run_until(lambda: len(ctx.view.grid.voters) == 14 and not ctx.view.state.away, 30)
+    if past == "retracted":
+        stays = [presence_of(liar, ctx.view.height, name="staying") for liar in liars]
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(
+                ledger, "select_entries", lambda view, _, pick=ledger.select_entries: pick(view, stays)
+            )
+            give_notice(liars)
+            swarm.advance(3, [host])
+        assert not departures.notices and not ctx.view.state.returned_at
+    give_notice([*liars, swarm.hosts[1]])
+    assert len(departures.notices) == 3
+    assert departures.allows_handover(ctx.view) == (past == "steady")
+
+
+def test_a_member_cannot_prolong_a_handover_by_coming_back_twice():
+    swarm = training(7)
+    view, liar = swarm.checker.view, swarm.hosts[6]
+    state = view.state.draft()
+    state.handover_until = state.height + 5
+    roll.mark_away(state, 6)
+    back = presence_of(liar, view.height)
+    ledger.check_entry(View(view.run, view.domain, view.verifier, state), back)
+    roll.mark_back(state, 6)
+    roll.mark_away(state, 6)
+    with pytest.raises(Invalid, match="another return"):
+        ledger.check_entry(View(view.run, view.domain, view.verifier, state), back)
+
+
+def test_seats_pass_among_the_first_six_but_not_to_a_seventh_until_its_floor_is_awake():
+    swarm = training(6)
+    swarm.leave(swarm.hosts[1:], 30)
+    swarm.checker.hostile = frozenset({6})
+    swarm.advance(10, [seventh := swarm.join(Profile())])
+    swarm.start(swarm.hosts[1])
+    swarm.advance(10, swarm.hosts[1:2])
+    swarm.leave(swarm.hosts[:1], 15)
+    swarm.advance(10)
+    assert swarm.checker.view.grid.voters == {1} and swarm.contributed(seventh)
+    for host in swarm.hosts[2:5]:
+        swarm.start(host)
+    assert swarm.run_until(lambda: len(swarm.checker.view.grid.voters) == 7, 30)
+    assert swarm.checker.view.hostile == 1 and not swarm.checker.view.state.uncounted
+
+
+def test_volunteers_that_stay_get_seats_in_an_open_run_that_visitors_have_left():
+    swarm = training(1, rules={"admission": "open"})
+    for number in range(9):
+        volunteer = swarm.join(Profile(), invited=False)
+        assert swarm.run_until(lambda v=volunteer: is_promoted(swarm, v), 30)
+        if number < 5:
+            swarm.leave([volunteer], 30)
+    assert swarm.run_until(lambda: swarm.checker.view.grid.voters >= {0, 6, 7, 8, 9}, 30)
+
+
+@pytest.mark.parametrize("admission", ["invitation", "open"])
+def test_the_last_voter_waits_for_a_newcomer_that_is_not_ready(admission):
+    swarm = training(1, rules={"admission": admission})
+    swarm.advance(100)
+    slow = admission == "invitation"
+    newcomer = swarm.join(Profile(disk_seconds=1) if slow else Profile(gradient_seconds=3), invited=slow)
+    swarm.wait(1)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 2
+    assert swarm.checker.view.grid.voters == {0} and roll.size(swarm.checker.view.state) == 1
+    swarm.leave(swarm.hosts[:1], 60)
+    newcomer.profile.disk_seconds = Profile().disk_seconds
+    assert goes_on(swarm, 120)
+
+
+def test_only_as_many_waiting_members_contribute_as_may_all_be_hostile_and_the_dead_make_way():
+    swarm = training(4, rules={"absence_blocks": 16})
+    swarm.feed(swarm.hosts[0], fx.Issued(11))
+    swarm.advance(2)
+    swarm.advance(5, [first := swarm.join(Profile())])
+    swarm.advance(20, [second := swarm.join(Profile())])
+    assert swarm.checker.view.state.waiting == {4, 5} and swarm.checker.view.state.layout.probationers == (4,)
+    swarm.crash(first)
+    assert swarm.run_until(lambda: swarm.contributed(second), 30)
+    assert swarm.checker.view.grid.voters == {0, 1, 2, 3}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_swarm_goes_on_at_once_when_two_of_its_three_owners_die(seed):
+    swarm = training(9, hidden=range(3, 9), seed=seed)
+    grid = swarm.checker.view.grid
+    rows = [owner for column in range(grid.columns) for owner in grid.owners(column)]
+    dead = sorted(range(3), key=rows.count)[1:]
+    assert 3 * sum(map(rows.count, dead)) >= 2 * len(rows)
+    for number in dead:
+        swarm.crash(swarm.hosts[number])
+    assert goes_on(swarm, 30) and not swarm.noted("evicted")
+
+
+def test_a_peer_that_winds_down_takes_no_more_blocks_and_gets_their_aggregates():
+    swarm = training(4)
+    swarm.feed(host := swarm.hosts[3], fx.Leave())
+    peer = host.peer
+    assert swarm.run_until(lambda: not peer.ctx.seated and not peer.replica.stocked, 30)
+    height = peer.ctx.view.height
+    peer.wind_down()
+    swarm.advance(20)
+    assert peer.ctx.view.height == height and peer.replica.stocked
