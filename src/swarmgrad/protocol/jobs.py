@@ -278,6 +278,16 @@ class Archive(Job[None]):
 
 
 @dataclass(frozen=True)
+class SaveBundle(Job[None]):
+    """Keep the inputs of a tile of mine for a challenge, and drop those from before height `keep_from`."""
+
+    queue = Queue.DISK
+    height: int
+    bundle: Blob
+    keep_from: int
+
+
+@dataclass(frozen=True)
 class ReadBlobs(Job[list[Blob | None]]):
     queue = Queue.SERVE
     digests: list[bytes]

@@ -333,6 +333,11 @@ class Engine:
         self.store.write_pack("tile", job.step, [Blob.of(encode(job.tile)), job.bundle])
 
     @perform.register
+    def _save_bundle(self, job: jobs.SaveBundle) -> None:
+        self.store.delete_packs("bundle", job.keep_from)
+        self.store.write_pack("bundle", job.height, [job.bundle])
+
+    @perform.register
     def _read_blobs(self, job: jobs.ReadBlobs) -> list[Blob | None]:
         return [self.store.read(name) or self._files(name) for name in job.digests]
 

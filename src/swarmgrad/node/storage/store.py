@@ -168,7 +168,7 @@ def file_bytes(directory: Path, pattern: str) -> int:
 
 def delete_earlier_history(directory: Path) -> None:
     """Earlier runs keep their ledgers and their evidence."""
-    for pattern in "packs/aggregate.*", "packs/checkpoint.*", "packs/initial.*", "shards/*":
+    for pattern in "packs/aggregate.*", "packs/checkpoint.*", "packs/initial.*", "packs/bundle.*", "shards/*":
         for path in directory.glob(f"{EARLIER}/*/{pattern}"):
             path.unlink(missing_ok=True)
 
