@@ -92,3 +92,25 @@ def test_one_voter_is_believed_only_about_a_leave_that_has_just_been_signed(rest
     farewell, said = Farewell(leaver.peer.ctx, 0), {"abreast": True, "behind": False, "paused": False}
     assert farewell.is_done(1, level_voters=1, **said) != restarted
     assert farewell.is_done(2, level_voters=3, **said)
+
+
+@pytest.mark.parametrize("asker", ["applicant", "former member"])
+def test_a_leave_waits_for_a_request_to_join_that_the_voters_still_hold(asker):
+    swarm = WatchedSwarm(2 if asker == "applicant" else 3)
+    swarm.advance(2)
+    swarm.leave(swarm.hosts[2:], 30, for_good=True)
+    for voter in swarm.hosts[:2]:
+        voter.profile.gradient_seconds = 30
+    swarm.wait(5)
+    swarm.join(Profile()) if asker == "applicant" else swarm.start(swarm.hosts[2])
+    swarm.wait(5)
+    swarm.restart([host := swarm.hosts[2]])
+    swarm.feed(host, fx.Leave(for_good=True))
+    farewell = Farewell(host.peer.ctx, swarm.now, swarm.noted("asking", host)[-1]["height"])
+    said = {"abreast": True, "behind": False, "paused": False, "level_voters": 2}
+    assert swarm.run_until(lambda: farewell.is_done(swarm.now, **said), 300)
+    swarm.crash(host)
+    for voter in swarm.hosts[:2]:
+        voter.profile.gradient_seconds = Profile().gradient_seconds
+    swarm.advance(5, seconds=300)
+    assert roll.has_left(swarm.checker.view.state, 2)

@@ -54,6 +54,15 @@ def test_a_guest_is_served_until_somebody_else_uses_its_invitation():
     assert answers(swarm, guest.key, [shown]) == {wire.Refusal}
 
 
+def test_a_guest_is_served_until_its_invitation_is_withdrawn():
+    swarm, guest = running(), FakeIdentity(b"guest")
+    shown = application(swarm, guest, 3)
+    assert wire.Give in answers(swarm, guest.key, [shown])
+    swarm.feed(swarm.hosts[0], fx.Issued(1, frozenset({shown.invitation.key})))
+    swarm.advance(3)
+    assert answers(swarm, guest.key, [shown]) == {wire.Refusal}
+
+
 def test_a_stranger_gets_nothing_with_no_application_or_with_anothers():
     swarm = running()
     assert not answers(swarm, b"stranger", [])

@@ -7,7 +7,7 @@ from functools import partial
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.breaks import Breaks
-from swarmgrad.node.events import Event
+from swarmgrad.node.events import Event, recent_events
 from swarmgrad.node.farewell import Farewell, not_left
 from swarmgrad.node.home import Home
 from swarmgrad.node.setup import register
@@ -189,7 +189,9 @@ class Attendance:
         ctx = self._ctx
         self.shell.note("leaving", reason=self._break_reason)
         if self._for_good:
-            await self._until(partial(self._peer.has_left, Farewell(ctx, time.monotonic())), float("inf"))
+            asked = [e["height"] for e in recent_events(self._home.events_file) if e.get("event") == "asking"]
+            farewell = Farewell(ctx, time.monotonic(), asked[-1] if asked else 0)
+            await self._until(partial(self._peer.has_left, farewell), float("inf"))
         # The last voter can hand over only to somebody who has called.
         alone = ctx.view.grid.voters == {ctx.me} and not ctx.links
         if (ctx.me != NOBODY or ctx.membership.applied_at) and not alone:

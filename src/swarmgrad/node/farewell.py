@@ -10,6 +10,8 @@ DOWNLOAD_SECONDS = 60.0
 """The longest that I wait for more of the blocks that I lack."""
 LAST_BLOCKS_SECONDS = 3.0
 """A ledger that counts as abreast may lack a few blocks, which come within this time."""
+REQUEST_BLOCKS = 4
+"""Voters that hold a request to join have put it in a block within so many."""
 MOST_WITNESSES = 7
 """Of the voters that I have chosen to dial, so many are all but never all hostile."""
 
@@ -19,7 +21,9 @@ def not_left(reason: str, advice: str = "run `swarmgrad leave` again while the r
 
 
 class Farewell:
-    def __init__(self, ctx: Context, now: float) -> None:
+    def __init__(self, ctx: Context, now: float, requested_at: int = 0) -> None:
+        """`requested_at` is the height at which this peer last asked to be put on the roll."""
+        self._requested_at = requested_at
         self._ctx, self._height, self._moved_at = ctx, ctx.view.height, now
         self._current = False
         """The last that I heard was that I am abreast. Members may hang up as soon as I have left."""
@@ -46,7 +50,7 @@ class Farewell:
         if (moved or (ctx.links and abreast and not paused)) and not (abreast and doubtful):
             self._moved_at = now
         # An old ledger may not know that I have joined, or that I have come back.
-        if self._current and not doubtful:
+        if self._current and not doubtful and not (gone and self._request_is_pending()):
             if ctx.me != NOBODY and roll.has_left(state, ctx.me):
                 if membership.can_spare(state, ctx.me):
                     return True
@@ -62,6 +66,13 @@ class Farewell:
         if waited > DOWNLOAD_SECONDS:
             raise not_left("nobody has sent it the run's latest blocks")
         return False
+
+    def _request_is_pending(self) -> bool:
+        """In a slow step, voters may still hold it. A run that takes no steps would have taken it at once."""
+        view, height = self._ctx.view, self._requested_at
+        idle = view.state.step >= view.run.steps or len(view.grid.voters) < view.voters_to_begin
+        stale = view.state.announced.get(self._ctx.me, 0) >= height
+        return not (idle or stale) and height <= view.height < height + REQUEST_BLOCKS
 
     def _check_that_i_may_leave(self) -> None:
         ctx, view = self._ctx, self._ctx.view

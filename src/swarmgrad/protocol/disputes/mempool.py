@@ -5,7 +5,7 @@ from functools import partial
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import NOBODY, Context
-from swarmgrad.protocol.rules import clock, ledger, membership
+from swarmgrad.protocol.rules import clock, ledger, membership, roll
 from swarmgrad.protocol.types.blocks import (
     MAX_ENTRIES,
     Confirmed,
@@ -119,6 +119,8 @@ class Mempool:
                 ctx.refused(refusal)
             self._refusal = refusal
             if ready and not refusal:
+                if height != ctx.view.height and (ctx.me == NOBODY or roll.has_left(ctx.view.state, ctx.me)):
+                    ctx.note("asking", height=ctx.view.height)
                 self._knocked = ctx.view.height, ctx.now
                 if not ctx.membership.leaving:
                     ctx.membership.applied_at = ctx.now
