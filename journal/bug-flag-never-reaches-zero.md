@@ -4,8 +4,14 @@
 
 **How it showed.** `if self.flag:` guarded an initialization from the first batch. It ran at all 96 steps, and once in PyTorch.
 
-**Cause.** `moved_buffer` in `numeric/native/update.h` divides by 16 any buffer that its step would take to zero or beyond. Only a variance needs that.
+**Cause.** A buffer's step is rounded and clipped, so it never lands on zero, and `moved_buffer` in `numeric/native/update.h` divides by 16 any buffer that would cross. The remainder stays once it is too small to send.
 
-**Open.** No fix has been tried.
+**Fix.** Founding finds the buffers that three batches change and leave all zeros and ones, and lists them in `OptimizerSpec.flags`. A step that takes such a value past one half takes it to 0 or 1. Smaller steps add up, as when few peers have seen a class. Old runs have no flags.
 
-**Test.** `test_a_flag_that_a_batch_clears_is_zero_afterwards` in `tests/tasks/test_whole_runs.py` is expected to fail.
+**What lost.** Letting any buffer land on zero would zero a variance that falls eightfold in one round. Having the sender overshoot fails where the projection shortens the step. Rounding to the nearest whole number would never move under a step of less than a half.
+
+**Cost.** A model with flags is hashed twice in a step.
+
+**Limits.** A flag that the first batches leave alone, or that takes other values, is still an average that only nears its value. docs/tasks.md says so.
+
+**Tests.** `test_a_flag_that_a_batch_clears_is_zero_afterwards` in `tests/tasks/test_whole_runs.py`, and `test_flags_reach_zero_or_one_with_any_share_of_their_step_and_in_a_preview` in `tests/numeric/test_model.py`.

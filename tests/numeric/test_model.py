@@ -95,6 +95,17 @@ def test_buffers_bypass_the_optimizer(trainable):
     assert np.array_equal(model.parameters[trainable:], expected[trainable:])
 
 
+@pytest.mark.parametrize("share", [0.2, 0.7, 1, 1.3])
+def test_flags_reach_zero_or_one_with_any_share_of_their_step_and_in_a_preview(share):
+    codec, target = Codec(3, 1, Precision()), np.array([0, 1, 0.25], np.float32)
+    model = Model(replace(SPECS[0], flags=((0, 2),)), 0, np.array([1, 0, 1], np.float32))
+    for _ in range(4):
+        step = codec.encode((model.parameters - target) * np.float32(share), b"")
+        preview = model.preview(codec, step, RADIUS, np.empty(3, np.float32))
+        assert model.apply(codec, step, RADIUS) == preview.state_hash == model.state_hash()
+    assert model.parameters[:2].tolist() == [0, 1] and 0 < model.parameters[2] < 1
+
+
 def follow(start, target, momentum, steps):
     """Buffers that each batch moves towards `target`, through three roundings at the default precision."""
     codec, model = Codec(len(start), 1, Precision(4, 4, 4)), Model(SPECS[0], 0, start.copy())

@@ -69,7 +69,6 @@ def test_a_lagging_average_does_not_end_a_healthy_run(swarm_of):
         evaluator.measure()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a buffer that would reach zero only shrinks")
 def test_a_flag_that_a_batch_clears_is_zero_afterwards(swarm_of):
     swarm = swarm_of("Flagged")
     swarm.advance(8, swarm.hosts)

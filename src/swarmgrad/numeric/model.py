@@ -156,11 +156,14 @@ class Model:
             pairs = zip(spec.spans, spans, strict=True)
             spans = tuple((span.stop, 0.0, 0.0) if span.rows else rates for span, rates in pairs)
         update, hasher = Update(aggregate, settings, spans, *state, out, moves_moments), blake3()
+        flags = [(slice(*span), self.parameters[slice(*span)].copy()) for span in spec.flags]
         _kernels.update((*self._owed, update), hasher.update)
         self._owed = ()
         for place, weights in matrices:
             out[place] = weights
-        return update, _hash_of(out) if matrices else hasher.digest()
+        for place, before in flags:
+            _round_flags(before, out[place])
+        return update, _hash_of(out) if matrices or flags else hasher.digest()
 
     def _muon_moves(self, aggregate: Aggregate, gain: float, rates: Spans) -> Iterator[tuple[slice, Floats]]:
         """Each hidden matrix's place and new weights."""
@@ -179,6 +182,12 @@ class Model:
 
     def state_hash(self) -> bytes:
         return _hash_of(self.parameters)
+
+
+def _round_flags(before: Floats, after: Floats) -> None:
+    """A step that takes a flag past one half takes it all the way. Smaller steps add up."""
+    after[(after < before) & (after < 0.5)] = 0
+    after[(after > before) & (after > 0.5)] = 1
 
 
 def _hash_of(parameters: Floats) -> bytes:

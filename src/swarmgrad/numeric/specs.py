@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 Fraction = Annotated[float, Meta(ge=0, lt=1)]
+Count = Annotated[int, Meta(ge=0)]
 Amount = Annotated[float, Meta(ge=0, le=1e18)]
 Points = tuple[tuple[Amount, Amount], ...]
 """Steps in rising order, each with a value. Straight lines join them."""
@@ -53,12 +54,13 @@ class Precision(Struct, frozen=True, forbid_unknown_fields=True):
     tile_bits: int = 0
     slice_bits: int = 0
 
-    def for_floats(self, floats: int, *, buffers: bool = False, fitted: bool = False) -> "Precision":
+    def for_floats(self, floats: int, *, delicate: bool = False, fitted: bool = False) -> "Precision":
         """journal/rounding.md and journal/parity.md have the losses that these defaults rest on.
 
-        Running statistics differ wildly in size, and no optimizer evens out their rounding errors.
+        Running statistics are `delicate`: they differ wildly in size, and no optimizer evens out their
+        rounding errors. So is a user's own model, since some lose over 2% at 4 bits.
         """
-        usual = 8 if buffers or floats <= SHORT_VECTOR_FLOATS else FITTED_BITS if fitted else 4
+        usual = 8 if delicate or floats <= SHORT_VECTOR_FLOATS else FITTED_BITS if fitted else 4
         return Precision(self.input_bits or usual, self.tile_bits or usual, self.slice_bits or usual)
 
 
@@ -115,6 +117,8 @@ class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     """Unless it is 0, the state includes a moving average of the parameters, which an export holds."""
     spans: tuple[Span, ...] = ()
     """Founding derives them from `groups`, `decay_vectors` and the table of tensors."""
+    flags: tuple[tuple[Count, Count], ...] = ()
+    """The start and stop of each buffer that holds only zeros and ones. Founding finds any."""
 
     def __post_init__(self) -> None:
         curves = [self.schedule, self.momentum_schedule, *(group.schedule for group in self.groups)]

@@ -230,7 +230,7 @@ def _check_repeats(
             "do not declare it exact or bit_reproducible",
         )
     elif not elsewhere <= TWIN_TOLERANCE:
-        cause = "its factory uses unseeded randomness: derive it from setup.seed"
+        cause = "its factory uses unseeded randomness, or it reads the local date: derive all from setup.seed"
     else:
         return elsewhere
     raise UserError(f"auditors could not repeat this task, because {cause}")

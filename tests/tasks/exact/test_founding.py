@@ -11,7 +11,7 @@ from swarmgrad.crypto.keys import Identity  # noqa: E402
 from swarmgrad.errors import Inexact, UserError  # noqa: E402
 from swarmgrad.node.setup.founding import Charter, found  # noqa: E402
 from swarmgrad.node.setup.runfile import RunFile  # noqa: E402
-from swarmgrad.numeric.specs import OptimizerSpec  # noqa: E402
+from swarmgrad.numeric.specs import OptimizerSpec, Precision  # noqa: E402
 from swarmgrad.protocol.types.signing import member_of  # noqa: E402
 from swarmgrad.tasks import torch_task  # noqa: E402
 from swarmgrad.tasks.calibrate import self_test  # noqa: E402
@@ -155,3 +155,35 @@ def test_a_successor_does_not_inherit_exact_rounds_as_sampled_ones(tmp_path, ins
     assert (run.task.local_steps, run.calibration.exact) == (5, True)
     with pytest.raises(Inexact, match="atan"):
         slow_swarm(tmp_path, "curve:make", run)
+
+
+WIDE = """
+import datetime, numpy as np
+from swarmgrad.tasks import Task, task_factory
+
+class Wide(Task):
+    def initial(self):
+        return np.zeros(20_000, np.float32)
+    def gradient(self, parameters, seed, share):
+        return parameters - np.float32(1 + seed[0] / 256) * SCALE
+    def loss(self, parameters):
+        return 1.0
+
+@task_factory
+def make(setup):
+    return Wide()
+"""
+
+
+def test_a_custom_tasks_gradients_get_eight_bits_since_nobody_has_measured_what_fewer_cost_it(
+    found_run, install
+):
+    install("wide.py", WIDE.replace("SCALE", "1"))
+    assert found_run("wide:make").precision == Precision(8, 8, 8)
+    assert found_run("synthetic", floats=20_000).precision == Precision(4, 4, 4)
+
+
+def test_a_task_that_reads_the_local_date_is_refused(found_run, install):
+    install("dated.py", WIDE.replace("SCALE", "(1 + datetime.datetime.now().weekday())"))
+    with pytest.raises(UserError, match="local date"):
+        found_run("dated:make")

@@ -27,6 +27,7 @@ from swarmgrad.tasks.arithmetic import choose_arithmetic
 from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.calibrate import calibrate
 from swarmgrad.tasks.extras import loaded_versions
+from swarmgrad.tasks.flags import find_flags
 from swarmgrad.tasks.guard import rehearse
 from swarmgrad.tasks.registry import BUILT_IN, founding_threads, least_floats, load_task
 from swarmgrad.tasks.rounds import OUTER
@@ -80,6 +81,8 @@ def check_choices(optimizer: Mapping[str, object], precision: Precision, rules: 
         for key, value in table.items():
             if isinstance(value, int | float) and not abs(value) < 1 << 63:
                 raise ValueError(f"{title}.{key} is {value}: give a smaller number")
+    if "flags" in optimizer:
+        raise ValueError("optimizer.flags follows from the model: remove it")
     if "spans" in optimizer:
         raise ValueError("optimizer.spans follows from the groups: remove it")
     try:
@@ -131,6 +134,7 @@ def found(
         spec = replace(spec, arithmetic="plain")
     spec, calibration = choose_arithmetic(spec, task, measure)
     if not by_each_member:
+        optimizer = replace(optimizer, flags=find_flags(task, charter.seed))
         tell("measuring the first loss")
         calibration = replace(calibration, initial_loss=float(f"{task.loss(initial):.3g}"))
     tell("saving the data")
@@ -162,7 +166,8 @@ def _precision(given: Precision, spec: TaskSpec, calibration: Calibration) -> Pr
             f"{FITTED_BITS} bits suit only exact rounds of Muon or AdamW at one rate, without running "
             f"statistics: give each stage under [precision] {FITTED_BITS + 1} or more"
         )
-    return given.for_floats(calibration.floats, buffers=averaged, fitted=fitted)
+    delicate = averaged or not (fitted or spec.name in BUILT_IN)
+    return given.for_floats(calibration.floats, delicate=delicate, fitted=fitted)
 
 
 def settle(

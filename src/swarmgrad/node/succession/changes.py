@@ -19,7 +19,7 @@ def _settings(run: Run) -> dict[str, Any]:
     flat = {"name": run.name, "steps": run.steps, "seed": run.seed, "task.name": run.task.name}
     for title, table in tables.items():
         flat |= {f"{title}.{key}": value for key, value in msgspec.to_builtins(table).items()}
-    flat = {key: value for key, value in flat.items() if not key.endswith(".spans")}
+    flat = {key: value for key, value in flat.items() if not key.endswith((".spans", ".flags"))}
     return flat | {"task.local_steps": run.task.local_steps, "task.arithmetic": run.task.arithmetic}
 
 
