@@ -6,6 +6,7 @@
 
 **Cause.** Any string counts as text, and only one field of a record is read.
 
-**Open.** No fix has been tried.
+**Fix.** If a file's first string looks like a list of messages, all of its strings are decoded as JSON, or refused. That is never tried under `field = "text"`, and a later
+record decides nothing, since a corpus of code may hold such a document. `tools` go to the template, without the empty keys that a table adds.
 
-**Test.** `test_a_conversation_in_a_string_is_not_trained_on_as_json` in `tests/tasks/test_hf_recipes.py` is expected to fail.
+**Test.** `test_a_conversation_in_a_string_is_not_trained_on_as_json` and `test_the_tools_beside_a_conversation_reach_its_prompt` in `tests/tasks/test_hf_recipes.py`.

@@ -6,6 +6,9 @@
 
 **Cause.** The template reads the clock, and the run does not record the date.
 
-**Open.** No fix has been tried.
+**Fix.** A template's clock stands at 1 January 2026. Recording the date in the run would not help, since a second `init` sees only the run file.
+Passing the template another `strftime_now` failed, because transformers turns a function into a string. So the clock of its module is replaced.
 
-**Test.** `test_a_template_that_writes_the_date_gives_the_same_shards_again` in `tests/tasks/test_hf_recipes.py` is expected to fail.
+**Cost.** The prompts in training have that date, and not the day's.
+
+**Test.** `test_a_template_that_writes_the_date_gives_the_same_shards_again` in `tests/tasks/test_hf_recipes.py`.

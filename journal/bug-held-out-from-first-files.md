@@ -6,6 +6,9 @@
 
 **Cause.** Sections are held out only until there are enough, which is after about 5 million tokens.
 
-**Open.** No fix has been tried.
+**Fix.** The sections with the lowest hashes stay held out, and one that is displaced is trained on, with its copies. The hashes of all validation sections are kept.
+A corpus that never fills the limit gives the same shards as before.
 
-**Test.** `test_the_held_out_text_comes_from_all_of_a_large_corpus` in `tests/tasks/test_data.py` is expected to fail.
+**Cost.** A larger one gives other shards than in 0.1.0, so a successor that names its files again has new data.
+
+**Test.** `test_the_held_out_text_comes_from_all_of_a_large_corpus` and `test_each_section_is_held_out_or_trained_on_however_many_there_are` in `tests/tasks/test_data.py`.

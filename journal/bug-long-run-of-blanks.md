@@ -6,6 +6,6 @@
 
 **Cause.** The reader holds them in one growing string, in case they end the file.
 
-**Open.** No fix has been tried.
+**Fix.** They are held as a list of pieces, and passed on as pieces. They still take their own size in memory until the run of blanks ends.
 
-**Test.** `test_a_long_run_of_blanks_is_read_in_pieces` in `tests/tasks/test_data.py` is expected to fail.
+**Test.** `test_a_long_run_of_blanks_is_read_in_pieces` in `tests/tasks/test_data.py`.

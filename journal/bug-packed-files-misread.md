@@ -6,6 +6,7 @@
 
 **Cause.** The standard library takes a later stream that fails at once for padding. zstd limits its window by default.
 
-**Open.** The second half is fixed, and `test_a_file_packed_with_zstds_longest_window_is_read` shows it. Nothing has been tried for the first.
+**Fix.** `tasks/unpacking` goes through the streams itself, and skips only zeros between them. zstd gets its longest window.
 
-**Test.** `test_damage_to_a_later_stream_of_a_packed_file_is_refused` in `tests/tasks/test_data.py` is expected to fail.
+**Test.** `test_damage_to_a_later_stream_of_a_packed_file_is_refused`, `test_the_streams_of_an_xz_file_may_have_padding_between_them` and
+`test_a_file_packed_with_zstds_longest_window_is_read` in `tests/tasks/test_data.py`.

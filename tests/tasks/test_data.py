@@ -11,10 +11,11 @@ import pytest
 from swarmgrad.errors import UserError
 from swarmgrad.tasks import Machine, Setup
 from swarmgrad.tasks.corpus import Corpus, cut_corpus
-from swarmgrad.tasks.documents import read_passages, zstd
+from swarmgrad.tasks.documents import read_passages
 from swarmgrad.tasks.registry import prepare_task
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, write_data
 from swarmgrad.tasks.sources import Source, find_files
+from swarmgrad.tasks.unpacking import zstd
 
 pytest.importorskip("torch")
 DOCUMENTS = [f"Document {n}: naïve\n\ntext." for n in range(4000)]
@@ -244,15 +245,13 @@ def test_a_file_packed_with_zstds_longest_window_is_read(shards_of):
     assert shards_of("a.txt.zst", packed) == shards_of("a.txt", CLEAN["a.txt"])
 
 
-@pytest.mark.xfail(strict=True, reason="the standard library takes a damaged later stream for padding")
-@pytest.mark.parametrize(("suffix", "module"), [(".bz2", bz2), (".xz", lzma)])
+@pytest.mark.parametrize(("suffix", "module"), [(".bz2", bz2), (".xz", lzma), (".gz", gzip), (".zst", zstd)])
 def test_damage_to_a_later_stream_of_a_packed_file_is_refused(shards_of, suffix, module):
     stream = module.compress(CLEAN["a.txt"].encode())
     with pytest.raises(UserError, match="damaged"):
         shards_of("a.txt" + suffix, stream + b"\xff" + stream[1:])
 
 
-@pytest.mark.xfail(strict=True, reason="sections are held out only until there are enough")
 def test_the_held_out_text_comes_from_all_of_a_large_corpus(monkeypatch):
     monkeypatch.setattr("swarmgrad.tasks.corpus.HELD_OUT_TOKENS", 4096)
     halves = (
@@ -262,7 +261,6 @@ def test_the_held_out_text_comes_from_all_of_a_large_corpus(monkeypatch):
     assert 0.25 < np.mean(np.frombuffer(held_out, np.uint8) >= 100) < 0.75
 
 
-@pytest.mark.xfail(strict=True, reason="a run of blanks is held in one string")
 def test_a_long_run_of_blanks_is_read_in_pieces(tmp_path):
     (path := tmp_path / "a.txt").write_text("a" + " " * 3_000_000 + "b")
     assert max(len(passage.content) for passage in read_passages(Source([path]), "text")) < 1_000_000
@@ -278,7 +276,6 @@ def test_a_data_set_in_the_hubs_cache_is_read_by_its_files_names(tmp_path):
     assert find_files([tmp_path], text=True).files == [snapshot / "train.jsonl"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a script's files are found as a corpus's are")
 def test_a_script_gets_each_name_of_a_linked_file(founder, install, tmp_path):
     script = "from swarmgrad.tasks import training_script\n\n@training_script\ndef task(setup): ..."
     install("linked.py", script)
@@ -289,3 +286,40 @@ def test_a_script_gets_each_name_of_a_linked_file(founder, install, tmp_path):
         founder.prepare("linked:task", data)
     (shard,) = founder.folder.iterdir()
     assert b"train-picture" in shard.read_bytes()
+
+
+def test_a_linked_folder_is_found_under_each_name_but_no_loop_is_followed(tmp_path):
+    (tmp_path / "all").mkdir()
+    (tmp_path / "all/picture").write_text("pixels")
+    (tmp_path / "all/back").symlink_to("..")
+    (tmp_path / "train").symlink_to("all")
+    found = find_files([tmp_path, tmp_path / "all"], by_name=True).files
+    assert found == [tmp_path / "all/picture", tmp_path / "train/picture"]
+
+
+@pytest.mark.parametrize("padding", [0, 4, 1 << 17])
+def test_the_streams_of_an_xz_file_may_have_padding_between_them(shards_of, padding):
+    text = CLEAN["a.txt"].encode()
+    packed = b"".join(lzma.compress(part) + bytes(padding) for part in (text[:999], text[999:]))
+    assert shards_of("a.txt.xz", packed) == shards_of("a.txt", text)
+
+
+@pytest.mark.parametrize("validates", [False, True])
+def test_each_section_is_held_out_or_trained_on_however_many_there_are(monkeypatch, validates):
+    monkeypatch.setattr("swarmgrad.tasks.corpus.HELD_OUT_TOKENS", 100)
+    sections = [np.array([n, n], "<i4").tobytes() for n in range(3000)]
+    validation = sections[:1000] if validates else None
+    *batches, held_out, _ = cut_corpus(sections * 2, "<i4", 2, 1, Source(), validation)
+    held = set(np.frombuffer(held_out, "<i4").tolist())
+    assert len(held) == 50 and 0.3 < np.mean(list(held)) / (1000 if validates else 3000) < 0.7
+    trained = np.frombuffer(b"".join(batches), "<i4")[::2].tolist()
+    assert sorted(trained) == sorted([*{*range(1000 * validates, 3000)} - held] * 2)
+
+
+def test_a_slow_peer_does_not_always_take_the_same_rows_of_a_batch(founder, tmp_path):
+    (path := tmp_path / "a.txt").write_text(CLEAN["a.txt"])
+    spec = founder.prepare("text", path, context=32, batch=8)
+    corpus = Corpus(Setup({}, 0, spec.shards, Machine(founder.fetch), spec.dataset), 33)
+    seeds = [bytes([n]) + bytes(31) for n in range(60)]
+    taken = {row.tobytes() for seed in seeds for row in corpus.batch(seed, 2)}
+    assert taken == {row.tobytes() for row in corpus.batch(bytes(32), 8)}

@@ -11,6 +11,7 @@ transformers = pytest.importorskip("transformers")
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors  # noqa: E402
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer  # noqa: E402
 
+from swarmgrad.errors import UserError  # noqa: E402
 from swarmgrad.tasks.torch_random import seeded  # noqa: E402
 
 SEED, CONTEXT = b"s" * 32, 12
@@ -175,3 +176,24 @@ def test_a_model_that_would_fetch_a_kernel_does_without(founder, story, tmp_path
     monkeypatch.setattr(f"{hub}.get_kernel_hub", lambda name, **options: fetched.append(name), raising=False)
     founder.task("hf", story, model=str(folder), context=8)
     assert not fetched
+
+
+@pytest.mark.parametrize("kind", ["phimoe", "llama4_text"])
+def test_an_adapter_leaves_out_the_layers_that_choose_experts(founder, story, tmp_path, kind):
+    pytest.importorskip("peft")
+    folder = str(save(tmp_path / kind, kind))
+    task = founder.task("hf", story, model=folder, context=CONTEXT, lora={})
+    stepped = task.initial() - task.gradient(task.initial(), SEED, 1)
+    task.export(stepped, tmp_path / "out")
+    with task.model_at(stepped) as ours:
+        tokens = torch.arange(CONTEXT)[None]
+        torch.testing.assert_close(ours(tokens).logits, load(tmp_path / "out")(tokens).logits)
+    with pytest.raises(UserError, match="cannot use such an adapter"):
+        founder.prepare("hf", story, model=folder, context=CONTEXT, lora={"targets": ["router"]})
+
+
+def test_an_adapter_whose_export_would_give_other_scores_is_refused(founder, story, tmp_path):
+    pytest.importorskip("peft")
+    folder = str(save(tmp_path / "rwkv", "rwkv", ARCHITECTURES.get("rwkv")))
+    with pytest.raises(UserError, match="its export gives other scores"):
+        founder.prepare("hf", story, model=folder, context=CONTEXT, lora={})

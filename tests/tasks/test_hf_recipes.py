@@ -1,18 +1,21 @@
 """Pretraining from a configuration, conversations, LoRA and validation files, against transformers."""
 
 import json
+import shutil
 import tomllib
-from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.tasks import Machine, Setup
 from swarmgrad.tasks.corpus import Corpus
+from swarmgrad.tasks.documents import Chat, Passage, read_passages
 from swarmgrad.tasks.registry import prepare_task
+from swarmgrad.tasks.sources import Source
 
 torch = pytest.importorskip("torch")
 transformers = pytest.importorskip("transformers")
@@ -148,7 +151,7 @@ def test_init_says_which_conversations_do_not_fit(founder, base, tmp_path):
         founder.prepare("text", tmp_path / "a.jsonl", field="messages")
 
 
-def test_lora_trains_and_exports_only_an_adapter(founder, base, story, train, tmp_path):
+def test_lora_trains_only_an_adapter_which_peft_loads(founder, base, story, train, tmp_path):
     peft = pytest.importorskip("peft")
     task = founder.task(
         "hf", story, model=base, context=16, lora={"rank": 2, "targets": ["q_proj", "up_proj"]}
@@ -158,8 +161,6 @@ def test_lora_trains_and_exports_only_an_adapter(founder, base, story, train, tm
     trained = train(task, 20, 1e-2)
     assert task.loss(trained) < task.loss(task.initial()) - 0.01
     task.export(trained, tmp_path / "out")
-    assert not (tmp_path / "out/model.safetensors").exists()
-    assert json.loads((tmp_path / "out/adapter_config.json").read_text())["base_model_name_or_path"] == "base"
     model = transformers.AutoModelForCausalLM.from_pretrained(base)
     tokens = torch.arange(16)[None]
     with task.model_at(trained) as ours:
@@ -249,25 +250,38 @@ def test_an_adapters_targets_are_exported_in_one_order(founder, base, story, tmp
     assert len(targets) > 6 and targets == sorted(targets)
 
 
-@pytest.mark.xfail(strict=True, reason="the adapter names only the last part of its base's path")
 def test_an_adapter_loads_on_the_model_that_it_was_trained_on(founder, base, story, tmp_path):
-    folder = exported(founder.task("hf", story, model=base, context=16, lora={}), tmp_path / "out")
+    task = founder.task("hf", story, model=base, context=16, lora={})
+    trained = task.initial() + np.random.default_rng(0).normal(0, 0.1, len(task.initial())).astype("f4")
+    task.export(trained, folder := tmp_path / "out")
+    shutil.rmtree(base)
+    assert not json.loads((folder / "adapter_config.json").read_text())["base_model_name_or_path"]
+    theirs, tokens = transformers.AutoModelForCausalLM.from_pretrained(folder), torch.arange(16)[None]
+    with task.model_at(trained) as ours:
+        torch.testing.assert_close(ours(tokens).logits, theirs(tokens).logits)
+
+
+def test_an_adapter_for_a_model_on_the_hub_is_exported_by_itself(founder, base, story, tmp_path):
+    spec = founder.prepare("hf", story, model=base, context=16, lora={})
+    task = founder.load(replace(spec, options=spec.options | {"model": "somebody/base"}))
+    folder = exported(task, tmp_path / "out")
     named = json.loads((folder / "adapter_config.json").read_text())["base_model_name_or_path"]
-    assert (folder / "model.safetensors").exists() or named != "base"
+    assert named == "somebody/base"
+    assert not (folder / "model.safetensors").exists() and not (folder / "config.json").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="transformers chooses the tokenizer's class by the model's type")
 def test_the_export_tokenizes_as_the_training_did(founder, base, story, tmp_path):
     edit(Path(base, "tokenizer_config.json"), tokenizer_class="GPT2Tokenizer")
     Path(base, "config.json").unlink()
-    config = LLAMA | {"model_type": "qwen2", "num_key_value_heads": 2}
-    folder = exported(founder.task("hf", story, config=config, tokenizer=base, context=16), tmp_path / "out")
+    folder = exported(founder.task("hf", story, config=LLAMA, tokenizer=base, context=16), tmp_path / "out")
     before, after = (transformers.AutoTokenizer.from_pretrained(each) for each in (base, folder))
     line = story.read_text().splitlines()[123]
     assert after(line).input_ids == before(line).input_ids
+    config = LLAMA | {"model_type": "qwen2", "num_key_value_heads": 2}
+    with pytest.raises(UserError, match="'qwen2' model, transformers would load this tokenizer with other"):
+        founder.prepare("hf", story, config=config, tokenizer=base, context=16)
 
 
-@pytest.mark.xfail(strict=True, reason="an answer is found by comparing two renderings")
 def test_no_question_counts_if_the_template_moves_the_system_prompt(founder, base, tmp_path):
     last = "{% if m.role == 'user' and loop.revindex < 3 %}{{ messages[0].content }}{% endif %}"
     template = TEMPLATE.replace("in messages", "in messages[1:]").replace(
@@ -281,19 +295,84 @@ def test_no_question_counts_if_the_template_moves_the_system_prompt(founder, bas
     assert secret not in training_tokens(founder, spec, 97)
 
 
-@pytest.mark.xfail(strict=True, reason="any string counts as text")
 def test_a_conversation_in_a_string_is_not_trained_on_as_json(founder, base, tmp_path):
     turns = ([{"role": "user", "content": f"{n}"}, {"role": "assistant", "content": "a"}] for n in range(100))
     lines = (json.dumps({"messages": json.dumps(messages)}) + "\n" for messages in turns)
     (data := tmp_path / "a.jsonl").write_text("".join(lines))
-    with suppress(UserError):
-        spec = founder.prepare("hf", data, model=base, field="messages", context=48)
-        assert training_tokens(founder, spec, 49).min() < 0
+    spec = founder.prepare("hf", data, model=base, field="messages", context=48)
+    assert training_tokens(founder, spec, 49).min() < 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the template reads the clock")
 def test_a_template_that_writes_the_date_gives_the_same_shards_again(founder, base, tmp_path):
     Path(base, "chat_template.jinja").write_text("{{ strftime_now('%f') }}" + TEMPLATE)
     data = chats(tmp_path / "a.jsonl", [[("user", f"Line {n}"), ("assistant", "a")] for n in range(100)])
     first, second = (founder.prepare("hf", data, model=base, field="messages", context=48) for _ in "12")
     assert first.shard_names == second.shard_names
+
+
+def read_and_learned(base, template, messages, tools=None):
+    """The text of one conversation, and the part that counts. No token stops an answer."""
+    from swarmgrad.tasks.chat import ChatEncoder
+
+    tokenizer = transformers.AutoTokenizer.from_pretrained(base, chat_template=template)
+    passage = Passage(Chat(messages, "line 1", tools), ends_document=True)
+    (window,) = ChatEncoder(tokenizer, [], len(tokenizer), 200).tokenize([passage], Source())
+    row = np.frombuffer(window, "<i4")
+    return tokenizer.decode(np.where(row < 0, ~row, row)), tokenizer.decode(row[row >= 0])
+
+
+TURNS = [
+    {"role": "user", "content": "secret"},
+    {"role": "assistant", "content": "one", "thought": "a long first thought."},
+    {"role": "user", "content": "another secret, and a long one"},
+    {"role": "assistant", "content": "two", "thought": "hm."},
+]
+
+
+@pytest.mark.parametrize(
+    ("body", "learned"),
+    [
+        ("{{ m.thought if loop.last }}{{ m.content }}", "one<end>\nhm.two<end>\n"),
+        ("{{ m.thought }}{{ m.content }}", "a long first thought.one<end>\nhm.two<end>\n"),
+        (
+            "{{ 'Be kind. ' if m.role == 'user' and loop.revindex < 3 }}{{ m.content }}",
+            "one<end>\ntwo<end>\n",
+        ),
+    ],
+)
+def test_exactly_the_answers_count_however_the_template_treats_the_last_turn(base, body, learned):
+    assert read_and_learned(base, TEMPLATE.replace("{{ m.content }}", body), TURNS)[1] == learned
+
+
+def test_a_template_whose_answers_cannot_be_found_is_refused(base):
+    with pytest.raises(UserError, match="does not keep the answers of line 1 apart"):
+        read_and_learned(base, "{{ messages|length }}" + TEMPLATE.replace("content", "content[:3]"), TURNS)
+
+
+def test_an_answer_without_weight_does_not_count(base):
+    assert (
+        read_and_learned(base, TEMPLATE, [TURNS[0], TURNS[1] | {"weight": 0}, *TURNS[2:]])[1] == "two<end>\n"
+    )
+    with pytest.raises(UserError, match="`weight` 2"):
+        read_and_learned(base, TEMPLATE, [TURNS[0], TURNS[1] | {"weight": 2}])
+
+
+@pytest.mark.parametrize("form", ["lists", "strings", "table"])
+def test_the_tools_beside_a_conversation_reach_its_prompt(base, tmp_path, form):
+    tools = [{"name": "add", "takes": {"x": "int"}}, {"name": "say", "takes": {"words": "str"}}]
+    write = json.dumps if form == "strings" else list
+    record = {"messages": write(TURNS[:2]), "tools": write(tools)}
+    if form == "table":
+        table = pytest.importorskip("pyarrow").Table.from_pylist([record])
+        pytest.importorskip("pyarrow.parquet").write_table(table, path := tmp_path / "a.parquet")
+    else:
+        (path := tmp_path / "a.jsonl").write_text(json.dumps(record))
+    ((chat, _),) = read_passages(Source([path]), "messages")
+    read, learned = read_and_learned(base, "{{ tools|tojson }}" + TEMPLATE, chat.messages, chat.tools)
+    assert read.startswith(json.dumps(tools)) and learned == "one<end>\n"
+
+
+def test_a_conversation_in_a_string_that_is_not_json_is_refused(tmp_path):
+    (path := tmp_path / "a.jsonl").write_text(json.dumps({"messages": repr(TURNS)}))
+    with pytest.raises(UserError, match=r"'messages' in line 1 .* is not a list in JSON"):
+        list(read_passages(Source([path]), "messages"))

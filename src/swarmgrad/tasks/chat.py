@@ -1,11 +1,13 @@
 """Turns conversations into windows in which only the assistant's answers are predicted."""
 
 from collections.abc import Collection, Iterable, Iterator
+from datetime import datetime
 from typing import Any
 
 import numpy as np
 from jinja2 import TemplateError
 from numpy.typing import NDArray
+from transformers.utils import chat_template_utils
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.corpus import CONVERSATIONS
@@ -15,6 +17,15 @@ from swarmgrad.tasks.spreading import spread
 from swarmgrad.tasks.tokenizing import MIXED
 
 PADDING = ~0
+_MARK = "swarmgrad7f3a9c1emark"
+
+
+class _StoppedClock:
+    """For a template that writes the date. The same data must give the same shards on any day."""
+
+    @staticmethod
+    def now() -> datetime:
+        return datetime(2026, 1, 1)
 
 
 class ChatEncoder:
@@ -39,6 +50,8 @@ class ChatEncoder:
         return self._window + len(repr(passage.content))
 
     def _windows(self, passages: list[Passage]) -> list[tuple[bytes, bool]]:
+        # transformers passes a template no function but its own.
+        vars(chat_template_utils)["datetime"] = _StoppedClock
         return [self._window_of(chat) for chat, _ in passages]
 
     def _window_of(self, chat: object) -> tuple[bytes, bool]:
@@ -46,7 +59,7 @@ class ChatEncoder:
         if not isinstance(chat, Chat):
             raise UserError(MIXED)
         try:
-            tokens = self._encode(chat.messages)
+            tokens = self._encode(chat)
         except (TemplateError, TypeError, ValueError) as error:
             raise UserError(f"the chat template refuses {chat.place} ({error}): fix it") from error
         kept = tokens[: self._window]
@@ -55,29 +68,73 @@ class ChatEncoder:
         padded = np.pad(kept, (0, self._window - len(kept)), constant_values=PADDING)
         return padded.astype(CONVERSATIONS).tobytes(), bool((tokens[self._window :] >= 0).any())
 
-    def _encode(self, messages: list[dict[str, Any]]) -> NDArray[np.int64]:
+    def _encode(self, chat: Chat) -> NDArray[np.int64]:
         """An answer is what the model would write: from the template's prompt for it, up to a stop token."""
-        text = self._render(messages)
+        text = self._render(chat)
         encoded = self._tokenizer(text, add_special_tokens=False, return_offsets_mapping=True)
         tokens = np.array(encoded.input_ids, np.int64)
         check_tokens(tokens, self._vocabulary)
-        ends, masked = np.array([end for _, end in encoded.offset_mapping]), ~tokens
-        for number, message in enumerate(messages):
-            if number and message["role"] == "assistant":
-                start = _shared_length(text, self._render(messages[:number], add_generation_prompt=True))
-                stop = len(self._render(messages[: number + 1]))
+        ends, masked, stop = np.array([end for _, end in encoded.offset_mapping]), ~tokens, 0
+        for number, message in enumerate(chat.messages):
+            if number and message["role"] == "assistant" and _counts(message, chat):
+                earlier, start = stop, self._end_of(chat, number, text, prompt=True)
+                if not earlier <= start <= (stop := self._end_of(chat, number + 1, text)):
+                    raise _untraceable(chat)
                 for place in np.flatnonzero((start < ends) & (ends <= stop)):
                     masked[place] = tokens[place]
                     if tokens[place] in self._stops:
                         break
         return masked
 
-    def _render(self, messages: list[dict[str, Any]], **options: bool) -> str:
-        # A table gives every message every key that any of them has.
-        given = [{key: value for key, value in item.items() if value is not None} for item in messages]
-        return str(self._tokenizer.apply_chat_template(given, tokenize=False, **options))
+    def _end_of(self, chat: Chat, count: int, text: str, *, prompt: bool = False) -> int:
+        """Where the first `count` messages end in `text`, or with `prompt` where the next answer begins.
+
+        A template may render them otherwise once more follow: it may move the system prompt, or drop old
+        reasoning. Then a mark in the last of them shows from where on to compare the two renderings.
+        """
+        if text.startswith(part := self._render(chat, count, prompt=prompt)):
+            return len(part)
+        for number in reversed(range(count)):
+            messages = chat.messages.copy()
+            messages[number] = _marked(messages[number])
+            marked = chat._replace(messages=messages)
+            part, whole = self._render(marked, count, prompt=prompt), self._render(marked)
+            if part.count(_MARK) == whole.count(_MARK) == 1:
+                after = whole.partition(_MARK)[2]
+                if text.endswith(rest := after[_shared_length(after, part.partition(_MARK)[2]) :]):
+                    return len(text) - len(rest)
+            if prompt or messages[number]["role"] != "assistant":  # Beside a call, text may not be shown.
+                break
+        raise _untraceable(chat)
+
+    def _render(self, chat: Chat, count: int | None = None, *, prompt: bool = False) -> str:
+        given = [{key: x for key, x in item.items() if x is not None} for item in chat.messages[:count]]
+        text = self._tokenizer.apply_chat_template(
+            given, chat.tools, tokenize=False, add_generation_prompt=prompt
+        )
+        return str(text)
+
+
+def _counts(message: dict[str, Any], chat: Chat) -> bool:
+    if (weight := message.get("weight")) not in (None, 0, 1):
+        raise UserError(f"an answer in {chat.place} has the `weight` {weight!r:.20}: give it 0 or 1")
+    return weight != 0
+
+
+def _marked(message: dict[str, Any]) -> dict[str, Any]:
+    if isinstance(content := message.get("content") or "", list):
+        return message | {"content": [*content, {"type": "text", "text": _MARK}]}
+    return message | {"content": f"{content}{_MARK}"}
+
+
+def _untraceable(chat: Chat) -> UserError:
+    return UserError(
+        f"the chat template does not keep the answers of {chat.place} apart from the rest: "
+        "leave that out, or set the task's `tokenizer` to one with another template"
+    )
 
 
 def _shared_length(text: str, prompt: str) -> int:
     """Some templates prompt for more than they keep of an earlier turn, such as a place to think."""
-    return next((at for at, (a, b) in enumerate(zip(text, prompt, strict=False)) if a != b), len(prompt))
+    pairs = enumerate(zip(text, prompt, strict=False))
+    return next((at for at, (a, b) in pairs if a != b), min(len(text), len(prompt)))

@@ -5,9 +5,12 @@ megabytes of windows are shuffled before they are grouped, so that a batch is no
 Conversations come padded to one window each, and those do not overlap.
 """
 
+import heapq
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
-from itertools import accumulate
+from itertools import accumulate, count, repeat
+from operator import itemgetter
 from typing import Literal
 
 import msgspec
@@ -73,50 +76,65 @@ def cut_corpus(
             yield from _batches(tokens, window, window - overlap, rows)
             del pending[:span]
     check_length(source.tokens, window)
-    if len(held_out.content) < size:
-        held_out.content += pending[-size:]
+    if len(content := held_out.content) < size:
+        content += pending[-size:]
         del pending[-size:]
     if len(pending) < size:
         raise UserError("the data only repeats a few lines, which leaves nothing to train on: add text")
     yield from _batches(np.frombuffer(pending, token_type), window, window - overlap, rows)
-    source.held_out_tokens = len(held_out.content) // width
-    yield bytes(held_out.content)
+    source.held_out_tokens = len(content) // width
+    yield content
     yield msgspec.msgpack.encode(_Index(token_type))
 
 
 class _HeldOut:
-    """The sections that are not trained on. Their hashes are kept, so that no copy of one is either."""
+    """The sections that are not trained on, nor is any copy of them.
+
+    Where there are too many, those with the lowest hashes stay, so all of the data has the same chance.
+    """
 
     def __init__(self, width: int, window: int, source: Source, validation: Iterable[bytes] | None) -> None:
         self._width, self._window, self._source = width, window, source
-        self._chooses, self._taken = validation is None, set[bytes]()
-        self.content = bytearray()
+        self._chooses, self._copies = validation is None, Counter[int]()
+        """For the hash of each such section, how often it has come again."""
+        self._heap: list[tuple[int, int, bytes]] = []
+        self._places, self._size = count(), 0
         if validation is not None:
             for section in self._sections(validation, source.validation or Source()):
-                self._take(section)
-            if len(self.content) < window * width:
+                self._take(int.from_bytes(digest(section)), section)
+            if self._size < window * width:
                 raise UserError(
                     f"the validation data is under {window:,} tokens: add text, or lower `context`"
                 )
 
+    @property
+    def content(self) -> bytes:
+        return b"".join(section for _, _, section in sorted(self._heap, key=itemgetter(1)))
+
     def sift(self, passages: Iterable[bytes]) -> Iterator[bytes]:
         """The training sections. Without validation data, their hashes choose some to hold out."""
         for section in self._sections(passages, self._source):
-            if (name := digest(section)) in self._taken:
+            if (name := int.from_bytes(digest(section))) in self._copies:
+                self._copies[name] += 1
                 self._source.repeated_tokens += len(section) // self._width
-            elif self._chooses and self._has_room and int.from_bytes(name) % HELD_OUT_ONE_IN == 0:
-                self._take(section)
+            elif self._chooses and name % HELD_OUT_ONE_IN == 0:
+                for other, displaced in self._take(name, section):
+                    copies = self._copies.pop(other)
+                    self._source.repeated_tokens -= copies * len(displaced) // self._width
+                    yield from repeat(displaced, 1 + copies)
             else:
                 yield section
 
-    @property
-    def _has_room(self) -> bool:
-        return len(self.content) < HELD_OUT_TOKENS * self._width
-
-    def _take(self, section: bytes) -> None:
-        if self._has_room:
-            self._taken.add(digest(section))
-            self.content += section
+    def _take(self, name: int, section: bytes) -> list[tuple[int, bytes]]:
+        """Returns the sections that there is no room for, which may include this one."""
+        self._copies[name], displaced = 0, []
+        heapq.heappush(self._heap, (-name, next(self._places), section))
+        self._size += len(section)
+        while self._size - len(self._heap[0][2]) >= HELD_OUT_TOKENS * self._width:
+            negative, _, highest = heapq.heappop(self._heap)
+            self._size -= len(highest)
+            displaced.append((-negative, highest))
+        return displaced
 
     def _sections(self, passages: Iterable[bytes], source: Source) -> Iterator[bytes]:
         size = SECTION_WINDOWS * self._window * self._width
@@ -142,11 +160,13 @@ class Corpus:
         self._setup, self._window, self._first_shard = setup, window, first_shard
 
     def batch(self, seed: bytes, rows: int) -> Windows:
-        """The first `rows` windows of the batch that the seed names."""
+        """So many windows of the batch that the seed names. If it has more, the seed also chooses which."""
         if self._index.lengths:
             return self._batch_from_plain_shard(seed, rows, self._index.lengths)
         tokens = np.frombuffer(self._setup.batch(seed), self._index.token_type)
-        return tokens.reshape(-1, self._window)[:rows].astype(np.int64)
+        windows = tokens.reshape(-1, self._window)
+        first = draw_integers("corpus rows", seed, 1, len(windows))[0] if rows < len(windows) else 0
+        return np.roll(windows, -first, 0)[:rows].astype(np.int64)
 
     def _batch_from_plain_shard(self, seed: bytes, rows: int, lengths: Sequence[int]) -> Windows:
         position = draw_integers("corpus shard", seed, 1, sum(lengths))[0]

@@ -1,15 +1,11 @@
 """Reads the founder's text, records and tokens as a stream, so that they may be larger than memory."""
 
-import bz2
-import gzip
 import io
-import lzma
 import re
-import sys
-import zlib
-from collections.abc import Callable, Iterable, Iterator
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from functools import partial
 from pathlib import Path
 from typing import IO, Any, NamedTuple
 
@@ -19,22 +15,17 @@ from numpy.typing import NDArray
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.extras import require
-from swarmgrad.tasks.sources import COMPRESSED, Source, refuse_secrets
-
-if sys.version_info >= (3, 14):
-    from compression import zstd
-else:
-    from backports import zstd
+from swarmgrad.tasks.sources import Source, refuse_secrets
+from swarmgrad.tasks.unpacking import DAMAGE, UNPACKERS
 
 PASSAGE_CHARACTERS = 1 << 16
 MAX_LINE_CHARACTERS = 1 << 27
 TABLE_ROWS = 256
+TOOLS = "tools"
+"""The field beside a conversation that lists the functions that its assistant may call."""
 
-_open_zstd = partial(zstd.open, options={zstd.DecompressionParameter.window_log_max: 31})
-_UNPACKERS: dict[str, Callable[[IO[bytes]], Any]] = {
-    ".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open, ".zst": _open_zstd, ".zstd": _open_zstd
-}  # fmt: skip
 _WORD_START = re.compile(r"(?<=\S)\s")
+_MESSAGES = re.compile(r"""(?=\s*\[\s*\{\s*['"]).*?['"](role|from)['"]\s*:""", re.DOTALL)
 
 
 class Chat(NamedTuple):
@@ -43,6 +34,13 @@ class Chat(NamedTuple):
     messages: list[dict[str, Any]]
     place: str
     """Where it was read, for an error."""
+    tools: list[Any] | None = None
+
+
+class _Record(NamedTuple):
+    place: str
+    value: object
+    tools: object
 
 
 class Passage(NamedTuple):
@@ -59,7 +57,7 @@ def read_passages(source: Source, field: str) -> Iterator[Passage]:
         passage = None
         for passage in _read_file(path, field, source):
             source.documents += passage.ends_document
-            text = repr(passage.content.messages) if isinstance(passage.content, Chat) else passage.content
+            text = repr(passage.content) if isinstance(passage.content, Chat) else passage.content
             if isinstance(text, str) and "swarmgrad" in text:
                 refuse_secrets(text.encode(), repr(str(path)))
             yield passage
@@ -78,10 +76,10 @@ def check_tokens(tokens: NDArray[np.integer], vocabulary: int) -> None:
 
 
 def _read_file(path: Path, field: str, source: Source) -> Iterator[Passage]:
-    packed = path.suffix.lower() in COMPRESSED
+    packed = path.suffix.lower() in UNPACKERS
     kind, done = Path(path.stem if packed else path.name).suffix.lower(), 0
     with path.open("rb") as raw, _reading(path):
-        file = _UNPACKERS[path.suffix.lower()](raw) if packed else raw
+        file = UNPACKERS[path.suffix.lower()](raw) if packed else raw
         text = io.TextIOWrapper(file, encoding="utf-8-sig")
         match kind:
             case ".jsonl" | ".ndjson" | ".json":
@@ -110,7 +108,7 @@ def _reading(path: Path) -> Iterator[None]:
         yield
     except UnicodeDecodeError as error:
         raise _not_text(path) from error
-    except (OSError, EOFError, zlib.error, lzma.LZMAError, zstd.ZstdError) as error:
+    except DAMAGE as error:
         raise UserError(
             f"{str(path)!r} is damaged or cut short ({error}): write or fetch it again"
         ) from error
@@ -118,7 +116,7 @@ def _reading(path: Path) -> Iterator[None]:
 
 def _plain_text(file: IO[str], path: Path) -> Iterator[Passage]:
     """Blank space around the text is dropped. Inside it, it is part of what the model learns."""
-    held = ""
+    held, blanks = "", list[str]()
     while not held and (line := file.readline(PASSAGE_CHARACTERS)):
         held = line.lstrip()
     if "\0" in held:  # UTF-16 and many binary formats happen to be valid UTF-8.
@@ -126,10 +124,10 @@ def _plain_text(file: IO[str], path: Path) -> Iterator[Passage]:
     # Reading on to the line's end keeps words whole for a tokenizer.
     while more := file.read(PASSAGE_CHARACTERS) + file.readline(PASSAGE_CHARACTERS):
         if more.isspace():
-            held += more
+            blanks.append(more)
         else:
-            yield Passage(held, ends_document=False)
-            held = more
+            yield from (Passage(piece, ends_document=False) for piece in (held, *blanks))
+            held, blanks = more, []
     if held:
         yield Passage(held.rstrip(), ends_document=True)
 
@@ -149,23 +147,36 @@ def _token_file(path: Path) -> Iterator[Passage]:
         yield Passage(array.flat[at : at + PASSAGE_CHARACTERS], at + PASSAGE_CHARACTERS >= array.size)
 
 
-def _records(
-    values: Iterable[tuple[str, object]], path: Path, field: str, source: Source
-) -> Iterator[Passage]:
-    for place, value in values:
-        if value is None or value == [] or (isinstance(value, str) and not (value := value.strip())):
+def _records(records: Iterable[_Record], path: Path, field: str, source: Source) -> Iterator[Passage]:
+    """Strings hold conversations if the first does. Any other may be a document that happens to be JSON."""
+    quoted = False if field == "text" else None
+    for number, value, tools in records:
+        place = f"{number} of {str(path)!r}"
+        if isinstance(value, str) and (value := value.strip()):
+            quoted = bool(_MESSAGES.match(value)) if quoted is None else quoted
+            value = _listed(value, field, place) if quoted else value
+        if value in (None, [], ""):
             source.empty_records += 1
         elif isinstance(value, str):
             yield from _split(value)
         elif isinstance(value, list) and all(type(token) is int and 0 <= token < 1 << 32 for token in value):
             yield Passage(np.array(value), ends_document=True)
         elif isinstance(value, list) and all(map(_is_message, value)):
-            yield Passage(Chat(value, f"{place} of {str(path)!r}"), ends_document=True)
+            yield Passage(Chat(value, place, _listed(tools or [], TOOLS, place) or None), ends_document=True)
         else:
             raise UserError(
-                f"{field!r} in {place} of {str(path)!r} is not text or tokens, nor messages with a `role` "
-                "and a `content`: set the task's `field`"
+                f"{field!r} in {place} is not text or tokens, nor messages with a `role` and a `content`: "
+                "set the task's `field`"
             )
+
+
+def _listed(value: object, field: str, place: str) -> list[Any]:
+    """Tables often keep a list of unlike things as a string of JSON."""
+    try:
+        given = msgspec.json.decode(value) if isinstance(value, str) else value
+        return msgspec.convert(given or [], list)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise UserError(f"{field!r} in {place} is not a list in JSON ({error}): write it as one") from error
 
 
 def _is_message(value: object) -> bool:
@@ -183,7 +194,7 @@ def _split(text: str) -> Iterator[Passage]:
     yield Passage(text[start:], ends_document=True)
 
 
-def _json_values(file: IO[str], path: Path, field: str) -> Iterator[tuple[str, object]]:
+def _json_values(file: IO[str], path: Path, field: str) -> Iterator[_Record]:
     for number, line in enumerate(iter(lambda: file.readline(MAX_LINE_CHARACTERS), ""), 1):
         if line.isspace():
             continue
@@ -197,18 +208,24 @@ def _json_values(file: IO[str], path: Path, field: str) -> Iterator[tuple[str, o
             ) from error
         if field not in record:
             raise _no_field(field, list(record), f"line {number} of {str(path)!r}")
-        yield f"line {number}", record[field]
+        yield _Record(f"line {number}", record[field], record.get(TOOLS))
 
 
-def _table_values(file: IO[bytes], kind: str, path: Path, field: str) -> Iterator[tuple[str, object]]:
+def _table_values(file: IO[bytes], kind: str, path: Path, field: str) -> Iterator[_Record]:
     require("pyarrow")
     from pyarrow import ArrowException, ipc
     from pyarrow.parquet import ParquetFile
 
+    if not file.seekable():
+        with tempfile.TemporaryFile() as copy:
+            shutil.copyfileobj(file, copy)
+            copy.seek(0)
+            yield from _table_values(copy, kind, path, field)
+        return
     try:
         if kind == ".parquet":
             table = ParquetFile(file, buffer_size=1 << 20, pre_buffer=False)
-            names, batches = table.schema_arrow.names, table.iter_batches(TABLE_ROWS, columns=[field])
+            names, batches = table.schema_arrow.names, table.iter_batches(TABLE_ROWS, columns=[field, TOOLS])
         else:
             # Arrow's file format is its stream format, behind a mark of eight bytes.
             file.seek(8 if file.read(6) == b"ARROW1" else 0)
@@ -216,12 +233,23 @@ def _table_values(file: IO[bytes], kind: str, path: Path, field: str) -> Iterato
             names = batches.schema.names
         if field not in names:
             raise _no_field(field, names, repr(str(path)))
-        values = (value for batch in batches for value in batch.column(field).to_pylist())
-        for number, value in enumerate(values, 1):
-            yield f"row {number}", value
+        wanted = [name for name in {field, TOOLS} if name in names]
+        rows = (row for batch in batches for row in batch.select(wanted).to_pylist())
+        for number, row in enumerate(rows, 1):
+            yield _Record(f"row {number}", _without_nulls(row[field]), _without_nulls(row.get(TOOLS)))
     except (ArrowException, OSError) as error:
         problem = f"is not a readable {kind[1:].title()} file"
         raise UserError(f"{str(path)!r} {problem}: write or fetch it again") from error
+
+
+def _without_nulls(value: object) -> object:
+    """A table gives every object every key that any in its column has."""
+    if isinstance(value, dict):
+        kept = {"content"} if "role" in value else set()
+        return {key: _without_nulls(item) for key, item in value.items() if item is not None or key in kept}
+    if isinstance(value, list) and value and isinstance(value[0], dict):
+        return list(map(_without_nulls, value))
+    return value
 
 
 def _no_field(field: str, present: list[str], place: str) -> UserError:

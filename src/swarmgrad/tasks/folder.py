@@ -3,7 +3,6 @@
 They travel as one tar stream, cut into plain shards.
 """
 
-import io
 import shutil
 import tarfile
 import tempfile
@@ -19,6 +18,7 @@ from swarmgrad.tasks.base import DamagedData
 from swarmgrad.tasks.files_watch import PIECE_BYTES, FilesWatch
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces
 from swarmgrad.tasks.sources import Source
+from swarmgrad.tasks.unpacking import Joined
 
 BLOCK_BYTES = 4096
 
@@ -50,16 +50,6 @@ def _archive(source: Source) -> Iterator[bytes]:
     yield bytes(2 * tarfile.BLOCKSIZE)
 
 
-class _Joined(io.RawIOBase):
-    def __init__(self, pieces: Iterable[bytes]) -> None:
-        self._pieces, self._current = iter(pieces), io.BytesIO()
-
-    def read(self, size: int = -1) -> bytes:
-        if not (data := self._current.read(size)):
-            self._current = io.BytesIO(next(self._pieces, b""))
-        return data or self._current.read(size)
-
-
 class Folder:
     def __init__(self, shards: Iterable[bytes], place: Path | None) -> None:
         """Whatever is at `place` is replaced. Without one, the folder is temporary."""
@@ -69,7 +59,7 @@ class Folder:
         shutil.rmtree(self.path, ignore_errors=True)
         self._founders: dict[Path, list[bytes]] = {}
         """The digests of each file's pieces."""
-        with tarfile.open(fileobj=_Joined(shards), mode="r|") as archive:
+        with tarfile.open(fileobj=Joined(shards), mode="r|") as archive:
             for entry in archive:
                 name, file = PurePosixPath(entry.name), entry.isfile() and archive.extractfile(entry)
                 if not file or name.is_absolute() or ".." in name.parts:

@@ -5,7 +5,7 @@ import json
 import tempfile
 import warnings
 from collections.abc import Sequence
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from fnmatch import fnmatchcase
 from itertools import accumulate
 from pathlib import Path
@@ -81,6 +81,7 @@ def adapt(model: PreTrainedModel, lora: Lora, base: str) -> None:
         lora_alpha=lora.alpha,
         lora_dropout=lora.dropout,
         target_modules=targets,
+        exclude_modules=None if lora.targets else _routers(model) or None,
     )
     model.name_or_path = base
     layers = [name for name, _ in model.named_modules()]
@@ -96,6 +97,24 @@ def adapt(model: PreTrainedModel, lora: Lora, base: str) -> None:
         raise UserError(f"this model takes no such adapter ({str(error)[:200]!r}): change `lora`") from error
 
 
+def _routers(model: PreTrainedModel) -> list[str]:
+    """The linear layers that also choose experts. They return several tensors, which peft cannot adapt."""
+    linear = {layer: name for name, layer in model.named_modules() if isinstance(layer, nn.Linear)}
+    unusual, found = [layer for layer in linear if type(layer) is not nn.Linear], set()
+
+    def note(layer: Any, arguments: object, output: object) -> None:
+        if not isinstance(output, Tensor):
+            found.add(linear[layer])
+
+    if unusual:
+        with ExitStack() as undo, torch.no_grad():
+            undo.callback(model.train, model.training)
+            for layer in unusual:
+                undo.enter_context(layer.register_forward_hook(note))
+            forward(model.train(False), torch.tensor([[3, 4]]))
+    return sorted(found)
+
+
 def save_adapter(model: Any, folder: Path) -> None:
     """As peft would, but without asking the hub about the base, whose name the organizer chose."""
     from peft import get_peft_model_state_dict
@@ -104,8 +123,9 @@ def save_adapter(model: Any, folder: Path) -> None:
     named = {f"base_model.model.{name}": tensor.contiguous() for name, tensor in weights.items()}
     save_file(named, folder / "adapter_model.safetensors", {"format": "pt"})
     config = copy.copy(model.peft_config["default"])
-    if isinstance(config.target_modules, set):
-        config.target_modules = sorted(config.target_modules)
+    for setting in "target_modules", "exclude_modules":
+        if isinstance(names := getattr(config, setting), set):
+            setattr(config, setting, sorted(names))
     config.save_pretrained(folder)
 
 
@@ -244,8 +264,10 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
             folder.mkdir(parents=True, exist_ok=True)
             with self.model_at(parameters) as model:
                 (save_adapter if self._options.lora else PreTrainedModel.save_pretrained)(model, folder)
-            # Beside an adapter, a configuration would make transformers look here for the base's weights.
-            omitted = CONFIG if self._options.lora else None
+            if self._options.lora and not self._base_name:
+                self._base().save_pretrained(folder)
+            # Beside an adapter, a configuration makes transformers look here for the base's weights.
+            omitted = CONFIG if self._options.lora and self._base_name else None
             write_files({name: data for name, data in self._files.items() if name != omitted}, folder)
         except OSError as error:
             raise UserError(f"cannot write the model ({error}): choose another folder") from error
@@ -253,7 +275,19 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
     def _ships(self, name: str) -> bool:
         return name.replace(".base_layer.", ".") not in self._manifest.tensor_bytes
 
+    @property
+    def _base_name(self) -> str:
+        """Its name on the hub, if it has one. That of a folder could mean any model on another machine."""
+        return self._options.model if "/" in self._options.model else ""
+
     def _pretrained(self) -> PreTrainedModel:
+        model = self._base()
+        freeze(model, self._options.freeze)
+        if self._options.lora:
+            adapt(model, self._options.lora, self._base_name)
+        return model
+
+    def _base(self) -> PreTrainedModel:
         try:
             model = build_model(self._files, self._manifest.tensor_bytes)
         except ValueError as error:
@@ -263,9 +297,6 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
                 f"install the founder's version, {founders}"
             ) from error
         self._fill(distinct_tensors(model))
-        freeze(model, self._options.freeze)
-        if self._options.lora:
-            adapt(model, self._options.lora, self._options.model)
         return model
 
     def _fill(self, tensors: dict[str, Tensor]) -> None:

@@ -19,10 +19,11 @@ from swarmgrad.tasks.chat import ChatEncoder
 from swarmgrad.tasks.corpus import TokenType
 from swarmgrad.tasks.documents import Passage
 from swarmgrad.tasks.generators import seeded_generators
-from swarmgrad.tasks.hf import HfOptions
-from swarmgrad.tasks.hf_files import CONFIG, Files, read_files
+from swarmgrad.tasks.hf import HfOptions, Lora
+from swarmgrad.tasks.hf_files import CONFIG, Files, read_files, write_files
 from swarmgrad.tasks.hf_model import (
     Manifest,
+    adapt,
     build_model,
     distinct_tensors,
     forbid_downloaded_code,
@@ -30,6 +31,7 @@ from swarmgrad.tasks.hf_model import (
     freeze,
     keep_weights_still,
     longest_context,
+    save_adapter,
 )
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces
 from swarmgrad.tasks.tokenizing import Encoder
@@ -38,6 +40,8 @@ ROUNDING_ERROR = 1e-4
 USUAL_WEIGHT = 0.025
 """The root mean square of a matrix, in a transformer whose training has kept its weights small."""
 _ADVICE = "name a causal language model"
+_PROBE = "It's 12345.678, I'LL say:  caf\u00e9 cafe\u0301 \ufb01ne \u4e2d\u6587!\n\n\tf(x_1) \r\n"
+"""Text that the usual kinds of tokenizer split or normalize differently."""
 _OLDER_KEYS = "rope_theta", "torch_dtype"
 """Settings that transformers still takes, and stores under other names."""
 
@@ -64,6 +68,7 @@ class Pretrained:
         encoder = getattr(self._tokenizer, "backend_tokenizer", None)
         if encoder is None or len(self._tokenizer) <= len(self._tokenizer.all_special_tokens):
             raise UserError(f"{label!r} has no tokenizer.json: save its tokenizer beside it")
+        self._check_tokenizer(lora=bool(options.lora))
         if options.context > (limit := longest_context(self._model) or options.context):
             raise UserError(f"{label!r} reads at most {limit} tokens: lower the task's `context`")
         freeze(self._model, options.freeze)
@@ -76,6 +81,8 @@ class Pretrained:
                 f"transformers cannot rebuild {label!r} from its configuration ({_reason(error)}): "
                 "choose another model"
             ) from error
+        if options.lora:
+            _check_adapter(options.model, options.lora)
         self.token_type: TokenType = "<u2" if self._vocabulary <= 1 << 16 else "<u4"
 
     @property
@@ -157,6 +164,26 @@ class Pretrained:
             self._model.generation_config.to_json_file(Path(folder, "generation_config.json"))
             return read_files(Path(folder))
 
+    def _check_tokenizer(self, *, lora: bool) -> None:
+        """transformers may choose a tokenizer's class, and so its rules, by the model's configuration."""
+        alone = {name: content for name, content in self._files.items() if name != CONFIG}
+        if not all(map(self._tokenizes_alike, [self._files, *[alone] * lora])):
+            raise UserError(
+                f"beside a {self._model.config.model_type!r} model, transformers would load this tokenizer "
+                "with other rules: set `tokenizer` to that of such a model, or choose another architecture"
+            )
+
+    def _tokenizes_alike(self, files: Files) -> bool:
+        with tempfile.TemporaryDirectory() as folder:
+            write_files(files, Path(folder))
+            try:
+                exported = _load_tokenizer(folder)
+            except UserError:
+                return False
+        size = len(self._tokenizer)
+        texts = [_PROBE, self._tokenizer.decode(list(range(0, size, size // 2000 + 1)))]
+        return bool(exported(texts).input_ids == self._tokenizer(texts).input_ids)
+
     def _check_rebuilding(self) -> None:
         """Peers get only the files and the tensors, so those must make the very model that was loaded."""
         rebuilt = build_model(self._files, self._tensor_bytes).train(False)
@@ -164,6 +191,27 @@ class Pretrained:
             tensor.copy_(self._tensors[name])
         if _differ(_scores(self._model), _scores(rebuilt)):
             raise ValueError("it gives other scores")
+
+
+def _check_adapter(name: str, lora: Lora) -> None:
+    """An adapter that has learned something must do the same once transformers has loaded its export."""
+    refusal = f"transformers cannot use such an adapter on {name!r}"
+    with tempfile.TemporaryDirectory() as folder, seeded_generators(derive("trial adapter")):
+        keep_weights_still(model := _load_weights(name))
+        adapt(model, lora, name)
+        for weight in model.parameters():
+            if weight.requires_grad:
+                weight.detach().normal_(std=USUAL_WEIGHT)
+        try:
+            trained = _scores(model.eval())
+            save_adapter(model, Path(folder))
+            del model
+            (model := _load_weights(name)).load_adapter(folder)
+            loaded = _scores(model.eval())
+        except Exception as error:  # A model's code may fail in any way on a layer that peft has replaced.
+            raise UserError(f"{refusal} ({_reason(error)}): name other `lora.targets`") from error
+    if _differ(trained, loaded):
+        raise UserError(f"{refusal}, as its export gives other scores: name other `lora.targets`")
 
 
 @contextmanager

@@ -71,15 +71,14 @@ def prepare_task(
     if arithmetic not in (None, "exact", "plain"):
         raise UserError(f'{ARITHMETIC} is {arithmetic!r}: give "exact" or "plain", or leave it out')
     try:
-        source = find_files(data, text=name in BUILT_IN, output=shard_dir, validation=validation)
-        if name in BUILT_IN:
+        if not (built_in := name in BUILT_IN):
+            code, script = code_digest(name), is_script(name)
+        source = find_files(data, text=built_in, by_name=script, output=shard_dir, validation=validation)
+        if built_in:
             checked, contents = BUILT_IN[name].prepare(options, source, seed)
             options = msgspec.json.decode(msgspec.json.encode(checked))
         else:
-            code = code_digest(name)
-            contents = (
-                pack(source) if (script := is_script(name)) else import_factory(name, code).cut(source.files)
-            )
+            contents = pack(source) if script else import_factory(name, code).cut(source.files)
         shard_dir.mkdir(parents=True, exist_ok=True)
         # The bar shows only on a terminal, and only once the work has taken a while.
         with tqdm(total=source.size, unit="B", unit_scale=True, delay=2, leave=False, disable=None) as bar:

@@ -10,8 +10,8 @@ from operator import and_
 from pathlib import Path
 
 from swarmgrad.errors import UserError
+from swarmgrad.tasks.unpacking import UNPACKERS
 
-COMPRESSED = (".gz", ".bz2", ".xz", ".zst", ".zstd")
 EXAMPLES = 3
 HEAD_BYTES = 4096
 
@@ -100,13 +100,19 @@ class Source:
 
 
 def find_files(
-    paths: Sequence[Path], *, text: bool = False, output: Path | None = None, validation: Sequence[Path] = ()
+    paths: Sequence[Path],
+    *,
+    text: bool = False,
+    by_name: bool = False,
+    output: Path | None = None,
+    validation: Sequence[Path] = (),
 ) -> Source:
     """The named files, with each folder replaced by the files under it, in a fixed order. Links are followed.
 
     For `text`, a folder's files that are not training text are left out. So is the folder `output`.
+    If files are read `by_name`, one with several names is found under each.
     """
-    search = _Search(Source(named=frozenset(paths)), text, output)
+    search = _Search(Source(named=frozenset(paths)), text, by_name, output)
     for path in paths:
         before = len(search.source.files) + len(search.source.remarks.get(_TWICE, ()))
         search.visit(path)
@@ -126,19 +132,25 @@ _TWICE = "Read only once, although named or linked again"
 
 
 class _Search:
-    def __init__(self, source: Source, text: bool, output: Path | None) -> None:
+    def __init__(self, source: Source, text: bool, by_name: bool, output: Path | None) -> None:
         self.source, self._text, self._output = source, text, output and output.resolve()
-        self._seen: set[tuple[int, int]] = set()
+        self._by_name, self._seen = by_name, set[object]()
+        self._inside: list[tuple[int, int]] = []
+        """The folders that are being searched, to which a link may lead back."""
 
     def visit(self, path: Path) -> None:
         if not path.exists():
             problem = f"is a link to {str(path.readlink())!r}, which " if path.is_symlink() else ""
             raise UserError(f"the data {str(path)!r} {problem}does not exist: check the path")
-        if (identity := ((status := path.stat()).st_dev, status.st_ino)) in self._seen:
+        identity = (status := path.stat()).st_dev, status.st_ino
+        if (key := path.absolute() if self._by_name else identity) in self._seen or identity in self._inside:
             return self.source.remarks[_TWICE].append(str(path))
-        self._seen.add(identity)
+        self._seen.add(key)
         if path.is_dir():
-            return self._visit_folder(path)
+            self._inside.append(identity)
+            self._visit_folder(path)
+            self._inside.pop()
+            return None
         if not path.is_file():
             raise UserError(
                 f"the data {str(path)!r} is not an ordinary file: save it to one, or move it away"
@@ -168,7 +180,7 @@ class _Search:
             return "not data"
         if self._text and entry.name in ("blobs", "refs") and {"blobs", "snapshots"} <= neighbours:
             return "the hub's own part of its cache"
-        if self._text and entry.suffix in COMPRESSED and entry.stem in neighbours:
+        if self._text and entry.suffix in UNPACKERS and entry.stem in neighbours:
             return "unpacked already"
         if self._text and entry.name in other_splits:
             return "not of the training split"

@@ -32,8 +32,11 @@ def changed_settings(old: Run, new: Run) -> Iterator[str]:
     for key in {**before, **after}:
         if before.get(key) != after.get(key):
             yield f"{key}: {before.get(key)!r:.80} becomes {after.get(key)!r:.80}"
-    if (old.task.shards, old.task.dataset) != (new.task.shards, new.task.dataset):
+    other_files = old.task.shards != new.task.shards
+    if old.task.dataset != new.task.dataset or (other_files and not new.task.dataset):
         yield "the data is new"
+    elif other_files:
+        yield "the batches are the same, but another file is new, such as the model's or the held-out text"
     if old.task.code_digest != new.task.code_digest:
         yield "the task's code is new"
     if old.inviter != new.inviter:
