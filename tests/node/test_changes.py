@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from swarmgrad.lab.simulator import Profile, Simulation
-from swarmgrad.node.succession.changes import changes
+from swarmgrad.node.succession.changes import changed_settings
 from swarmgrad.protocol.types.run import ROOT_BYTES, Dataset
 
 
@@ -12,7 +12,7 @@ def test_the_data_is_called_new_only_if_what_is_trained_on_differs():
 
     def told(before, after):
         old, new = (replace(run, task=replace(run.task, shards=s, dataset=d)) for s, d in (before, after))
-        return list(changes(old, new))
+        return list(changed_settings(old, new))
 
     one, other = (bytes(32),), (bytes([1]) * 32,)
     assert told((one, dataset), (one, dataset)) == []
