@@ -6,6 +6,11 @@
 
 **Cause.** A peer that is catching up asks for no seat, so `Departures` sees nobody to hand over to and frees the leaver after 3 s. A member on probation cannot be given the run, since all such members may be hostile.
 
-**Open.** No fix has been tried.
+**Fix.** A leaver without which the run has no quorum stays while it could pass to a member that has called again, to an invited guest, or, while steps come quickly, to members on probation.
 
-**Test.** `test_the_last_voter_waits_for_a_successor_that_is_catching_up` in `tests/faults/test_stalls.py` is expected to fail. A successor on probation is not in it.
+Waiting alone failed twice. The successor's own `Departures` passed its request on before it was ready, so it got the seat without the model. Only voters pass requests on now. Then the leaver's steps outran a slow disk,
+so it begins no height while it waits for a peer that is catching up.
+
+**Cost.** Such a leave takes up to 45 s longer. It still ends after a minute, since a volunteer must be able to stop, so a successor that needs longer finds the run paused.
+
+**Test.** `test_the_last_voter_waits_for_a_successor_that_is_catching_up` and `test_the_last_voter_waits_for_a_newcomer_that_is_not_ready` in `tests/faults/test_comings_and_goings.py`.

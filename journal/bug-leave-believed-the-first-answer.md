@@ -1,6 +1,6 @@
 # One liar made `leave` tell a member that it never joined
 
-An independent test with hostile members found it. The case that it showed is fixed, and a narrower one is open.
+An independent test with hostile members found it.
 
 ## How it showed
 
@@ -20,12 +20,13 @@ That time adds up, or a stranger who keeps falling behind a quick run would neve
 
 A leaver that falls behind again must catch up before it gets an answer.
 
-## What is open
+## A liar that alone answers
 
-A liar is still believed while the honest whom the leaver has heard do not outnumber the liars. If that lasts three seconds, the member is told that it never joined.
-From reading, not run: if its old ledger shows it as expired, `leave` then succeeds at once.
-Waiting for over twice the hostile voters would end this. It was not tried, since a leaver behind NAT or with an old ledger may never reach so many, and could then not leave at all.
+At first a liar was still believed while the honest whom the leaver had heard did not outnumber the liars. Now "never joined", and a leave from an earlier start, need the word of more voters than can be faulty.
+Seven of the leaver's own choice are enough, and so are all who can be dialled. A block with a notice that this start has signed needs no such word, so an ordinary leave behind NAT works as before.
+
+With too few of them in reach, `leave` fails and says to keep the folder. If no voter of the leaver's ledger can be dialled, it still believes most of those whom it has heard.
 
 ## Tests
 
-The last three in `tests/faults/test_leaving_among_liars.py`. The last is the open case, and is expected to fail.
+In `tests/faults/test_leaving_among_liars.py`, the three that use `Leaver`, and `test_one_voter_is_believed_only_about_a_leave_that_has_just_been_signed`.

@@ -6,6 +6,9 @@
 
 **Cause.** Each voter decides on a handover from its own count. One that keeps its link open and says nothing counts as present, and a poll asks only 16 voters. So some leavers go at once, and too few voters think a handover due for the rest.
 
-**Open.** In a trial, polling every voter that had said nothing since a notice freed the leavers of 32 simulated swarms. But those polls grow with the square of the swarm, and two tests of leaving went over their bound. It is not in the product.
+**Fix.** If the ledger has stood still for 2 s after a notice, each voter polls all the others, linked or not, so that they count alike. An earlier trial polled at once and every second, and two tests of leaving went over their bound.
+Those pass now, unchanged.
 
-**Test.** `test_leavers_hand_over_beside_silent_and_dead_voters` in `tests/faults/test_stalls.py` is expected to fail. It shows the leavers that stay, and not a leaver that goes too soon.
+**Cost.** The polls grow with the square of the swarm, so above 100 voters each still asks a sample of those to which it has no link. There a leaver can still miss silent voters, which matters only with nearly a third of them gone.
+
+**Test.** `test_leavers_hand_over_beside_silent_and_dead_voters` in `tests/faults/test_comings_and_goings.py`. It shows the leavers that stayed, and not a leaver that goes too soon.

@@ -6,6 +6,9 @@
 
 **Cause.** Probation has room for a tenth of the seats, and no term. A member leaves it only by passing audits in steps that use its gradient, or by falling silent.
 
-**Open.** No fix has been tried.
+**Fix.** While probation is full, a member that has had a place for 64 steps without passing an audit loses it, and is suspended for 16 blocks, doubling. Leaving and coming back does not restart the count.
+The term has a step more for each further place, since a block holds only eight audits.
 
-**Test.** `test_a_slow_newcomer_does_not_keep_a_quick_one_out` in `tests/faults/test_stalls.py` is expected to fail.
+**Cost.** A slow volunteer waits ever longer between its tries, even if nobody else applies. A stranger with many keys can still take the places in turn.
+
+**Test.** `test_a_slow_newcomer_does_not_keep_a_quick_one_out` in `tests/faults/test_comings_and_goings.py`.

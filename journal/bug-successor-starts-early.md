@@ -12,5 +12,4 @@
 a lead from an independent test of this fix. The tests are `test_a_folder_that_lacks_a_saved_step_founds_no_successor_but_may_follow_one` and
 `test_a_ledger_that_has_lost_its_end_founds_no_successor` in `tests/migration/test_migrate.py`.
 
-The refusal also meets a peer that left a running swarm with a last block but without its aggregate. That failed a test of successors now and then, which now names the step
-that its organizer holds. The message blames damaged or missing files in that case too.
+The refusal also met [a peer that had stopped without its last aggregate](bug-stop-without-the-last-aggregate.md).

@@ -6,6 +6,6 @@
 
 **Cause.** Those two hold two-thirds of the rows.
 
-**Open.** It has not been rechecked since, and no fix has been tried.
+**Rechecked.** It no longer shows. Nine simulated peers with three owners lose the two that hold two-thirds of the rows, and take three more steps within 30 s and without an eviction, for each of three seeds. We did not look for the change that ended it.
 
-**Test.** None yet.
+**Test.** `test_a_swarm_goes_on_at_once_when_two_of_its_three_owners_die` in `tests/faults/test_comings_and_goings.py`.

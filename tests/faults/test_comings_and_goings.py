@@ -253,3 +253,11 @@ def test_a_peer_that_winds_down_takes_no_more_blocks_and_gets_their_aggregates()
     peer.wind_down()
     swarm.advance(20)
     assert peer.ctx.view.height == height and peer.replica.stocked
+
+
+def test_a_run_begins_without_the_founders_who_have_left_for_good():
+    swarm = WatchedSwarm(6, rules={"min_peers": 2, "planned_peers": 7})
+    swarm.wait(5)
+    assert swarm.step == 0
+    swarm.leave(swarm.hosts[1:], 30, for_good=True)
+    swarm.advance(3, [swarm.join(Profile())])
