@@ -6,6 +6,8 @@
 
 **Cause.** The narrator writes on the event loop, which also runs the links and the signal handlers.
 
-**Open.** No fix has been tried.
+**Fix.** The narrator hands its text to a thread, which drops the oldest beyond 1,000 pieces. An ending peer waits 5 s at most for it.
 
-**Test.** `test_a_terminal_that_takes_no_output_holds_up_nothing` in `tests/node/test_limits.py` is expected to fail. It shows the blocking write, and starts no peer.
+**Cost.** A thread. What a task prints itself can still hold up that task's work.
+
+**Test.** `test_a_terminal_that_takes_no_output_holds_up_nothing` in tests/node/test_limits.py.

@@ -6,6 +6,8 @@
 
 **Cause.** A peer prunes only in the steps that take a checkpoint. It makes room for the aggregates until the next one only in a run of rounds, and otherwise for one.
 
-**Open.** No fix has been tried.
+**Fix.** Pruning makes room for all the aggregates until the next checkpoint, in every run.
 
-**Test.** `test_the_disk_limit_leaves_room_for_the_steps_until_the_next_checkpoint` in `tests/node/test_limits.py` is expected to fail.
+**Cost.** A full folder keeps up to one checkpoint less of history.
+
+**Test.** `test_the_disk_limit_leaves_room_for_the_steps_until_the_next_checkpoint` in tests/node/test_limits.py.

@@ -6,6 +6,8 @@
 
 **Cause.** Only a crash logs `failed`.
 
-**Open.** No fix has been tried.
+**Fix.** An error in listening, and any refusal that ends the peer, is logged as `failed` like a crash. A ban is not, since `status` has a condition of its own for that.
 
-**Test.** `test_a_peer_whose_port_is_taken_logs_why_it_failed` in `tests/cli/test_volunteers_limits.py` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_a_peer_whose_port_is_taken_logs_why_it_failed` and `test_status_says_why_a_peer_was_not_admitted` in tests/cli/test_volunteers_limits.py.

@@ -6,7 +6,7 @@
 
 **Cause.** Nobody serves the blocks of an earlier run.
 
-**What was worse.** A follower was told only the step. The run that it followed could have another task, other rules, another organizer and more members, and since the folder then held that run, `join` did not ask about its code.
+**What was worse,** as an independent test of the operator's tools also found. A follower was told only the step. The run that it followed could have another task, other rules, another organizer and more members, and since the folder then held that run, `join` did not ask about its code.
 
 **Fix.** `migrate --follow` and `join` show what the run changes and whether its model could be checked, and ask, as they do for any successor. For format 3 the task's options, the optimizer and the rules are not compared, since founding works them out afresh. The reader of format 4 checks each committee's majority in an audit certificate.
 

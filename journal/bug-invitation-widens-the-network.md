@@ -6,6 +6,8 @@
 
 **Cause.** The network comes from the invitation, which nobody signs, and is never compared with the founders' addresses.
 
-**Open.** No fix has been tried.
+**Fix.** Once it has the run file, `join` refuses an invitation whose network opens more addresses than the organizer's own address does. The one call for the run file comes before that, and is announced. It cannot be avoided, since anybody can write an invitation to a run on loopback.
 
-**Test.** `test_an_invitation_cannot_widen_the_network_of_an_internet_run` in `tests/cli/test_invited_network.py` is expected to fail.
+**Cost.** One look-up of the organizer's name. A name that does not resolve leaves the invitation's word standing.
+
+**Test.** tests/cli/test_invited_network.py.

@@ -6,6 +6,8 @@
 
 **Cause.** Labels are not made inert.
 
-**Open.** No fix has been tried.
+**Fix.** Every label loses its control codes.
 
-**Test.** `test_metrics_carry_no_control_codes` in `tests/cli/test_volunteers_limits.py` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_metrics_carry_no_control_codes` in tests/cli/test_volunteers_limits.py.

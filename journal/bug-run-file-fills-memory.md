@@ -6,6 +6,8 @@
 
 **Cause.** The preview builds a name for every shard, and a run file may claim 2^32 of them.
 
-**Open.** No fix has been tried.
+**Fix.** The preview names no shard. A run file whose data has over 2^22 shards is refused where it is decoded, which bounds the lists of `verify` and `--repair` too.
 
-**Test.** `test_the_preview_of_a_run_with_countless_shards_takes_little_memory` in `tests/cli/test_volunteers_limits.py` is expected to fail.
+**Cost.** None for any corpus that fits on a disk.
+
+**Test.** `test_the_preview_of_a_run_with_countless_shards_takes_little_memory` in tests/cli/test_volunteers_limits.py.

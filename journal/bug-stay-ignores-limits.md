@@ -6,6 +6,8 @@
 
 **Cause.** The wait for Ctrl-C after the last step never asks whether a break is due, and does not save the month's count.
 
-**Open.** No fix has been tried.
+**Fix.** The wait after the last step asks about breaks as training does, which also saves the count. The peer then starts again into its break, and serves once more afterwards.
 
-**Test.** `test_a_peer_that_stays_after_the_end_obeys_a_pause` in `tests/cli/test_stragglers.py` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_a_peer_that_stays_after_the_last_step_still_takes_its_breaks` in tests/cli/test_breaks.py.

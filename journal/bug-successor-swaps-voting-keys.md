@@ -1,12 +1,12 @@
 # The founder of a successor could take over the members' votes
 
-**Found by** a reading of the checks on successors.
+**Found by** a reading of the checks on successors, and an independent test of the operator's tools.
 
-**How it showed.** A run file in which one member's BLS key was replaced by another was followed without a word. So was one that put members on probation, which takes them off the roll.
+**How it showed.** A run file in which one member's BLS key was replaced by another was followed without a word. So was one that put members on probation, which takes them off the roll. In the test, one member of seven then trained alone.
 
 **Cause.** A follower compared only the Ed25519 keys, and was shown only the list of former members.
 
-**Fix.** Both keys must be the ones in the follower's ledger, and the list that is shown includes those on probation.
+**Fix.** Both keys must be the ones in the follower's ledger, and the list that is shown includes those on probation. A member without a ledger checks its own key. Followers are also told if the error that audits allow, or the bounds of the radius, grow over fourfold.
 
 **Cost.** None.
 

@@ -6,6 +6,8 @@
 
 **Cause.** The command's options import NumPy before the limit is set.
 
-**Open.** No fix has been tried.
+**Fix.** The one constant that the run file's types took from the aggregation rules has moved to `numeric/specs.py`, so `join` sets the limits before NumPy is loaded.
 
-**Test.** `test_numpy_is_not_loaded_before_the_threads_are_limited` in `tests/cli/test_volunteers_limits.py` is expected to fail.
+**Cost.** A task that multiplies in NumPy is slower unless it is given `--threads`.
+
+**Test.** `test_numpy_is_not_loaded_before_the_threads_are_limited` in tests/cli/test_volunteers_limits.py.

@@ -6,6 +6,8 @@
 
 **Cause.** The count begins again whenever the month differs from the stored one.
 
-**Open.** No fix has been tried.
+**Fix.** `usage.json` keeps each month's count, and a month that comes again goes on from its own.
 
-**Test.** `test_a_clock_that_is_briefly_in_another_month_frees_no_upload` in `tests/cli/test_breaks.py` is expected to fail.
+**Cost.** What is sent under the wrong date counts towards that other month.
+
+**Test.** `test_a_clock_that_is_briefly_in_another_month_frees_no_upload` in tests/cli/test_breaks.py.

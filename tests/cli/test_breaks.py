@@ -125,7 +125,6 @@ def test_a_volunteer_sees_the_costs_and_can_decline_before_anything_is_fetched(c
     assert "Upload    about 1 MB in all" in shown
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the latest month's count is kept")
 def test_a_clock_that_is_briefly_in_another_month_frees_no_upload(clock, tmp_path):
     settings, today = Settings(monthly_upload_bytes=1000), clock.date
     Breaks(Home(tmp_path), settings).save(990)
@@ -133,3 +132,14 @@ def test_a_clock_that_is_briefly_in_another_month_frees_no_upload(clock, tmp_pat
     Breaks(Home(tmp_path), settings).save(1)
     clock.date = today
     assert "month's upload" in Breaks(Home(tmp_path), settings).reason()
+
+
+def test_a_peer_that_stays_after_the_last_step_still_takes_its_breaks(collective, cli):
+    collective.found(steps=3)
+    peer = collective.join("organizer", "--stay")
+    peer.until(lambda: peer.events("lingering"))
+    cli("pause", peer.home)
+    peer.until(lambda: "Taking a break: you paused it" in peer.output)
+    cli("resume", peer.home)
+    peer.until(lambda: peer.output.count("Serving the model until you press") == 2)
+    peer.leave()

@@ -9,11 +9,9 @@ from swarmgrad.cli import enrolment, join
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
-from swarmgrad.node.net.addresses import run_network
 from swarmgrad.node.setup.invitations import Invite
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the invitation's network is taken on trust")
 def test_an_invitation_cannot_widen_the_network_of_an_internet_run(collective, monkeypatch):
     """No peer is started, and nothing is dialled."""
     collective.found(admission="open")
@@ -29,8 +27,6 @@ def test_an_invitation_cannot_widen_the_network_of_an_internet_run(collective, m
     invite = Invite(digest(run.encode()), "machine", ((founder.key, founder.address),), None)
     join.configure(parser := ArgumentParser())
     arguments = parser.parse_args([str(invite), "--home", str(collective.folder / "a"), "--temporary"])
-    try:
+    with pytest.raises(UserError, match="is for this machine, but the run is on the internet"):
         enrolment.enrol(arguments)
-    except UserError:
-        return
-    assert run_network(arguments.home.settings(), run) == "internet"
+    assert not arguments.home.path.exists()

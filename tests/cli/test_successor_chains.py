@@ -11,16 +11,19 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.cli import init
+from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import salvage
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.setup.invitations import Invite
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession import continuation, swap
 from swarmgrad.node.succession.continuation import follow
 from swarmgrad.protocol.rules import ledger, roll
 from swarmgrad.protocol.types.run import decode_run
+from swarmgrad.protocol.types.signing import Domain
 
 COUNTING = """
 import numpy as np
@@ -107,6 +110,56 @@ def test_a_folder_that_lacks_steps_founds_no_successor_without_its_owners_word(p
     assert (pair.organizer.run_blob(), pair.organizer.settings()) == before
     pair.successor(pair.organizer, "--at-step", 4)
     assert pair.organizer.run().start == 4
+
+
+def test_a_member_that_lacks_the_same_steps_follows_on_its_owners_word(pair):
+    next(pair.organizer.packs.glob("aggregate.5.*")).unlink()
+    successor = pair.successor(pair.organizer, "--at-step", 4)
+    with pytest.raises(UserError, match="have the others follow this peer"):
+        follow(pair.member, successor, print, at_step=4)
+    next(pair.member.packs.glob("aggregate.5.*")).unlink()
+    with pytest.raises(UserError, match="add --at-step 4"):
+        follow(pair.member, successor, print)
+    follow(pair.member, successor, (told := []).extend, at_step=4)
+    assert pair.member.run().start == 4 and "it gives up steps 5 to 12" in " ".join(told)
+
+
+def test_a_follower_is_told_of_looser_audits(pair):
+    run = decode_run(pair.successor(pair.organizer))
+    loose = replace(run, calibration=replace(run.calibration, suspend_gap=0.5))
+    follow(pair.member, loose.encode(), (told := []).extend)
+    assert [line for line in told if "grows" in line] == ["the error that audits allow grows from 0 to 0.5"]
+
+
+def test_a_member_that_has_lost_its_disk_comes_back_with_an_invitation_to_an_earlier_run(pair):
+    old = str(Invite(pair.organizer.run_blob().digest, "machine", ((bytes(32), "127.0.0.1:1"),), None))
+    pair.successor(pair.organizer)
+    (line,) = pair.collective.succeed("invite", "--home", pair.organizer.path, "--renew", old).split()
+    key = pair.member.key_file.read_bytes()
+    shutil.rmtree(pair.member.path)
+    pair.member.path.mkdir()
+    pair.member.key_file.touch(0o600)
+    pair.member.key_file.write_bytes(key)
+    peers = [pair.collective.join("organizer"), pair.collective.join("a", line)]
+    assert [peer.wait() for peer in peers] == [0, 0] and peers[1].events("finished")
+
+
+def test_a_newcomer_that_never_had_a_seat_gets_none_from_a_successor(collective, cli):
+    collective.found()
+    organizer = collective.join("organizer").takes_part()
+    organizer.leave()
+    latest = Reader.latest
+
+    def with_a_newcomer(reader):
+        found, ghost = latest(reader), Identity(bytes(32))
+        found.view.state.members.append(Domain(reader.run_id).apply(ghost, "", None).member)
+        return found
+
+    (file := collective.folder / "more.toml").write_text('name = "test"\nsteps = 1_000_000\n')
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(continuation.Reader, "latest", with_a_newcomer)
+        cli("init", file, "--from", organizer.home)
+    assert ledger.genesis(Home(organizer.home).run(), bytes(32), None).grid.voters == {0}
 
 
 def test_a_member_two_successors_on_follows_no_sibling_that_loses_its_steps(pair):
@@ -290,3 +343,11 @@ def test_a_successor_from_the_same_file_joins_its_batches_as_before(collective):
     # Only the schedule differs, since a successor counts its steps in rounds.
     assert replace(home.run().task, local_optimizer=before.task.local_optimizer) == before.task
     assert home.run().rules == before.rules
+
+
+def test_the_cap_on_invitations_counts_those_of_earlier_runs(pair):
+    capped = decode_run(pair.successor(pair.organizer, text="steps = 30\n[rules]\nmax_invitations = 2"))
+    with pytest.raises(UserError, match="lacks members"):
+        follow(pair.member, replace(capped, origin=replace(capped.origin, admitted=0)).encode(), print)
+    pair.successor(pair.organizer, text="steps = 40\n[rules]\nmax_invitations = 2")
+    assert "which leaves 1 " in pair.cli("invite", "--home", pair.organizer.path, "--count", 2, fails=True)

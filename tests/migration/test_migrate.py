@@ -25,11 +25,12 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.format3 import records as format3_records
 from swarmgrad.node.migration.format3.folder import Folder
 from swarmgrad.node.migration.format4 import folder as format4_folder
-from swarmgrad.node.migration.procedure import check_old_ledgers, migrate, needs_migration
+from swarmgrad.node.migration.procedure import check_old_ledgers, migrate, migrate_together, needs_migration
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import data_limit, data_needed
 from swarmgrad.node.setup.invitations import read_invite
 from swarmgrad.node.storage.store import Store
+from swarmgrad.node.succession import swap
 from swarmgrad.node.succession.checks import continues
 from swarmgrad.node.succession.swap import earlier
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES
@@ -184,6 +185,21 @@ def test_a_folder_with_a_damaged_old_block_can_follow_a_member_that_loses_none_o
     assert damaged.run_blob() == late.run_blob()
     with pytest.raises(Invalid, match=r"block 2 .* is damaged"):
         check_old_ledgers(damaged)
+
+
+@both_formats
+def test_a_whole_swarms_migration_goes_on_after_an_interrupted_swap(released, monkeypatch):
+    homes, move = [peer(released, number) for number in (0, 1)], swap._move_store
+
+    def cut(source, target):
+        move(source, target)
+        raise Cut
+
+    with monkeypatch.context() as patch, pytest.raises(Cut):
+        patch.setattr(swap, "_move_store", cut)
+        migrate_together(homes)
+    migrate_together(homes)
+    assert [home.run().start for home in homes] == [21, 21]
 
 
 @both_formats

@@ -21,7 +21,6 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("pruning makes room for one aggregate")
 def test_the_disk_limit_leaves_room_for_the_steps_until_the_next_checkpoint():
     limit, sizes = 300_000, []
     swarm = WatchedSwarm(1, options={"floats": 2000})
@@ -42,7 +41,6 @@ def test_the_ledger_gets_no_more_room_than_the_whole_disk_limit(tmp_path):
     assert Breaks(Home(tmp_path), Settings(disk_bytes=10_000_000)).reason()
 
 
-@known("the narrator writes on its caller's thread")
 def test_a_terminal_that_takes_no_output_holds_up_nothing():
     flowing = threading.Event()
 

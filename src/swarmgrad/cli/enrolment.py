@@ -1,6 +1,7 @@
 """From the options of `join` to a home that a peer can start from. A refusal leaves the home as it was."""
 
 from argparse import Namespace
+from contextlib import suppress
 from math import ceil
 from typing import Any
 
@@ -67,6 +68,8 @@ def _prepare(home: Home, arguments: Namespace) -> None:
     following = not new and data != home.run_blob().data
     if invite and not _is_founder(home, run):
         check_admission(invite, run)
+    if invite:
+        _check_network(invite, run)
     _check_address(settings, run, typed=bool(arguments.address or arguments.listen))
     if not arguments.temporary and addresses.run_network(settings, run) != "machine":
         capacity.check_lasting(home.path)
@@ -83,7 +86,7 @@ def _prepare(home: Home, arguments: Namespace) -> None:
     _check_installation(run, settings.device)
 
     if following:
-        _follow(home, data, run, settings)
+        _follow(home, data, run, settings, arguments.at_step)
     had_key = home.key_file.exists()
     if new:
         home.create_identity()
@@ -96,7 +99,11 @@ def _prepare(home: Home, arguments: Namespace) -> None:
 
 
 def _is_founder(home: Home, run: Run) -> bool:
-    return home.key_file.exists() and home.identity().key in {member.key for member in run.founders}
+    me = home.identity() if home.key_file.exists() else None
+    listed = {member.bls_key for member in run.founders if me and member.key == me.key}
+    if me and listed - {me.bls_key}:
+        raise UserError("that run lets another key cast this member's votes: do not join it")
+    return bool(listed)
 
 
 def ask_to_follow(changes: list[str]) -> None:
@@ -107,11 +114,11 @@ def ask_to_follow(changes: list[str]) -> None:
         raise UserError("this peer stays in its run, and nothing was changed")
 
 
-def _follow(home: Home, data: bytes, run: Run, settings: Settings) -> None:
+def _follow(home: Home, data: bytes, run: Run, settings: Settings, at_step: int | None) -> None:
     if needs_migration(predecessor(home, run)):
         follow_migration(home, data, ask_to_follow)
     else:
-        follow(home, data, ask_to_follow, settings)
+        follow(home, data, ask_to_follow, settings, at_step)
 
 
 def _with_options(settings: Settings, arguments: Namespace) -> Settings:
@@ -156,6 +163,20 @@ def _run_file(home: Home, invite: Invite | None) -> bytes:
     say(f"Asking {', '.join(address for _, address in invite.contacts)} for the run file.")
     with addresses.runner(invite.network) as runner:
         return runner.run(fetch_run(invite.run_id, invite.callees))
+
+
+def _check_network(invite: Invite, run: Run) -> None:
+    """Any member can write an invitation, so it must not open more addresses than the run's founder did."""
+    founders = sorted(run.founders, key=lambda member: member.key != run.inviter)
+    address, place = next((member.address for member in founders if member.address), ""), invite.network
+    if address and place != "internet":
+        with suppress(UserError):
+            place = addresses.locate(address)
+    if not addresses.belongs(invite.network, place):
+        raise UserError(
+            f"the invitation is for {_PLACES[invite.network]}, but the run is on {_PLACES[place]}: "
+            "ask the organizer for another"
+        )
 
 
 def _check_address(settings: Settings, run: Run, *, typed: bool) -> None:

@@ -14,6 +14,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.net.addresses import run_network
 from swarmgrad.node.setup import register
 from swarmgrad.node.setup.invitations import Invite, Secret, choose_contacts, new_secret, read_invite
+from swarmgrad.node.succession.checks import continues
 from swarmgrad.protocol.rules import roll
 from swarmgrad.protocol.rules.grid import fewest_voters, most_hostile
 from swarmgrad.protocol.rules.view import View
@@ -47,7 +48,10 @@ def run(arguments: Namespace) -> None:
         raise UserError("no member can be dialled: start a peer with --address, and invite again")
     anchor = (state.height, state.tip) if state.height else None
     secrets: Sequence[Secret | None]
-    if arguments.renew:
+    if arguments.renew and continues(home, read_invite(" ".join(arguments.renew)).run_id):
+        say("That invitation is for an earlier run, so this line works only for a member's key.", sys.stderr)
+        secrets = [None]
+    elif arguments.renew:
         old = _read(home, view, arguments.renew)
         secrets, anchor = [old.secret], old.anchor or anchor
     elif view.run.rules.admission == "open":
@@ -77,10 +81,10 @@ def _issue(home: Home, view: View, count: int) -> list[Secret]:
                 "the ledger does not have your withdrawal yet: let your peer take part, and retry"
             )
         unused = len(record.keys - record.withdrawn - state.invitations)
-        if count > (room := rules.max_invitations - len(state.invitations) - unused):
+        if count > (room := view.run.invitations - len(state.invitations) - unused):
             raise UserError(
                 f"this run admits at most {rules.max_invitations:,} members, which leaves {max(0, room):,} "
-                "invitations: withdraw unused ones, or found a run with a higher max_invitations"
+                "invitations: withdraw unused ones, or found a successor with a higher max_invitations"
             )
         record.issued = max(record.issued, len(state.invitations | state.withdrawn), state.void_below) + count
         secrets = [new_secret(home.identity(), view.domain.run_id, record.issued) for _ in range(count)]

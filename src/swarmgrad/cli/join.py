@@ -52,6 +52,12 @@ def configure(parser: ArgumentParser) -> None:
         "--temporary", action="store_true", help="accept a folder that a reboot empties, and so loses the key"
     )
     add("--moved", action="store_true", help="no other copy of this folder has run, and no member is ahead")
+    add(
+        "--at-step",
+        type=between(0, 1 << 40),
+        metavar="K",
+        help="follow a successor that gives up the steps after K, which this folder cannot reach either",
+    )
     add("--stay", action="store_true", help="after the last step, keep serving the model to latecomers")
     add("--dashboard", metavar="[HOST:]PORT", help="serve the read-only dashboard, on loopback by default")
     add("--tensorboard", type=Path, metavar="DIR", help="write TensorBoard logs there")

@@ -9,6 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoM
 from prometheus_client.registry import Collector
 
 from swarmgrad.node.overview.report import Condition, Overview, Standing
+from swarmgrad.terminal import inert
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -21,7 +22,7 @@ def _gauge(name: str, meaning: str, value: float | None) -> Metric:
 def _labelled(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
     family = GaugeMetricFamily(f"swarmgrad_{name}", meaning, labels=[label])
     for key, value in values.items():
-        family.add_metric([key], value)
+        family.add_metric([inert(key)], value)
     return family
 
 
@@ -31,7 +32,7 @@ class _Collector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         seen = self._overview
-        labels = {"name": seen.name, "id": seen.run_id, "task": seen.task}
+        labels = {"name": inert(seen.name), "id": seen.run_id, "task": inert(seen.task)}
         yield InfoMetricFamily("swarmgrad_run", "The run that this peer belongs to.", labels)
         yield _gauge("running", "Whether the peer's process runs.", seen.running)
         conditions = {name: name == seen.condition for name in get_args(Condition)}

@@ -3,11 +3,11 @@
 import shutil
 import time
 from collections import deque
-from contextlib import suppress
 from itertools import pairwise
 from statistics import median
 from typing import TextIO
 
+from swarmgrad.cli.outlet import Outlet
 from swarmgrad.node.events import Event
 from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import Contribution
@@ -18,7 +18,7 @@ from swarmgrad.terminal import inert
 
 TERMINAL_SECONDS, LOG_SECONDS = 0.2, 10.0
 REPEAT_SECONDS = 60.0
-FIRST_DIAL_SECONDS = 5.0
+FIRST_DIAL_SECONDS = FLUSH_SECONDS = 5.0
 MAX_LINE = 400
 _CLEAR_LINE = "\r\x1b[K"
 
@@ -59,7 +59,7 @@ class Narrator:
 
     def __init__(self, output: TextIO, settings: Settings) -> None:
         self._settings, self._work, self._advice = settings, OwnWork(), ""
-        self._output, self._live = output, output.isatty()
+        self._outlet, self._live = Outlet(output), output.isatty()
         self._applied: deque[Event] = deque(maxlen=20)
         self._loss: float | None = None
         self._loss_step = 0
@@ -153,21 +153,19 @@ class Narrator:
             self._advice = mine.advice
             self.say(f"Little of this machine's work is used, because {mine.advice}.")
         if self._live:
-            self._write(_CLEAR_LINE + self.progress(ctx)[: shutil.get_terminal_size().columns - 1])
+            self._outlet.write(_CLEAR_LINE + self.progress(ctx)[: shutil.get_terminal_size().columns - 1])
             self._line_is_open = True
         else:
             self.say(self.progress(ctx))
 
     def say(self, sentence: str) -> None:
-        self._write(_CLEAR_LINE * self._line_is_open + inert(sentence)[:MAX_LINE] + "\n")
+        self._outlet.write(_CLEAR_LINE * self._line_is_open + inert(sentence)[:MAX_LINE] + "\n")
         self._line_is_open = False
 
     def close(self) -> None:
         if self.ctx and self._applied and self._taking_part:
             self.say(self.progress(self.ctx))
+        self.flush()
 
-    def _write(self, text: str) -> None:
-        # A closed terminal or pipe is no reason to drop out of a step.
-        with suppress(OSError):
-            self._output.write(text)
-            self._output.flush()
+    def flush(self) -> None:
+        self._outlet.flush(FLUSH_SECONDS)

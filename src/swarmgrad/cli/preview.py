@@ -6,7 +6,7 @@ from swarmgrad.node.breaks import hours_per_day
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import amount, data_needed, history_needed, peak_memory
 from swarmgrad.node.setup.forecast import Expectation, Forecast, step_upload_bytes
-from swarmgrad.numeric.aggregation import CENTERED_CLIPPING
+from swarmgrad.numeric.specs import CENTERED_CLIPPING
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.terminal import duration
 
@@ -20,7 +20,7 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
     yield "Model", f"{kind[:LABEL_CHARACTERS]}, with {run.calibration.trainable:,} parameters to train"
     if run.rules.aggregation != CENTERED_CLIPPING:
         yield "Rule", f"{run.rules.aggregation[:LABEL_CHARACTERS]}, in place of centered clipping"
-    if task.shard_names:
+    if task.shards or task.dataset:
         kept = "all" if settings.archive else f"up to {amount(settings.data_bytes or 0)}"
         yield "Data", f"{amount(task.disk_bytes)}, of which this peer keeps {kept}"
     least = history_needed(run, settings) + data_needed(run)

@@ -90,6 +90,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         with _open_port(home):
             again = runner(network).run(attend())
         if again:
+            narrator.flush()
             _start_again(command, arguments)
     except Exception as error:
         narrator.close()
@@ -98,8 +99,6 @@ def take_part(arguments: Namespace) -> NoReturn:
             code = complain(error, verbose=arguments.verbose)
     else:
         narrator.close()
-    with suppress(OSError):
-        sys.stdout.flush()
     # Python's own shutdown aborts if a worker is inside PyTorch. The store needs no closing.
     os._exit(code)
 
@@ -176,8 +175,6 @@ def _start_again(command: list[str], arguments: Namespace) -> NoReturn:
     """A new process gives back all the memory, the GPU's too. The remembered options need no repeating."""
     passing = {"home": arguments.home.path} | {name: getattr(arguments, name) for name in PASSING_OPTIONS}
     words = [f"--{name}" + ("" if value is True else f"={value}") for name, value in passing.items() if value]
-    with suppress(OSError):
-        sys.stdout.flush()
     os.execv(sys.executable, [*command, "--returning", *words])
 
 

@@ -98,7 +98,7 @@ class Attendance:
 
     @property
     def left_for_a_break(self) -> bool:
-        return bool(self._break_reason) and not (self._interrupted or self._finished)
+        return bool(self._break_reason) and not self._interrupted and (self._stay or not self._finished)
 
     def interrupt(self) -> None:
         """The first call leaves cleanly, and the second stops at once."""
@@ -117,6 +117,9 @@ class Attendance:
         running, deciding = asyncio.create_task(self.shell.run()), asyncio.create_task(self._attend())
         await asyncio.wait([running, deciding], return_when=asyncio.FIRST_COMPLETED)
         deciding.cancel()
+        failure = deciding.exception() if deciding.done() and not running.done() else None
+        if failure and self._ctx.me not in self._ctx.view.state.banned:
+            self.shell.note_failure(failure)
         self.shell.stop()
         if self._breaks:
             self._breaks.save(self.shell.transport.sent_bytes)
@@ -136,8 +139,8 @@ class Attendance:
             return await self._leave()
         self.shell.note("lingering", step=self._ctx.view.state.step, stay=self._stay)
         if self._stay:
-            await self._until(lambda: self._interrupted, float("inf"))
-        return await self._linger()
+            await self._until(lambda: self._interrupted or self._needs_break(), float("inf"))
+        return None if self._stay else await self._linger()
 
     def _needs_break(self) -> bool:
         if self._breaks and time.monotonic() > self._asked_at + BREAK_POLL_SECONDS:

@@ -53,6 +53,14 @@ def _is_working_minute(settings: Settings, minute: int) -> bool:
 class _Usage(msgspec.Struct):
     month: str = ""
     uploaded_bytes: int = 0
+    other_months: dict[str, int] = {}
+    """A clock that was wrong comes back to a month that has begun."""
+
+    def turn_to(self, month: str) -> None:
+        if month != self.month:
+            if self.uploaded_bytes:
+                self.other_months[self.month] = self.uploaded_bytes
+            self.month, self.uploaded_bytes = month, self.other_months.pop(month, 0)
 
 
 class Breaks:
@@ -95,8 +103,7 @@ class Breaks:
         self._count(uploaded_bytes, datetime.now(), always_save=True)
 
     def _count(self, uploaded_bytes: int, now: datetime, *, always_save: bool = False) -> None:
-        if self._usage.month != (month := f"{now:%Y-%m}"):
-            self._usage = _Usage(month)
+        self._usage.turn_to(f"{now:%Y-%m}")
         self._usage.uploaded_bytes += uploaded_bytes - self._counted
         self._counted = uploaded_bytes
         if uploaded_bytes and (always_save or time.monotonic() > self._saved_at + SAVE_SECONDS):

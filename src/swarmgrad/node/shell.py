@@ -142,8 +142,7 @@ class Shell:
     async def run(self) -> None:
         """Until `stop`, or an error that the peer cannot work around."""
         try:
-            if self.settings.listen:
-                await self.transport.listen(*split_address(self.settings.listen))
+            await self._listen()
             self.note("started", pid=os.getpid(), height=self.peer.ctx.view.state.height)
             self.feed(fx.Start())
             await self._stopped
@@ -153,14 +152,25 @@ class Shell:
             await self.transport.close()
             self._log.close()
 
+    async def _listen(self) -> None:
+        try:
+            if self.settings.listen:
+                await self.transport.listen(*split_address(self.settings.listen))
+        except Exception as error:
+            self.note_failure(error)
+            raise
+
+    def note_failure(self, error: BaseException) -> None:
+        trace = "".join(traceback.format_exception(error))
+        self.note("failed", reason=describe(error), type=type(error).__name__, traceback=trace)
+
     def stop(self) -> None:
         if not self._stopped.done():
             self._stopped.set_result(None)
 
     def _crashed(self, error: BaseException) -> None:
         if not self._stopped.done():
-            trace = "".join(traceback.format_exception(error))
-            self.note("failed", reason=describe(error), type=type(error).__name__, traceback=trace)
+            self.note_failure(error)
             self._stopped.set_exception(error)
 
     def feed(self, event: fx.Event) -> None:

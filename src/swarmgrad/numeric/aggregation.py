@@ -11,10 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmgrad.errors import UserError
+from swarmgrad.numeric.specs import CENTERED_CLIPPING
 from swarmgrad.plugins import Plugins
 
 Floats = NDArray[np.float32]
-CENTERED_CLIPPING = "centered-clipping"
 TRIMMED_SHARE = 0.2
 
 

@@ -45,12 +45,12 @@ class Keeper:
         if self._disk_bytes is None:
             return
         store, unsaved = self._store, self._unsaved[1] if self._unsaved else ()
-        run, steps = self._run, 1
+        run = self._run
         if run.task.has_rounds:
             keep_from = max(
                 [keep_from, *(step for step, _ in store.packs("checkpoint") if step < self._latest)]
             )
-            steps += stripes.first_step(run, self._latest + run.rules.checkpoint_steps) - self._latest
+        steps = 1 + stripes.first_step(run, self._latest + run.rules.checkpoint_steps) - self._latest
         coming = sum(len(blob.data) for blob in unsaved)
         coming += steps * sum(size for _, size in store.packs("aggregate")[-1:])
         if self._latest > run.start and store.size() + coming > self._disk_bytes:

@@ -88,6 +88,9 @@ def migrate_together(homes: Sequence[Home]) -> None:
     def length(home: Home) -> tuple[int, int]:
         return max(((old.steps, old.blocks) for _, old in _old_runs(home)), default=(0, 0))
 
+    for home in homes:
+        with exclusive(home):
+            pass  # That completes an interrupted swap, without which no ledger can be read.
     *others, first = sorted(homes, key=length)
     # A peer that was killed or banned may have the last block without the last model.
     for home in first, *reversed(others):

@@ -195,7 +195,7 @@ class Watcher:
             fewest_voters=fewest_voters(view.hostile),
             dialable=len(view.dialable & view.grid.voters - view.state.away),
             dialable_wanted=view.hostile + committee_count(voters, voters, view.hostile),
-            invitations_left=view.run.rules.max_invitations - len(view.state.invitations),
+            invitations_left=view.run.invitations - len(view.state.invitations),
             peers=chain.peers(),
             cases=chain.cases(),
             bans=[self._with_trial(ban) for ban in chain.bans.found.values()],

@@ -7,6 +7,14 @@ import msgspec
 
 from swarmgrad.protocol.types.run import Run, name_peers
 
+_LOOSENESS = {
+    "suspend_gap": "the error that audits allow",
+    "radius_floor": "the least clipping radius",
+    "radius_cap": "the largest clipping radius",
+}
+REMEASURED = 4
+"""A founder measures those again, and may find them so many times larger without anybody being told."""
+
 
 def _settings(run: Run) -> dict[str, Any]:
     tables = {
@@ -39,6 +47,10 @@ def changed_settings(old: Run, new: Run) -> Iterator[str]:
         yield "the batches are the same, but another file is new, such as the model's or the held-out text"
     if old.task.code_digest != new.task.code_digest:
         yield "the task's code is new"
+    for name, words in _LOOSENESS.items():
+        was, becomes = getattr(old.calibration, name), getattr(new.calibration, name)
+        if not becomes <= REMEASURED * was:
+            yield f"{words} grows from {was:.3g} to {becomes:.3g}"
     if old.inviter != new.inviter:
         yield "it has another organizer"
 

@@ -21,6 +21,8 @@ class Knowledge(NamedTuple):
     banned: Collection[int]
     checkpoint: Sequence[Blob]
     """The state at the successor's start, if the folder holds it."""
+    admitted: int = 0
+    """How many invitations have been used."""
     run_id: bytes = b""
     """Of the member's run, if that may not be the successor's direct predecessor."""
 
@@ -82,5 +84,6 @@ def check_successor(run: Run, known: Knowledge) -> None:
     if known.checkpoint and known.checkpoint[0].digest != run.checkpoint:
         raise UserError(f"that run has another model at step {run.start} than this peer: do not follow it")
     founders, banned = run.founders[: len(known.members)], run.origin.banned if run.origin else ()
-    if _keys(known.members) != _keys(founders) or not set(known.banned).issubset(banned):
+    kept = _keys(known.members) == _keys(founders) and known.admitted <= run.admitted
+    if not kept or not set(known.banned).issubset(banned):
         raise UserError("that run lacks members or bans that this peer knows: have it follow this peer")

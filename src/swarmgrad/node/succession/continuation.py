@@ -108,7 +108,10 @@ def _origin(
 ) -> Origin:
     run, left = reader.run, state.away - state.away_since.keys()
     former = left.union(state.probation, state.waiting, map(PeerId, without)) - {me}
-    absent = state.away - former - {me}
+    # The successor seats its founders with no roll call, so a newcomer must first show that it is there.
+    absent = (
+        state.away.union(set(map(PeerId, range(len(state.members)))) - {*state.layout.seats}) - former - {me}
+    )
     same = run.keeps_data(charter.task, charter.seed)
     return Origin(
         reader.run_id,
@@ -121,6 +124,7 @@ def _origin(
         data_since=run.data_since if same else step,
         probation=tuple(sorted(item for item in state.probation.items() if item[0] != me)),
         ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
+        admitted=run.admitted + len(state.invitations),
     )
 
 
@@ -151,26 +155,39 @@ def _my_number(state: State, key: bytes) -> PeerId:
 
 
 def follow(
-    home: Home, data: bytes, consent: Callable[[list[str]], None], settings: Settings | None = None
+    home: Home,
+    data: bytes,
+    consent: Callable[[list[str]], None],
+    settings: Settings | None = None,
+    at_step: int | None = None,
 ) -> None:
     """`consent` is shown what changes, and raises to refuse. Until then the folder stays as it is.
 
-    `settings` are those that the peer will have, if they are not saved yet.
+    `settings` are those that the peer will have, if they are not saved yet. `at_step` is as for the founder.
     """
     run = decode_run(data)
     with closing(Reader(predecessor(home, run), home.shards)) as reader:
         view = reader.view()
-        state, kept = view.state, view.state.step
+        state, kept, why = view.state, view.state.step, "in which the run diverged"
         left_at = run.origin.lineage[reader.run_id] if run.origin else 0
         if left_at < kept:
-            kept = step_to_keep(reader, reader.latest_model(view), reader.task, kept)
+            latest = reader.latest_model(view)
+            kept = step_to_keep(reader, latest, reader.task, kept)
+            if latest.step <= left_at < kept:
+                if at_step != left_at:
+                    raise UserError(
+                        f"that run gives up steps {left_at + 1:,} to {kept:,}, which this peer has saved and "
+                        f"cannot reach: if no member has them, add --at-step {left_at}"
+                    )
+                kept, why = left_at, "which this peer cannot reach"
         model = reader.history.model_at(run.start) if run.start == left_at <= state.step else None
     held = checkpoints.initial(model.parameters, model.step, model.arrays[1:]) if model else ()
-    check_successor(run, Knowledge(kept, state.members, state.banned, held, reader.run_id))
+    admitted = reader.run.admitted + len(state.invitations)
+    check_successor(run, Knowledge(kept, state.members, state.banned, held, admitted, reader.run_id))
     told = [starting_point(run, checked=bool(model)), *changed_settings(reader.run, run)]
     told += changed_roll(run, len(state.members), len(state.banned))
     if left_at < state.step:
-        told.append(f"it gives up steps {left_at + 1:,} to {state.step:,}, in which the run diverged")
+        told.append(f"it gives up steps {left_at + 1:,} to {state.step:,}, {why}")
     if is_source := home.run().is_source(home.identity().key):
         told.append("this peer's copy of all the earlier data may be pruned once the new run has trained")
     consent(told)

@@ -56,7 +56,8 @@ def _check_invitation(view: View, state: State, invitation: Invitation, message:
     require(invitation.key not in state.invitations, "this invitation has been used")
     withdrawn = invitation.key in state.withdrawn or invitation.issued < state.void_below
     require(not withdrawn, "this invitation has been withdrawn")
-    require(len(state.invitations) < cap, f"the run has admitted all the {cap} members that it may")
+    room = view.run.invitations - len(state.invitations)
+    require(room > 0, f"the run has admitted all the {cap} members that it may")
     grant = view.domain.grant(invitation.key, invitation.issued)
     require(
         verifier.verify(view.run.inviter, grant, invitation.grant)
@@ -68,7 +69,7 @@ def _check_invitation(view: View, state: State, invitation: Invitation, message:
 def _count_issued(view: View, state: State, issued: int) -> None:
     """Those invited before the first step, or into a run of friends, are its founding members."""
     if issued > state.issued_invitations:
-        room = view.run.rules.max_invitations - len(state.invitations)
+        room = view.run.invitations - len(state.invitations)
         state.unused_invitations = min(room, state.unused_invitations + issued - state.issued_invitations)
         state.issued_invitations, state.invited_at = issued, state.clock
         if state.step == view.run.start or not view.hostile:

@@ -9,8 +9,7 @@ from msgspec import Meta, Struct
 
 from swarmgrad.crypto.merkle import ROOT_BYTES, Part
 from swarmgrad.errors import UserError
-from swarmgrad.numeric.aggregation import CENTERED_CLIPPING
-from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
+from swarmgrad.numeric.specs import CENTERED_CLIPPING, OptimizerSpec, Precision, TensorSpec
 
 FORMAT = 5
 FULL_EFFORT = 8
@@ -19,6 +18,7 @@ MAX_LOCAL_STEPS = 4096
 LOCAL_STEP_BYTES = 2
 HOSTILE_PERCENT = 15
 MAX_SOURCES = 16
+MAX_SHARDS = 1 << 22
 MAX_SHARD_BYTES = 4_000_000
 MAX_BATCH_BYTES = 64_000_000
 """Of a member's data for one step, which in a run of rounds is a whole round's. It may be a larger shard."""
@@ -60,6 +60,10 @@ class Dataset(Struct, frozen=True, forbid_unknown_fields=True):
     batch_bytes: Annotated[int, Meta(ge=1, le=MAX_BATCH_BYTES)]
     shard_level: Annotated[int, Meta(ge=0, le=22)]
     """A shard holds 2 to the power of this many batches."""
+
+    def __post_init__(self) -> None:
+        if self.shards > MAX_SHARDS:
+            raise ValueError(f"the data has over {MAX_SHARDS:,} shards")
 
     @property
     def shards(self) -> int:
@@ -211,6 +215,8 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     """Those of `former` who were on probation, with the audits that each has still to pass."""
     ancestors: tuple[tuple[bytes, int], ...] = ()
     """The runs before the earlier one, newest first, each with the last of its steps that was kept."""
+    admitted: Annotated[int, Meta(ge=0)] = 0
+    """How many invitations were used in all those runs."""
 
     @property
     def lineage(self) -> dict[bytes, int]:
@@ -250,6 +256,15 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
     def start(self) -> int:
         """The number of steps that were taken before the ledger's first block."""
         return self.origin.step if self.origin else 0
+
+    @property
+    def admitted(self) -> int:
+        return self.origin.admitted if self.origin else 0
+
+    @property
+    def invitations(self) -> int:
+        """How many this ledger may accept, since `max_invitations` counts those of earlier runs too."""
+        return max(0, self.rules.max_invitations - self.admitted)
 
     @property
     def start_is_prunable(self) -> bool:

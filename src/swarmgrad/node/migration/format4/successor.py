@@ -64,7 +64,7 @@ class Format4(OldRun):
                 kept = step_to_keep(old, latest, old.task, kept)
         model = old.model(successor.start) if successor.start <= self.steps else None
         held = _checkpoint(model) if model and model.step == successor.start else ()
-        return Knowledge(kept, self._members(), old.state.banned, held)
+        return Knowledge(kept, self._members(), old.state.banned, held, len(old.state.invitations))
 
     def changes(self, successor: Run) -> Iterator[str]:
         run, state = self._old.run, self._old.state
@@ -78,16 +78,16 @@ class Format4(OldRun):
         state = self._old.state
         on_roll = set(range(len(state.members))) - state.off_roll
         # Those who stop one by one within a step each see other absentees, but all saw the same last step.
-        present = (on_roll - self._old.at_last_step.away) or (on_roll - state.away)
+        last = self._old.at_last_step
+        present = ((on_roll & last.voters) - last.away) or (on_roll - state.away)
         groups = state.banned, on_roll - present, state.off_roll - state.banned
         banned, absent, former = (tuple(map(PeerId, sorted(peers))) for peers in groups)
-        last = self._old.at_last_step
         unused = batches.pack([last.returned, hands.kept(last), *last.hands.values()])
         probation = tuple((PeerId(peer), audits) for peer, audits in sorted(state.probation.items()))
         ancestors = tuple(earlier.lineage.items()) if (earlier := self._old.run.origin) else ()
         return Origin(
             self._old.run_id, step, banned, absent, former, last.dealt, unused,
-            probation=probation, ancestors=ancestors,
+            probation=probation, ancestors=ancestors, admitted=len(state.invitations),
         )  # fmt: skip
 
     def _calibration(self, model: Model) -> Calibration:
