@@ -1,5 +1,6 @@
 import errno
 import fcntl
+import itertools
 import os
 import resource
 import shutil
@@ -10,6 +11,7 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 
 import pytest
 from hypothesis import given, settings
@@ -19,6 +21,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.storage import scrubbing
 from swarmgrad.node.storage.packs import check_packs
+from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.store import Store
 
 BLOBS = [Blob.of(bytes([index]) * size) for index, size in enumerate([0, 1, 300, 70])]
@@ -416,3 +419,39 @@ def test_a_pack_is_whole_whether_or_not_the_disk_takes_direct_writes(tmp_path, m
         store.write_pack("step", 1, [blob])
     with closing(Store(tmp_path)) as store:
         assert store.read(blob.digest).data == blob.data
+
+
+def test_a_rescue_that_is_cut_short_at_any_point_is_taken_up_again(tmp_path, monkeypatch):
+    class Cut(BaseException):
+        pass
+
+    blocks = [b"block %d" % number for number in range(20)]
+    with closing(Store(tmp_path / "running")) as store:
+        store.put("promises", b"a vote that will rot")
+        with closing(sqlite3.connect(tmp_path / "running" / "ledger.sqlite")) as database:
+            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        store.append_many(1, blocks)
+        killed = shutil.copytree(tmp_path / "running", tmp_path / "killed")
+    file = killed / "ledger.sqlite"
+    file.write_bytes(file.read_bytes().replace(b"will rot", b"has rot."))
+
+    def cutting(call, calls, limit):
+        def maybe(*arguments, **options):
+            if next(calls) == limit:
+                raise Cut
+            return call(*arguments, **options)
+
+        return maybe
+
+    for limit in itertools.count():
+        folder, calls, finished = shutil.copytree(killed, tmp_path / str(limit)), itertools.count(), False
+        with monkeypatch.context() as patch, suppress(Cut):
+            for owner, name in (Path, "rename"), (Path, "unlink"), (os, "fsync"), (Records, "salvage"):
+                patch.setattr(owner, name, cutting(getattr(owner, name), calls, limit))
+            Store(folder).close()
+            finished = True
+        with closing(Store(folder)) as store:
+            assert store.records(1, 100) == blocks and store.get("promises") is None, limit
+        if finished:
+            break
+    assert limit > 4

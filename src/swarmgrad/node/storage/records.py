@@ -241,18 +241,6 @@ def cast_suspicion(path: Path) -> None:
         _beside(path, _SUSPECT).touch()
 
 
-def move_aside(path: Path) -> Path:
-    """Keep a damaged database and its log under another name, which is returned."""
-    number = 1
-    while _beside(path, f".damaged{number}").exists():
-        number += 1
-    # The database goes first. Left behind without its log, it could pass for a sound, older one.
-    for suffix in ("", "-wal", "-shm"):
-        if _beside(path, suffix).exists():
-            _beside(path, suffix).rename(_beside(path, f".damaged{number}{suffix}"))
-    return _beside(path, f".damaged{number}")
-
-
 def _readable_rows(path: Path) -> Iterator[tuple[str, Any]]:
     """Each block is looked up by itself, since a damaged page would end a scan."""
 

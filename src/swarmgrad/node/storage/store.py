@@ -1,16 +1,17 @@
 """Everything that a peer keeps on disk: records in SQLite, and tensors in pack files."""
 
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.errors import Invalid, UserError
+from swarmgrad.errors import UserError
 from swarmgrad.node.storage.files import disk_errors, lock_directory, sync_directory
 from swarmgrad.node.storage.mapped import Mapper
 from swarmgrad.node.storage.packs import Packs
 from swarmgrad.node.storage.pruning import mark_pruned
-from swarmgrad.node.storage.records import CACHE, Records, move_aside
+from swarmgrad.node.storage.records import CACHE, Records
+from swarmgrad.node.storage.rescue import open_or_rescue
 
 DATABASE = "ledger.sqlite"
 EARLIER = "earlier"
@@ -50,7 +51,7 @@ class Store:
                 # Two processes that shared a store would vote twice and sweep away each other's packs.
                 taken = f"another peer is using {directory}: stop it or choose another directory"
                 opened.enter_context(lock_directory(packs, taken))
-                self._records = _open_or_begin_again(database)
+                self._records = open_or_rescue(database)
             opened.callback(self._records.close)
             self._packs = Packs(packs, readonly)
             opened.callback(self._packs.delete_spares)
@@ -179,16 +180,3 @@ def _make_directory(directory: Path) -> None:
         _make_directory(directory.parent)
         directory.mkdir(exist_ok=True)
         sync_directory(directory.parent)
-
-
-def _open_or_begin_again(database: Path) -> Records:
-    try:
-        return Records(database, readonly=False)
-    except Invalid:
-        damaged = move_aside(database)
-    with ExitStack() as opened:
-        records = opened.enter_context(closing(Records(database, readonly=False)))
-        records.salvage(damaged)
-        opened.pop_all()
-    records.suspect = True
-    return records
