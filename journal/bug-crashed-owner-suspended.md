@@ -6,6 +6,12 @@
 
 **Cause.** The crash takes the last copy of the tile's inputs, and nobody can tell that from an owner that hides a lie.
 
-**Open.** No fix has been tried. The test restarts all peers at once. A crash of the owner alone, after the challenge, suspended nobody in the simulator.
+**Fix.** The inputs are now [on the owner's disk](bug-crash-loses-a-tiles-inputs.md). That alone would not do, since a restart easily outlasts 16 blocks. So a challenge is adjourned if its owner casts no vote in its third or fourth term,
+and begins again when the owner is back. Meanwhile the owner has no tiles, and the challenger may challenge others. Silence gains a liar nothing: it owns no tile until it answers or is suspended.
+Examiners now accept only a bundle that gives the tile, since a liar could otherwise stay away until its tile was too old to accuse.
 
-**Test.** `test_an_owner_that_lost_its_inputs_in_a_crash_is_not_suspended` in `tests/faults/test_honest_losers.py` is expected to fail.
+**Cost.** An adjourned case stays in the state until its owner is back or the run ends.
+
+**Left.** An owner that comes back without its disk is still suspended, if nobody else has the bundle. It signs, votes and answers exactly as one that hides a lie, so no rule can treat them differently. The threat model says so.
+
+**Test.** `test_an_owner_that_lost_its_inputs_in_a_crash_is_not_suspended` and `test_a_challenge_waits_for_an_owner_that_is_down` in `tests/faults/test_fair_trials.py`, and the tests of an absent owner in `tests/protocol/test_cases.py`.

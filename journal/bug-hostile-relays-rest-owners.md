@@ -4,8 +4,13 @@
 
 **How it showed.** At 600 peers, 29 honest owners got a lapse as an attack began.
 
-**Cause.** It is not known.
+**Cause.** An honest owner closes its tile once it has a third of its row and the rest are overdue, but its column complained of any tile with under half. When relays held up the inputs of members behind NAT, many honest tiles fell in between.
+With 60 peers, 45 of them behind NAT and 9 that `lurk` from step 4, four seeds gave 23 honest lapses.
 
-**Open.** It has not been rechecked since, and no fix has been tried.
+**Fix.** Where a column has enough for a step, and owners are not scarce, a third of the row is enough. The same seeds then gave 3, all in the attack's first step.
 
-**Test.** None yet.
+**Cost.** Hostile owners can leave out two-thirds of a row in place of half. What they leave out stays due.
+
+**Left.** A column that has too little for a step must still replace its owners, and cannot know whether they or their relays failed. A lapse costs a chore, and no vote, gradient or record.
+
+**Test.** `test_owners_keep_their_tiles_while_relays_lose_just_over_half_of_their_inputs` in `tests/faults/test_fair_trials.py`.

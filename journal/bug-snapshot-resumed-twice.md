@@ -6,6 +6,9 @@
 
 **Cause.** Two versions of a statement under one start-up number are proof of a lie, and a snapshot of memory keeps that number.
 
-**Open.** No fix has been tried.
+**Fix.** A statement that may be signed only once now goes under a number that is derived from the start-up number and the statement. So an honest peer never signs two versions under one number, whatever happens to its memory.
+A new number for each link would not do, since the second copy signs its tile before any link is back.
 
-**Test.** `test_a_machine_that_is_resumed_twice_from_one_snapshot_is_not_banned` in `tests/faults/test_honest_losers.py` is expected to fail.
+**Cost.** One more hash for each such statement. Attackers gain nothing, since they could always choose their numbers: the ban for two versions has only ever caught the careless, and safety rests on quorums.
+
+**Test.** `test_a_machine_that_is_resumed_twice_from_one_snapshot_is_not_banned` in `tests/faults/test_fair_trials.py`.

@@ -25,10 +25,9 @@ These still hold. They left the threat model because each is a detail of a risk 
 
 - A liar in one slice lasts longer, the more columns there are. A slice that is sent again is audited only in its own column, and can be accused until it is 32 steps old.
 - A tile of gradients has an allied attester in over a quarter of draws, and then only a second audit finds the lie. In a run of rounds, a tile's line of attesters lasts a layout.
-- A hostile leader can keep its plan from the auditors on duty, who then check only their own columns.
 - From 200 voters, a few liars cause no veto.
 - A newcomer's probation proves little, since the three audits that promote it may be its allies'.
-- An honest owner loses its tile for 16 blocks if it and its attester both fail to show its inputs. An expired case suspends its honest accuser.
+- An honest owner loses its tile for 16 blocks if it loses its disk and its attester fails to show its inputs. An expired case with exhibits suspends its accuser.
 - A leader learns its beacon first, and may give up a few turns to get another. One that signs two blocks under two start-up numbers looks like one that restarted from an old disk.
 - A jury's case gets up to four draws, and a hostile leader can pick its accuser among its allies.
 - Each carried rounding error is itself rounded, coarsely under 40 peers.

@@ -11,6 +11,7 @@ from swarmgrad.lab.simulator import Profile
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import cases
 from swarmgrad.protocol.step.attester import Attester
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Inspect, Want
 from swarmgrad.protocol.types.run import Rules
 from swarmgrad.protocol.types.statements import Charge, read
@@ -118,6 +119,36 @@ def test_a_liar_that_hides_its_inputs_loses_its_tile(monkeypatch):
     last_chance = skirmish.steps - cases.TERMS * cases.CHALLENGE_TERM_BLOCKS
     due = [peer for peer in sought if challenged[peer] < last_chance]
     assert due and all(skirmish.suspended[peer].startswith("owner") for peer in due)
+
+
+def test_every_liar_that_hides_its_inputs_is_suspended_and_never_hides_a_counted_tile_again(monkeypatch):
+    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
+    skirmish, hidden, challenged = Skirmish("hoard", 27, steps=300), set(), {}
+
+    def observe(host, effect):
+        message, view = getattr(effect, "message", None), skirmish.checker.view
+        if isinstance(message, Inspect) and {host.number, *effect.to} <= skirmish.attackers:
+            tile = read(message.tile)
+            if skirmish.attackers & set(view.grid.tile_auditors(tile.row, tile.column, view.state.beacon)):
+                hidden.add((host.number, tile.height, tile.row, tile.column))
+        for case in reversed(view.state.cases.values()):
+            if case.charge is Charge.WITHHOLDING and case.accused[0] not in skirmish.suspended:
+                challenged[case.accused[0]] = case.opened
+
+    def tried_again():
+        """After the suspension that its first challenge has brought."""
+        return any(height > challenged.get(owner, height) + 32 for owner, height, *_ in hidden)
+
+    def all_suspended():
+        return {owner for owner, *_ in hidden} <= skirmish.suspended.keys()
+
+    skirmish.simulation.observers.append(observe)
+    assert_unharmed(skirmish.run_until(lambda: tried_again() and all_suspended(), further=2))
+    assert skirmish.steps < 300
+    for owner, height, row, column in hidden:
+        work = skirmish.checker.blocks[height - 1].work if height <= len(skirmish.checker.blocks) else None
+        if work and bitmap.contains(work.slices[column].rows, row):
+            assert height <= challenged.get(owner, height) + cases.CHALLENGE_TERM_BLOCKS
 
 
 def test_every_owner_that_serves_no_inputs_loses_its_tile_if_no_attester_serves_them(monkeypatch):

@@ -2,11 +2,14 @@
 
 import pytest
 
-from swarmgrad.lab.attacks import statement_in
+from swarmgrad.lab.attacks import audits, statement_in
 from swarmgrad.lab.attacks.skirmish import Skirmish
+from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.effects import Load, Note, Perform, Send
 from swarmgrad.protocol.jobs import Confirm
+from swarmgrad.protocol.rules import evidence
 from swarmgrad.protocol.step import audit_policy
+from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Inspect
 from swarmgrad.protocol.types.statements import Attestation
 
@@ -53,6 +56,13 @@ def test_no_column_is_known_to_be_safe_for_a_lie(attack, machines, monkeypatch):
     assert skirmish.banned
 
 
+def test_auditors_on_duty_follow_the_block_if_they_were_shown_no_plan(monkeypatch):
+    """Nobody audits in secret here, so only those on duty can find the lie."""
+    monkeypatch.setattr(audit_policy, "COVERT_SHARE", 0)
+    skirmish = Skirmish("swarmgrad.lab.attacks.audits:Blindfold", MESH, steps=60, gradient_seconds=1)
+    assert skirmish.run_until(lambda: bool(skirmish.banned), further=1).banned
+
+
 def test_a_leader_cannot_blindfold_every_auditor(monkeypatch):
     """The real share takes some hundreds of steps to find so rare a lie."""
     monkeypatch.setattr(audit_policy, "COVERT_SHARE", 0.1)
@@ -75,3 +85,25 @@ def test_a_leader_cannot_blindfold_every_auditor(monkeypatch):
     skirmish.simulation.observers.append(observe)
     skirmish.run_until(lambda: bool(finders), further=3)
     assert finders and skirmish.banned
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one attestation is enough in single steps")
+def test_a_wrong_tile_of_gradients_never_counts_although_an_ally_attests_it(monkeypatch):
+    monkeypatch.setattr(audits, "_is_off_duty", lambda *_: True)
+    skirmish, forged = Skirmish("swarmgrad.lab.attacks.audits:BlindSpot", 40, steps=20), set()
+    # No second audit ends in time for a veto, as when the allies show the inputs a block late.
+    monkeypatch.setattr(Court, "reaudit", lambda *_: None)
+
+    def observe(host, effect):
+        message = getattr(effect, "message", None)
+        if isinstance(message, Inspect) and effect.blob and host.number in skirmish.attackers:
+            tile, view = statement_in(message.tile), host.peer.ctx.view
+            if evidence.remake(view, tile, effect.blob) is None:
+                forged.add((tile.height, tile.row, tile.column))
+
+    def has_counted():
+        works = {block.height: block.work for block in skirmish.checker.blocks if block.work}
+        return any(h in works and bitmap.contains(works[h].slices[c].rows, row) for h, row, c in forged)
+
+    skirmish.simulation.observers.append(observe)
+    assert not skirmish.simulation.run_until(has_counted, 5)

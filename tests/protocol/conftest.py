@@ -25,6 +25,7 @@ class Courtroom:
         self.identities = [host.identity for host in simulation.hosts]
         self.view = ledger.genesis(simulation.run, simulation.run_id, FakeVerifier())
         self._parent = None
+        self.asleep = set()
 
     @property
     def state(self):
@@ -49,7 +50,7 @@ class Courtroom:
         with patch.object(cases, "summon", lambda view, state, **_: summon(view, state)):
             self.view = ledger.extend(view, encode(block))
         vote = view.domain.vote(view.height, 0, Phase.PRECOMMIT, self.state.tip)
-        self._parent = self.certify(view.grid.voters, vote)
+        self._parent = self.certify(view.grid.voters - self.asleep, vote)
         return [(news.event, news.peer) for news in self.view.news]
 
     def wait(self, blocks, **kind):

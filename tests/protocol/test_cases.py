@@ -1,5 +1,7 @@
 """Each ledger rule about cases, met by an attempt to frame, to shield or to stall."""
 
+import random
+
 import pytest
 from msgspec.structs import replace
 
@@ -71,6 +73,16 @@ def test_a_wrong_tile_bans_its_attester_too(court):
     attestation = court.sign(2, Attestation(1, 0, 0, tile.digest))
     court.commit(accusation := court.accusation(0, tile, Charge.TILE, attestation=attestation))
     assert decide(court, accusation, Finding.GUILTY) == [("banned", 1), ("banned", 2)]
+
+
+@pytest.mark.parametrize("accused_first", [True, False])
+def test_an_attester_is_tried_although_the_owner_is_banned_for_something_else(court, accused_first):
+    tile, proof = court.tile(1)[0], equivocation(court, 1)
+    attestation = court.sign(2, Attestation(1, 0, 0, tile.digest))
+    accusation = court.accusation(0, tile, Charge.TILE, attestation=attestation)
+    for entry in (accusation, proof) if accused_first else (proof, accusation):
+        court.commit(entry)
+    assert decide(court, accusation, Finding.GUILTY) == [("banned", 2)]
 
 
 def test_nobody_can_be_made_a_false_accuser(court):
@@ -191,6 +203,17 @@ def test_votes_from_two_juries_do_not_add_up(large_court):
     pooled = sorted(first - second)[:20] + sorted(second - first)[:20]
     refused(court, "enough jurors", court.verdict(accusation, Finding.GUILTY, pooled))
     assert court.commit(court.verdict(accusation, Finding.GUILTY, first)) == [("banned", 1)]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_jury_convicts_while_a_third_are_down_and_the_hostile_cast_no_ballots(large_court, seed):
+    court = large_court
+    awake = set(random.Random(seed).sample(range(2, 200), 200 - 66 - 30))
+    accusation = accuse(court)
+    while case := court.state.cases.get(accusation.digest):
+        jurors = awake & juries.judges(case)
+        court.commit(*[court.verdict(accusation, Finding.GUILTY, jurors)] * juries.decides(case, jurors))
+    assert court.state.banned == {1}
 
 
 def test_a_small_swarm_convicts_with_over_a_third(court):
@@ -328,7 +351,8 @@ def test_an_owner_whose_tile_examiners_find_wrong_loses_it_until_the_trial(large
     assert not court.view.grid.tiles_owned(owner)
 
 
-def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(court):
+def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(inexact_court):
+    court = inexact_court
     for length in FIRST_SUSPENSION_BLOCKS, 2 * FIRST_SUSPENSION_BLOCKS:
         accuse(court)
         assert court.wait(LIFE) == [("suspended", 0)]
@@ -336,6 +360,13 @@ def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(cou
         assert court.state.suspended("accuser") == {0}
         court.wait(1)
     assert not court.state.banned and not court.state.suspended("accuser")
+
+
+def test_an_expired_case_that_needs_no_exhibit_suspends_nobody_but_ends_its_accusers_vetoes(court):
+    accuse(court)
+    assert court.wait(LIFE - 1) == [] and court.state.cases
+    assert court.wait(2) == [] and not court.state.cases
+    assert not vetoes(court, court.accusation(0, court.input(1)[0])) and court.state.cases
 
 
 def test_a_fresh_gross_charge_vetoes_benches_and_alerts(court):
@@ -372,24 +403,33 @@ def test_one_step_cannot_be_vetoed_without_end(court):
 
 
 @pytest.mark.parametrize("finding", [Finding.INNOCENT, Finding.UNCOMPUTABLE, None])
-def test_a_veto_that_comes_to_nothing_ends_vetoes_for_a_while(court, finding):
+def test_a_veto_that_comes_to_nothing_ends_alerts_for_a_while_but_not_vetoes(court, finding):
     accusation = accuse(court)
     court.wait(cases.OVERDUE_BLOCKS) if finding is None else decide(court, accusation, finding)
-    assert not vetoes(court, court.accusation(2, court.input(3)[0]))
+    assert vetoes(court, court.accusation(2, court.input(3)[0]))
     assert 3 in court.view.benched and not court.view.audits.alert
     court.wait(BRIEF_BENCH_BLOCKS)
     assert court.view.benched == court.state.suspended("contributor")
     court.wait(cases.DISTRUST_BLOCKS)
-    assert vetoes(court, court.accusation(4, court.input(5)[0]))
+    assert vetoes(court, court.accusation(4, court.input(5)[0])) and court.view.audits.alert
+
+
+@pytest.mark.parametrize("first", [Charge.GRADIENT, Charge.TILE])
+def test_a_peer_on_trial_is_no_ground_for_a_second_veto(court, first):
+    statement = court.tile(1) if first is Charge.TILE else court.input(1)
+    assert vetoes(court, court.accusation(0, statement[0], first))
+    assert not vetoes(court, court.accusation(2, court.tile(1)[0], Charge.TILE))
+    assert not vetoes(court, court.accusation(5, court.input(1)[0]))
 
 
 def test_an_accusation_in_the_block_that_refutes_another_is_not_acted_on(court):
     refutation = court.verdict(accuse(court), Finding.INNOCENT)
-    assert not vetoes(court, refutation, court.accusation(2, court.input(3)[0]))
+    court.commit(refutation, second := court.accusation(2, court.input(3)[0]))
+    assert not court.state.cases[second.digest].acted_on
     assert not court.view.audits.alert
 
 
-def test_only_the_conviction_that_starts_a_watch_brings_vetoes_back(court):
+def test_only_the_conviction_that_starts_a_watch_brings_trust_back(court):
     for accuser, restored in (10, True), (11, False):
         decide(court, accuse(court, accuser), Finding.INNOCENT)
         real = accuse(court, accused=accuser + 5)
@@ -423,6 +463,27 @@ def test_an_unanswered_challenge_suspends_once_and_never_bans(court):
     assert court.wait(cases.TERMS * cases.CHALLENGE_TERM_BLOCKS) == [("suspended", 1)]
     assert not court.view.grid.tiles_owned(1) and 1 in court.view.grid.voters
     refused(court, "suspended already", challenge(court, 5))
+
+
+def test_an_absent_owner_has_no_tiles_and_is_suspended_once_it_is_back_without_an_answer(court):
+    life, owner = cases.TERMS * cases.CHALLENGE_TERM_BLOCKS, court.view.grid.owner(1, 0)
+    challenger, other = sorted(court.view.grid.voters - {owner})[:2]
+    court.commit(challenge(court, challenger, owner))
+    court.asleep = {owner}
+    assert court.wait(2 * life) == [] and not court.view.grid.tiles_owned(owner)
+    refused(court, "suspended already", challenge(court, other, owner))
+    court.commit(made := challenge(court, challenger, other))
+    decide(court, made, Finding.INNOCENT)
+    court.asleep = set()
+    assert court.wait(life) == [] and not court.view.grid.tiles_owned(owner)
+    assert court.wait(3) == [("suspended", owner)]
+
+
+def test_a_run_ends_without_waiting_for_a_challenged_owner(court):
+    court.commit(challenge(court))
+    court.asleep = {1}
+    assert court.wait(LIFE) == [] and court.state.cases
+    assert court.wait(1, idle=True) == [] and not court.state.cases
 
 
 def test_only_work_from_before_the_last_step_can_be_accused_after_it(court):

@@ -8,6 +8,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import gradients, ledger
 from swarmgrad.protocol.rules.carries import Carries
+from swarmgrad.protocol.types.blocks import Block, encode
 from swarmgrad.protocol.types.statements import Accusation, Charge, EntryBatch
 
 OTHER_HASH = bytes([1]) * 32
@@ -64,3 +65,19 @@ def test_a_leader_leaves_out_an_accusation_that_its_own_hash_would_make_invalid(
     swarm.advance(3)
     assert all(block.work and not block.round for block in swarm.checker.blocks[3:])
     assert not swarm.noted("accused")
+
+
+def test_a_handover_takes_no_accusation_at_parameters_that_are_not_published_yet(court):
+    def hand_over(*entries):
+        view, state = court.view, court.state
+        beacon = court.identities[view.leader(0)].bls_sign(view.domain.beacon(view.height, state.beacon))
+        block = Block(
+            view.height, 0, state.tip, court._parent, beacon, state.step, None, None, None, False, entries,
+            handover=True,
+        )  # fmt: skip
+        return ledger.extend(view, encode(block))
+
+    with pytest.raises(Invalid, match="unpublished"):
+        hand_over(court.accusation(0, court.input(1, state_hash=OTHER_HASH)[0]))
+    court.commit()
+    assert hand_over(court.accusation(0, court.input(1)[0])).state.cases

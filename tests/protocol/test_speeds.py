@@ -41,13 +41,16 @@ def test_uneven_uplinks_are_told_apart_although_times_scatter(monkeypatch):
 
 def test_a_bundle_goes_in_parts_only_where_links_are_slow():
     for mbit, streamed in (20, True), (10_000, False):
-        skirmish, blobs = on_home_links([mbit] * 9, steps=5), []
+        skirmish, sends = on_home_links([mbit] * 9, steps=5), []
         skirmish.simulation.observers.append(
-            lambda host, effect, blobs=blobs: getattr(effect, "blob", None) and blobs.append(effect.message)
+            lambda host, effect, sends=sends: hasattr(effect, "blob") and sends.append(effect)
         )
         skirmish.run()
-        last = {type(message) for message in blobs if getattr(message, "height", 0) == 5}
-        assert (Part in last, Inspect in last) == (streamed, not streamed)
+        last = [send for send in sends if getattr(send.message, "height", 0) == 5]
+        # A second attester, which is asked if the first is late, always gets the whole bundle.
+        first = {send.message.tile: send for send in reversed(last) if isinstance(send.message, Inspect)}
+        assert {send.blob is None for send in first.values()} == {streamed}
+        assert any(isinstance(send.message, Part) for send in last) == streamed
 
 
 @pytest.mark.parametrize("peers, willing", [(20, 20), (100, 100), (100, 60), (100, 30), (200, 200)])

@@ -159,15 +159,15 @@ class Checker:
             if statement.slot is not None:
                 reached = statement.height <= peer.ctx.view.height
                 _expect(reached, f"host {host.number} signed work on top of an uncommitted block")
-                self._on_statement(host, signed, statement)
+                self._on_statement(host, peer.ctx.nonce, statement)
             return signed
 
         peer.ctx.sign = checked  # type: ignore[method-assign]
 
-    def _on_statement(self, host: Host, signed: Signed, statement: Statement) -> None:
+    def _on_statement(self, host: Host, nonce: bytes, statement: Statement) -> None:
         """Votes must agree across restarts and lost disks. The rest, only within a life."""
         lasting = isinstance(statement, Vote) and host.number not in self.rolled_back
-        key = host.number, None if lasting else signed.nonce, type(statement), statement.slot
+        key = host.number, None if lasting else nonce, type(statement), statement.slot
         first = self._signed[statement.height].setdefault(key, statement)
         _expect(first == statement, f"host {host.number} signed two versions of {type(statement).__name__}")
         if isinstance(statement, Vote):

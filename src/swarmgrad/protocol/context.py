@@ -33,7 +33,7 @@ from swarmgrad.protocol.own_membership import OwnMembership
 from swarmgrad.protocol.pace import Pace
 from swarmgrad.protocol.rules.clock import Stopwatch
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.blocks import Application, Signed
+from swarmgrad.protocol.types.blocks import Application, Signed, encode
 from swarmgrad.protocol.types.messages import Apply, CallBack, Commits, Lack, Message, Refusal, Status, Want
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, Statement
@@ -142,7 +142,11 @@ class Context:
         return FULL_EFFORT * max(self.pace.typical("gradient", 0), self.pace.last("gradient"))
 
     def sign(self, statement: Statement) -> Signed:
-        return self.view.domain.sign(self.options.identity, self.me, self.nonce, statement)
+        return self.view.domain.sign(self.options.identity, self.me, self.nonce_for(statement), statement)
+
+    def nonce_for(self, statement: Statement) -> bytes:
+        """No two versions share one, even if this process is resumed twice from a copy of its memory."""
+        return self.nonce if statement.slot is None else derive("nonce", self.nonce, encode(statement))[:8]
 
     def send(
         self,

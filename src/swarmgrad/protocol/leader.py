@@ -130,7 +130,7 @@ class Leader:
                 # An honest peer checks its entries against the same view, so I take no more of these.
                 known[signed.digest] = ENTRY_BATCH_BYTES_PER_PEER
                 return
-            if cases.fits_hash(entry, stage.model.step, stage.model.state_hash):
+            if cases.fits_hash(entry, stage.view.state, None if stage.behind else stage.model.state_hash):
                 self._entries[entry] = None
 
     def offer(self, entries: Iterable[Entry]) -> None:
@@ -322,6 +322,8 @@ class Leader:
         refused = any(decode_block(block).seconds for block in self._agreement.blocks.values())
         seconds = 0 if refused else stage.ctx.stopwatch.tick(stage.ctx.now)
         model = None if handover or stage.view.handing_over else stage.model
+        if not model:
+            entries = tuple(entry for entry in entries if cases.fits_hash(entry, state, None))
         block = Block(
             stage.height, stage.round, state.tip, self._parent, beacon, state.step + (work is not None),
             model.state_hash if model else None, model.checkpoint if model else None,

@@ -48,7 +48,7 @@ from swarmgrad.protocol.sync.sync import Sync
 from swarmgrad.protocol.types import messages as wire
 from swarmgrad.protocol.types.blocks import MAX_ENTRIES, Block, Commit, Phase, Signed, decode_block
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Certified, EntryBatch, NewRound, Presence
+from swarmgrad.protocol.types.statements import Certified, EntryBatch, NewRound, Presence, Tile
 
 HEARTBEAT_SECONDS = 0.5
 REPLIES_PER_BEAT = 40
@@ -241,6 +241,9 @@ class Peer:
             case _ if isinstance(message, StepMessage):
                 if taker := self._taker(sender, message.height, message, blob):
                     taker.on_message(sender, message, blob)
+            case wire.WantHeaders() if ctx.serves(sender) and self._may_reply(sender):
+                for auditor in filter(None, (self._last_auditor, height.auditor if height else None)):
+                    auditor.on_want(sender, message)
             case wire.Routed():
                 self._router.relay(sender, message)
             case wire.Parcel():
@@ -321,6 +324,8 @@ class Peer:
                 sender, signed, statement, stalled=height is None or neighbourhood.stalled
             ):
                 neighbourhood.update()
+        elif isinstance(statement, Tile) and statement.height < ctx.view.height and self._last_auditor:
+            self._last_auditor.on_late_header(signed, statement)
         elif taker := self._taker(sender, statement.height, signed, blob):
             taker.on_statement(sender, signed, statement, blob)
 
@@ -477,6 +482,8 @@ class Peer:
                 ctx.pace.record("step", seconds)
             if block.work and "proposal" in marks:
                 ctx.pace.record("agreement", marks["commit"] - marks["proposal"])
+            if block.work:
+                ctx.attempt(height.auditor.on_commit, block.work)
             ctx.attempt(height.close, block)
         self._last_auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
         if block.seconds:

@@ -52,6 +52,8 @@ class HostilePeer(Peer):
         self._hooked_height = self._lied_at = 0
         self._sign = self.ctx.sign
         self.ctx.sign = self._sign_instead  # type: ignore[method-assign]
+        # An attack that wants a second version to prove nothing says so, with `sign_as_twin`.
+        self.ctx.nonce_for = lambda statement: self.ctx.nonce  # type: ignore[method-assign]
         # An honest peer stops computing once a jury has found against it.
         self._court.health.begin = lambda: None  # type: ignore[method-assign]
         attack.enlist(self.ctx, allies, self._extra.append)

@@ -68,7 +68,7 @@ def peak_memory(run: Run, settings: Settings) -> float:
 
 
 def history_needed(run: Run, settings: Settings, *, whole: bool = False) -> int:
-    """The initial state, any mapped files, and the checkpoints and aggregates that pruning must spare.
+    """The initial state, mapped files, bundles, and the checkpoints and aggregates that must stay.
 
     In a run of rounds a peer may keep less than the `whole` of the time for which work can be accused.
     """
@@ -78,7 +78,8 @@ def history_needed(run: Run, settings: Settings, *, whole: bool = False) -> int:
     checkpoints = min(length // interval + 2 * run.start_is_prunable, ceil(reach / interval) + 2)
     aggregates = min(length, reach + 2 * interval + 1) * Codec(floats, 1, run.precision).size("slice")
     initial = 0 if run.task.portable_initial else _state_bytes(run) if run.start else 4 * floats
-    return initial + sum(mapped_bytes(run, settings)) + checkpoints * _state_bytes(run) + aggregates
+    unprunable = initial + sum(mapped_bytes(run, settings)) + BUNDLE_BYTES * floats
+    return unprunable + checkpoints * _state_bytes(run) + aggregates
 
 
 def needs(run: Run) -> tuple[str, str]:

@@ -74,6 +74,8 @@ class Agreement:
         self.decided: Certified | None = None
         self.divided_round = -1
         """The last round whose leader has proposed two blocks."""
+        self._rival = b""
+        """The second of them, unchecked. A quorum may have voted for it."""
         self._heard_round = -1
         """The last round whose leader has proposed anything. It gets no second try at a valid block."""
         if record.round:
@@ -134,7 +136,7 @@ class Agreement:
             return
         if self.candidate:
             if subject != self.candidate.subject and self.divided_round < self.round:
-                self.divided_round = self.round
+                self.divided_round, self._rival = self.round, proposal.block
                 self._host.on_proposal(signed, self.candidate.signed)
             return
         if self._heard_round == self.round:
@@ -170,6 +172,8 @@ class Agreement:
             self.decided = certified
         elif phase is not Phase.TIMEOUT:
             self.lock = certified
+        if self._rival and self.lacks_block:
+            self.on_block(self._rival)
         round = certified.round + (phase is Phase.TIMEOUT)
         if phase is not Phase.PRECOMMIT and round > self.round:
             self.round, self.entry, self.candidate = round, certified, None

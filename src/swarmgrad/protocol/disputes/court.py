@@ -101,20 +101,29 @@ class Court:
     def _is_live(self, signed: Signed) -> bool:
         state, made = self._ctx.view.state, read_as(signed, Accusation)
         limit = cases.CHALLENGE_BLOCKS if made.charge is Charge.WITHHOLDING else cases.LIMITATION_BLOCKS
-        moot = signed.digest in state.cases or made.statement.signer in state.banned
+        moot = signed.digest in state.cases or cases.is_moot(state, made)
         return not moot and state.height - made.height < limit
 
-    def _follow_up(self, challenge: Accusation, bundle: Blob) -> None:
-        """The audit that the challenger could not make is now mine."""
-        self.reaudit(challenge.statement, None, bundle, challenge.suspect)
+    def _follow_up(self, challenge: Accusation, bundle: Blob, dismiss: Callable[[], None]) -> None:
+        """The audit that the challenger could not make is now mine.
+
+        A wrong tile is no answer, since by now it may be too old to accuse.
+        """
+        self.reaudit(challenge.statement, None, bundle, challenge.suspect, dismiss)
 
     def reaudit(
-        self, signed: Signed, attestation: Signed | None, bundle: Blob, suspect: int | None = None
+        self,
+        signed: Signed,
+        attestation: Signed | None,
+        bundle: Blob,
+        suspect: int | None = None,
+        if_right: Callable[[], None] = lambda: None,
     ) -> None:
         """Check a tile that has passed its first audit, and then the gradient behind one of its inputs."""
         ctx, tile = self._ctx, read_as(signed, Tile)
 
         def check_gradient() -> None:
+            if_right()
             if suspect is not None and self.health.fit:
                 part = evidence.split(ctx.view.codec(tile.columns), bundle.data, len(tile.inputs))[0][suspect]
                 accusation = Accusation(tile.height, Charge.GRADIENT, tile.inputs[suspect])

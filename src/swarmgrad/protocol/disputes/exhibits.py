@@ -71,7 +71,7 @@ class Exhibits:
                     self.collect(case, self._carried[key], lambda _: None)
 
     def keep(self) -> None:
-        """An accused owner has its inputs only in memory, and the case may wait in line.
+        """A case may wait in line for longer than its exhibits would stay in memory.
 
         Call before the blobs are swept, since a peer that was cut off learns of the case many blocks late.
         """
@@ -98,10 +98,18 @@ class Exhibits:
         One examiner at a time is enough, since the others get it from that one.
         """
         if len(case.panels) > 1 and case.age % ANSWER_BLOCKS == 0:
-            examiners = juries.called(case)
-            for blob in self._held(case):
-                examiner = examiners[case.age // ANSWER_BLOCKS % len(examiners)]
-                self._ctx.send([examiner], Give(), blob, relay=True)
+            ctx, examiners = self._ctx, juries.called(case)
+            examiner = examiners[case.age // ANSWER_BLOCKS % len(examiners)]
+
+            def give(blobs: Sequence[Blob | None]) -> None:
+                for blob in filter(None, blobs):
+                    ctx.send([examiner], Give(), blob, relay=True)
+
+            if held := self._held(case):
+                give(held)
+            else:
+                wanted = evidence.exhibits(ctx.view, cases.accusation_of(case))
+                ctx.forever.run(ReadBlobs([digest for digest, _ in wanted]), give)
 
     def record(self, news: Iterable[LedgerEvent], ended: Callable[[Case, bool], None]) -> None:
         """Collect the exhibits behind the last block's bans, for `swarmgrad verify`."""

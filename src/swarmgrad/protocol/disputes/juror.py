@@ -57,9 +57,9 @@ class Juror:
         exhibits: Exhibits,
         health: Health,
         on_change: Callable[[], None],
-        on_answer: Callable[[Accusation, Blob], None],
+        on_answer: Callable[[Accusation, Blob, Callable[[], None]], None],
     ) -> None:
-        """`on_answer` gets the bundle that a challenged owner has shown."""
+        """`on_answer` gets the bundle that a challenged owner has shown, and a call that accepts it."""
         self._ctx, self._exhibits, self._on_change, self._on_answer = ctx, exhibits, on_change, on_answer
         self._health = health
         self._trials: dict[bytes, _Trial] = {}
@@ -167,8 +167,7 @@ class Juror:
             return
         trial.blobs = trial.expected = None
         if accusation.charge is Charge.WITHHOLDING:
-            self._cast(trial, Finding.INNOCENT)
-            self._on_answer(accusation, blobs[0])
+            self._on_answer(accusation, blobs[0], partial(self._cast, trial, Finding.INNOCENT))
         else:
             trial.attempted = cases.TERMS  # No later jury needs me to recompute it.
             weigh(

@@ -39,7 +39,7 @@ class Server:
         self._spent: Counter[PeerId] = Counter()
         self._urgent = Quota(URGENT_BLOBS)
         self._renewed = -1, 0.0
-        """The height and the time at which the rations were last renewed."""
+        """The height of the present rations, and the time from which they last for a step."""
 
     def _is_rationed(self, peer: PeerId) -> bool:
         """A peer that votes is not catching up, unless it has restarted since, which a newer link shows."""
@@ -52,8 +52,10 @@ class Server:
 
     def _renew(self) -> None:
         ctx = self._ctx
-        if self._renewed[0] != ctx.view.height or ctx.now > self._renewed[1] + ctx.step_seconds:
-            self._renewed = ctx.view.height, ctx.now
+        fresh = self._renewed[0] != ctx.view.height
+        if fresh or ctx.now > self._renewed[1] + ctx.step_seconds:
+            # Half of all steps outlast the usual one, and should not bring two rations for that.
+            self._renewed = ctx.view.height, ctx.now + fresh * ctx.step_seconds / 2
             self._spent.clear()
             self._urgent.refill()
 

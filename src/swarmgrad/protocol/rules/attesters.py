@@ -5,18 +5,23 @@ from collections.abc import Collection
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules.grid import majority
+from swarmgrad.protocol.rules.rounds import Standard
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.run import PeerId
 
 
 class Attesters:
-    """One of two drawn members does for a tile of gradients. A tile of rounds has a line, as a round has."""
+    """One of two drawn members does for a tile of gradients. A tile of rounds has a line, as a round has.
+
+    So has the tile of an owner that has once hidden its inputs, since no later audit would convict it.
+    """
 
     def __init__(self, view: View, row: int, column: int) -> None:
         grid, beacon = view.grid, view.state.beacon
         self._lineup, self._owner = view.lineup, grid.owner(row, column)
         self._committee = grid.column_voters[column]
+        self._standard = view.lineup.standard if view.lineup else None
         self.line: list[PeerId]
         """In the order in which they count."""
         if view.lineup:
@@ -28,6 +33,11 @@ class Attesters:
             start = (served * grid.rows + row) % len(ring)
             drawn = (peer for peer in ring[start:] + ring[:start] if peer in grid.voters)
             self.line = [peer for peer in drawn if peer != self._owner] or [self._owner]
+        elif self._owner in view.state.suspensions.get("owner", {}):
+            steps = max(view.run.steps, view.state.step + 1) - view.run.start
+            self._standard = Standard.of(len(grid.voters), view.hostile, grid.rows * grid.columns, steps)
+            order = draws.shuffled(self._committee, derive("attesters", beacon, row, column))
+            self.line = [peer for peer in order if peer != self._owner] or [self._owner]
         else:
             self.line = grid.tile_auditors(row, column, beacon)
 
@@ -38,9 +48,9 @@ class Attesters:
 
     def suffice(self, signers: Collection[PeerId]) -> bool:
         """`signers` are of the line. The slice rests on a majority of the committee, so a tile may too."""
-        if not (signers and self._lineup):
+        if not (signers and self._standard):
             return bool(signers)
         agreeing = {self._owner, *signers}
         if len(agreeing) >= majority(len(self._committee)):
             return True
-        return self._lineup.standard.is_met(self._owner, self.line, agreeing)
+        return self._standard.is_met(self._owner, self.line, agreeing)

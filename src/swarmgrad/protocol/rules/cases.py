@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import confirmations, evidence, fitness, gradients, juries
 from swarmgrad.protocol.rules.debts import RESEND_STEPS
-from swarmgrad.protocol.rules.state import Case, LedgerEvent, State
+from swarmgrad.protocol.rules.state import Case, LedgerEvent, State, Suspension
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Signed, Verdict, require
@@ -27,7 +27,7 @@ OVERDUE_BLOCKS = 4
 ALERT_BLOCKS = 8
 """How long everybody audits after a proved lie."""
 DISTRUST_BLOCKS = 64
-"""How long accusations wait for their trials, after one that was acted on has failed."""
+"""How long accusations wait in line for their trials, after one that was acted on has failed."""
 WATCH_BLOCKS = 8192
 """A cheat rarely comes alone, so peers audit more for this long after one is found."""
 MAX_VETOES = 6
@@ -53,13 +53,16 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     term = state.suspensions.get("challenger" if challenge else "accuser", {}).get(accuser)
     require(term is None or term.until <= min(accusation.height, state.height), "a suspended accuser")
     same_kind = (case for case in state.cases.values() if (case.charge is Charge.WITHHOLDING) == challenge)
-    require(all(case.accuser != accuser for case in same_kind), "the accuser has an open case")
+    require(all(c.accuser != accuser or c.adjourned for c in same_kind), "the accuser has an open case")
 
     subject, target = evidence.subject_of(accusation), accusation.statement.signer
     _check_recent(state, subject, CHALLENGE_BLOCKS - 1 if challenge else LIMITATION_BLOCKS)
-    require(_is_at(subject, state.recent_hashes), "a gradient at parameters that the run never had")
-    require(target != accuser and target not in state.banned, "nobody to accuse")
-    require(not challenge or target not in state.suspended("owner"), "this owner is suspended already")
+    known = not isinstance(subject, Input) or subject.step > view.run.start
+    require(known and _is_at(subject, state.recent_hashes), "a gradient at parameters that the run never had")
+    require(target != accuser and not is_moot(state, accusation), "nobody to accuse")
+    earlier = [case for case in view.state.cases.values() if case.accused[0] == target]
+    tileless = target in state.suspended("owner") or any(0 < c.adjourned < subject.height for c in earlier)
+    require(not (challenge and tileless), "this owner is suspended already")
     grave = accusation.gross and proves_intent(view.run, accusation.charge, Finding.GUILTY)
     require(grave or not _punished(state, target, subject.height), "this statement has been punished")
     view.check_signed(signed)
@@ -73,12 +76,14 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     # A charge of poison acts before its trial, if it comes from a peer that has never lost a case.
     poison = accusation.gross and accusation.charge in (Charge.GRADIENT, Charge.TILE)
     credible = poison and term is None and not (view.lineup and view.lineup.is_certain)
-    moot = accusation.charge is Charge.GRADIENT and target in view.benched
+    benched = accusation.charge is Charge.GRADIENT and target in view.benched
+    # A ban closes all cases against a peer at no cost to their accusers, so only the first of them vetoes.
+    vetoes = credible and not (benched or target in state.banned or any(case.vetoes for case in earlier))
     # Not `view.trusting`: a verdict earlier in this very block may have ended the trust.
-    acted_on = credible and view.state.height >= state.distrust_until and not moot
+    acted_on = vetoes and view.state.height >= state.distrust_until
     case = Case(
         signed, accusation.charge, accusation.gross, accused, step, state.height,
-        credible=credible, acted_on=acted_on,
+        credible=credible, vetoes=vetoes, acted_on=acted_on,
     )  # fmt: skip
     state.cases[signed.digest] = case
     if challenge:
@@ -88,6 +93,12 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
         # A step that is redone needs no new gradients, so this one block of audits is nearly free.
         state.alert_until = max(state.alert_until, state.height + 1)
     return [LedgerEvent("accused", target, _NAMES[accusation.charge], case)]
+
+
+def is_moot(state: State, accusation: Accusation) -> bool:
+    """All whom it names are banned."""
+    named = accusation.statement, accusation.attestation
+    return all(signed.signer in state.banned for signed in named if signed)
 
 
 def _refute(state: State, case: Case) -> list[LedgerEvent]:
@@ -102,6 +113,12 @@ def _refute(state: State, case: Case) -> list[LedgerEvent]:
 def _dated(case: Case) -> int:
     """The height of the accused work."""
     return evidence.subject_of(accusation_of(case)).height
+
+
+def oldest_to_show(state: State, owner: PeerId) -> int:
+    """The first height whose tiles' inputs a challenge asks of an owner, or may yet ask."""
+    challenges = (c for c in state.cases.values() if c.matter == (owner, Charge.WITHHOLDING))
+    return min([state.height + 1 - CHALLENGE_BLOCKS, *map(_dated, challenges)])
 
 
 def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> None:
@@ -121,10 +138,11 @@ def _is_at(subject: Input | Tile | Recipe, hashes: Mapping[int, bytes]) -> bool:
     return not isinstance(subject, Input) or hashes.get(subject.step - 1) in (None, subject.state_hash)
 
 
-def fits_hash(entry: Entry, step: int, state_hash: bytes) -> bool:
-    """Whether a block that publishes this hash for a step may hold an entry that is otherwise valid."""
+def fits_hash(entry: Entry, state: State, state_hash: bytes | None) -> bool:
+    """Whether a block that publishes this hash, or none, may hold an entry that is otherwise valid."""
     made = read(entry) if isinstance(entry, Signed) else None
-    return not isinstance(made, Accusation) or _is_at(evidence.subject_of(made), {step: state_hash})
+    known = {state.step: state_hash or state.recent_hashes.get(state.step, b"")}
+    return not isinstance(made, Accusation) or _is_at(evidence.subject_of(made), known)
 
 
 def _punished(state: State, peer: PeerId, height: int) -> bool:
@@ -143,7 +161,7 @@ def justifies_veto(view: View, news: Sequence[LedgerEvent], *, refutations: bool
     # An audit often ends just after its step, and a steady liar is then in the step at hand as well.
     oldest = {Charge.GRADIENT: view.state.step, Charge.TILE: view.state.step + 1}
     fresh = {
-        case.accused[0] for case in opened if case.acted_on and _step_used(view, case) >= oldest[case.charge]
+        case.accused[0] for case in opened if case.vetoes and _step_used(view, case) >= oldest[case.charge]
     }
     enough = max(1, len(view.grid.voters) // VOTERS_PER_VETOING_CASE)
     return len(fresh) >= enough and view.state.vetoes < MAX_VETOES
@@ -216,7 +234,7 @@ def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
         # An old lie counts for less, or a line of trials would keep everybody auditing while it drains.
         state.alert_until = max(state.alert_until, min(state.height, dated + OVERDUE_BLOCKS) + ALERT_BLOCKS)
         if not view.audits.watching:
-            # A sham may have been meant to cover these lies. Once in a watch, vetoes get another chance.
+            # A sham may have been meant to cover these lies. Once in a watch, accusers are trusted again.
             state.distrust_until = min(state.distrust_until, view.state.height)
         state.watch_until = state.height + WATCH_BLOCKS
     if grounds:
@@ -264,7 +282,13 @@ def _doubt(state: State, case: Case) -> None:
         state.distrust_until = state.height + DISTRUST_BLOCKS
 
 
-def _expire(state: State, case: Case) -> list[LedgerEvent]:
+def _expire(view: View, state: State, case: Case) -> list[LedgerEvent]:
+    if not evidence.has_exhibits(view, case.charge):
+        # Its accuser owed the jurors nothing. But its word alone acts no more, or such vetoes would be free.
+        terms = state.suspensions.get("accuser", {})
+        count = terms[case.accuser].count if case.accuser in terms else 0
+        state.suspensions["accuser"] = terms | {case.accuser: Suspension(state.height, count)}
+        return []
     if case.charge is not Charge.WITHHOLDING:
         return _discredit(state, case, "its case expired")
     # One outage counts once, however many challenges were open.
@@ -279,21 +303,28 @@ def _is_settled(run: Run, state: State, case: Case) -> bool:
     peer = case.accused[0]
     grave = (case.gross or case.refuted) and proves_intent(run, case.charge, Finding.GUILTY)
     if peer in state.banned or grave or peer not in state.judged:
-        return peer in state.banned
+        return state.banned.issuperset(case.accused)
     return _punished(state, peer, _dated(case))
+
+
+def _owner_is_absent(state: State, case: Case) -> bool:
+    """The owner has cast no vote in the term that ends, which is one of a challenge's last two."""
+    late = case.charge is Charge.WITHHOLDING and len(case.panels) >= TERMS - 1
+    return late and state.seen[case.accused[0]] <= state.height - CHALLENGE_TERM_BLOCKS
 
 
 def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[LedgerEvent]:
     """Widen and redraw hung juries, expire what four could not decide, and start the trials that are due.
 
     An `idle` block is made while the swarm does not train. It can be far quicker than a step, and so a case
-    that expires in one punishes nobody.
+    that expires in one punishes nobody. A challenge waits for an owner that is absent. Once a panel has
+    waited in vain, the owner rests until it answers, which stops its lies or frees its uplink.
     """
     news: list[LedgerEvent] = []
     state.idle_blocks = state.idle_blocks + 1 if idle else 0
     voters = sorted(view.grid.voters - state.banned) if state.cases else []
     for key, case in list(state.cases.items()):
-        if _is_settled(view.run, state, case):
+        if _is_settled(view.run, state, case) or (idle and case.adjourned and not case.panels):
             del state.cases[key]
         elif case.panels and not redraw:
             aged = replace(case, age=case.age + 1)
@@ -302,11 +333,18 @@ def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[Ledger
             if aged.age < (CHALLENGE_TERM_BLOCKS if case.charge is Charge.WITHHOLDING else TERM_BLOCKS):
                 widened = replace(aged, sitting=len(case.panels[-1]))
                 state.cases[key] = widened if juries.is_hung(state, aged) else aged
+            elif _owner_is_absent(state, case) and not idle:
+                state.cases[key] = replace(
+                    case, panels=(), thresholds=(), sitting=0, age=0, adjourned=case.adjourned or state.height
+                )
             elif len(case.panels) < TERMS:
                 state.cases[key] = juries.with_new_panel(state, case, voters)
             else:
                 del state.cases[key]
-                news += [] if idle else _expire(state, case)
+                news += [] if idle else _expire(view, state, case)
+    challenges = (case for case in state.cases.values() if case.charge is Charge.WITHHOLDING)
+    for owner in (case.accused[0] for case in challenges if case.adjourned or len(case.panels) > 1):
+        state.resting[owner] = max(state.resting.get(owner, 0), state.height + 1)
     juries.start_challenges(state, voters)
     juries.start_trials(state, voters, idle=idle)
     juries.call_examiners(state, voters)

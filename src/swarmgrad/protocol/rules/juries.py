@@ -41,7 +41,7 @@ def _threshold(voters: int, faulty: int, panel: tuple[PeerId, ...], newcomers: I
     # A panel of all the voters needs no odds: over a third of them cannot be faulty.
     votes = max(2, voters // 3 + 1) if len(panel) == voters else JURY_VOTES
     first = FIRST_VOTES
-    if _is_thinned(voters, faulty):
+    if _is_thinned(voters, faulty) or JURY_SIZE < len(panel) < voters:
         votes = safe_votes(voters, faulty, len(panel))
         first = max(first, safe_votes(voters, faulty, min(len(panel), FIRST_JURORS)))
     return Threshold(votes, first, frozenset(newcomers).intersection(panel))
@@ -121,9 +121,9 @@ def with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
         needs = Threshold((len(panel) + 1) // 2, len(panel) + 1, frozenset())
     else:
         faulty = tolerated(state.layout.hostile)
-        # Too few honest jurors may be awake for a small panel's votes, so each hung one doubles.
-        size = JURY_SIZE << len(case.panels) if _is_thinned(len(voters), faulty) else JURY_SIZE
-        panel = _draw(state, case, voters, size, "jury")
+        # Too few honest jurors may be awake for a small panel's votes, so a hung one doubles.
+        doublings = len(case.panels) if _is_thinned(len(voters), faulty) else min(len(case.panels), 1)
+        panel = _draw(state, case, voters, JURY_SIZE << doublings, "jury")
         needs = _threshold(len(voters), faulty, panel, state.newcomers)
         if roll.seniors_are_displaced(state, voters):
             needs = replace(needs, votes=len(panel) + 1, first_votes=len(panel) + 1)
@@ -137,9 +137,11 @@ def with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
 
 
 def start_challenges(state: State, voters: list[PeerId]) -> None:
-    waiting = [
-        key for key, case in state.cases.items() if case.charge is Charge.WITHHOLDING and not case.panels
-    ]
+    def is_due(case: Case) -> bool:
+        present = not case.adjourned or state.seen[case.accused[0]] == state.height
+        return case.charge is Charge.WITHHOLDING and not case.panels and present
+
+    waiting = [key for key, case in state.cases.items() if is_due(case)]
     for key in waiting[: max(2, len(voters) // VOTERS_PER_TRIAL)]:
         state.cases[key] = with_new_panel(state, state.cases[key], voters)
 

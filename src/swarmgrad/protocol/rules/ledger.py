@@ -279,6 +279,8 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     if block.parent_certificate:
         membership.note_signers(state, block.parent_certificate.signers)
     news = [news for entry in block.entries for news in _enter(view, state, entry)]
+    checked = block.state_hash or all(cases.fits_hash(entry, state, None) for entry in block.entries)
+    require(checked, "an accusation of a gradient at unpublished parameters")
     veto = not block.work and cases.justifies_veto(view, news)
     state.vetoes += veto
     if block.work:

@@ -50,8 +50,12 @@ class Case(Struct, frozen=True):
     """That finding. It decides how soon the jury sits, and punishes nobody."""
     credible: bool = False
     """A gross charge of poison, by an accuser with a clean record."""
+    vetoes: bool = False
+    """It is credible, and no earlier case has dealt with the accused already."""
     acted_on: bool = False
-    """It acts in full before its trial: it is credible, and was made while accusers were trusted."""
+    """It acts in full before its trial: it vetoes, and was made while accusers were trusted."""
+    adjourned: int = 0
+    """The block at which a challenge was first put off until its owner is back."""
     refuted: bool = False
     """The accused input contradicts a confirmed round."""
 
@@ -234,7 +238,7 @@ class State(Struct, kw_only=True):
     watch_until: int = 0
     """The height until which more voters than usual are drawn to audit."""
     distrust_until: int = 0
-    """The height until which an accusation alone brings no veto and no alert."""
+    """The height until which an accusation alone brings no early trial and no alert."""
     vetoes: int = 0
     """How often the next step has been dropped and redone."""
     idle_blocks: int = 0

@@ -45,6 +45,8 @@ class Audit:
         """The gradient behind the target's input to my own column, which may be an older step's."""
         self.inspected: set[int] = set()
         """The columns in which I have found the target."""
+        self.expected: set[int] = set()
+        """Those whose tiles I will get only after the height is over."""
         self._attempt: Scope | None = None
         self.computing = False
         self._gradient: dict[int, Expected] | None = None
@@ -143,10 +145,11 @@ class Audit:
             if not (self.wide or self._inputs or self._awaited) and self.inspected >= {*self._stage.columns}:
                 self._attempt = self._gradient = None
         if self._ended and self._gradient:
-            self._gradient = {column: self._gradient[column] for column in self._awaited}
+            needed = (self.expected - self.inspected).union(self._awaited)
+            self._gradient = {column: self._gradient[column] for column in needed}
 
     def end(self) -> None:
-        """No more tiles will turn up, so keep only the columns whose inputs are still to come."""
+        """Keep only the columns whose tiles or inputs are still to come."""
         self._ended = True
         self._compare()
 

@@ -14,8 +14,9 @@ from swarmgrad.protocol.step.audit import Audit
 from swarmgrad.protocol.step.audit_policy import AuditPlan, Circumstances, audit_plan
 from swarmgrad.protocol.step.column import Column, HeldTile, well_formed
 from swarmgrad.protocol.step.contributor import Contributor
-from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import WantHeader
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Signed, Work
+from swarmgrad.protocol.types.messages import WantHeader, WantHeaders
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, AuditNote, Plan, Tile
 
@@ -51,6 +52,10 @@ class Auditor:
         """The recipes, and the planned tiles of each audit, that I have looked into."""
         self._wanted: dict[bytes, list[Audit]] = {}
         """Planned tiles of other columns that may hold a target's input, by fingerprint."""
+        self._missed: dict[tuple[int, int], list[Audit]] = {}
+        """The rows and columns of committed tiles that hold a target's input, and that I have not seen."""
+        self._headers: list[HeldTile] = []
+        """The attested tiles of my columns, once the height is over."""
         self._first_planned = inf
         """The first round whose plan I have seen."""
 
@@ -186,7 +191,7 @@ class Auditor:
 
     def on_plan(self, plan: Plan) -> None:
         """Only now may other columns learn my target: until the plan, it could still lie to them unseen."""
-        stage, ctx = self._stage, self._stage.ctx
+        stage = self._stage
         self._first_planned = min(self._first_planned, plan.round)
         for audit in (audit for audit in self._audits if audit.wide):
             for column, tiles in enumerate(plan.columns):
@@ -195,25 +200,58 @@ class Auditor:
                 if elsewhere and fingerprint and (audit, fingerprint) not in self._followed:
                     self._followed.add((audit, fingerprint))
                     self._wanted.setdefault(fingerprint, []).append(audit)
-                    # Not the owner alone, which may be the target's ally.
-                    holders = sorted(
-                        ctx.links.intersection(stage.grid.column_members[column]) - stage.view.quiet
+                    self._ask(column, WantHeader(stage.height, fingerprint))
+
+    def _ask(self, column: int, want: WantHeader | WantHeaders) -> None:
+        """Not the owner alone, which may be the target's ally."""
+        stage, ctx = self._stage, self._stage.ctx
+        holders = sorted(ctx.links.intersection(stage.grid.column_members[column]) - stage.view.quiet)
+        ctx.send(ctx.random.sample(holders, min(2, len(holders))), want)
+
+    def on_commit(self, work: Work) -> None:
+        """A hostile leader may have kept its plan from me, but the block names my target's inputs."""
+        stage = self._stage
+        for audit in (audit for audit in self._audits if audit.wide):
+            for column, result in enumerate(work.slices):
+                unseen = column not in audit.inspected and column not in stage.columns
+                if unseen and bitmap.contains(result.contributors, audit.target):
+                    audit.expected.add(column)
+                    self._missed.setdefault((stage.view.dues.row(audit.target, column), column), []).append(
+                        audit
                     )
-                    asked = ctx.random.sample(holders, min(2, len(holders)))
-                    ctx.send(asked, WantHeader(stage.height, fingerprint))
+        for row, column in self._missed:
+            self._ask(column, WantHeaders(stage.height, row, column))
+
+    def _attested(self) -> list[HeldTile]:
+        columns = self._columns.values()
+        return [held for column in columns for held in column.tiles.values() if column.attestation_of(held)]
+
+    def on_want(self, sender: PeerId, want: WantHeaders) -> None:
+        for held in self._headers or self._attested() if want.height == self._stage.height else ():
+            if (held.tile.row, held.tile.column) == (want.row, want.column):
+                self._stage.ctx.send([sender], held.signed)
+
+    def on_late_header(self, signed: Signed, tile: Tile) -> None:
+        stage, place = self._stage, (tile.row, tile.column)
+        if place in self._missed and well_formed(stage, signed, tile):
+            stage.view.check_signed(signed)
+            self._inspect_elsewhere(self._missed.pop(place), HeldTile(signed, tile))
 
     def on_header(self, signed: Signed, tile: Tile) -> None:
         """Another column's tile, without its bytes."""
         stage, fingerprint = self._stage, signed.digest[:FINGERPRINT_BYTES]
         if fingerprint in self._wanted and well_formed(stage, signed, tile):
             stage.view.check_signed(signed)
-            held = HeldTile(signed, tile)
-            for audit in self._wanted.pop(fingerprint):
-                if audit.target in _senders([held]):
-                    audit.inspect(held, None, thorough=self._is_thorough(tile))
+            self._inspect_elsewhere(self._wanted.pop(fingerprint), HeldTile(signed, tile))
+
+    def _inspect_elsewhere(self, audits: Iterable[Audit], held: HeldTile) -> None:
+        for audit in audits:
+            if audit.target in _senders([held]):
+                audit.inspect(held, None, thorough=self._is_thorough(held.tile))
 
     def end(self) -> None:
         """Call when the height is over."""
+        self._headers = self._attested()
         for audit in self._audits:
             audit.end()
 

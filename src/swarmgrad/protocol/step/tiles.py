@@ -6,10 +6,10 @@ from functools import partial
 from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.detector import Duty
-from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile
+from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile, SaveBundle
 from swarmgrad.protocol.rules import speeds
 from swarmgrad.protocol.rules.attesters import Attesters
-from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS
+from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS, oldest_to_show
 from swarmgrad.protocol.step.deposits import Deposits
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
 from swarmgrad.protocol.types.blocks import Outcome, Signed
@@ -62,6 +62,8 @@ class TileOwner:
         self._asked: dict[PeerId, float] = {}
         self._tile: Signed | None = None
         self._unsent: Blob | None = None
+        self._saving = False
+        """The bundle is on its way to my disk, and the attestations that make a tile count wait for it."""
         self._attestations: dict[PeerId, Signed] = {}
         carries = stage.view.state.carries
         due = carries.of_tile(ctx.me, row, column)
@@ -160,6 +162,8 @@ class TileOwner:
                 # Mine is the only archived copy, so it is on disk before a step can use the tile.
                 stage.scope.run(Archive(stage.step, signed, bundle), lambda _: self._send(signed, result))
             else:
+                self._saving, keep_from = True, oldest_to_show(stage.view.state, ctx.me)
+                stage.scope.run(SaveBundle(stage.height, bundle, keep_from), self._on_saved)
                 self._send(signed, result)
 
         blobs = [blob for _, blob in inputs]
@@ -234,9 +238,18 @@ class TileOwner:
             self._attestations[signed.signer] = signed
             if self._attesters.suffice(self._attestations):
                 ctx.pace.record("attest", ctx.now - asked)
-                members = stage.grid.column_members[self._column]
-                # To myself as well: the attester may have used up its own room in my column with false ones.
-                for word in self._attestations.values():
-                    stage.outbox.post(members, word)
-                if self._unsent:
-                    stage.outbox.post(members, self._tile, self._unsent)
+                self._release()
+
+    def _on_saved(self, _: None) -> None:
+        self._saving = False
+        self._release()
+
+    def _release(self) -> None:
+        stage = self._stage
+        if self._tile and not self._saving and self._attesters.suffice(self._attestations):
+            members = stage.grid.column_members[self._column]
+            # To myself as well: the attester may have used up its own room in my column with false ones.
+            for word in self._attestations.values():
+                stage.outbox.post(members, word)
+            if self._unsent:
+                stage.outbox.post(members, self._tile, self._unsent)

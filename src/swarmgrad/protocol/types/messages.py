@@ -134,6 +134,14 @@ class WantHeader(Record, tag="want-header", frozen=True):
     fingerprint: Fingerprint
 
 
+class WantHeaders(Record, tag="want-headers", frozen=True):
+    """From an auditor that no plan has led to a committed tile: those of this place, without their bytes."""
+
+    height: Count
+    row: Count
+    column: Count
+
+
 class Want(Record, tag="want", frozen=True):
     digest: Digest
 
@@ -238,7 +246,7 @@ class Rival(Record, tag="rival", frozen=True):
 
 Message = (
     Signed | Certified | Routed | Abstain | Inspect | Part | Offer | Push | WantTile | Want | Give
-    | Lack | WantHeader | Submit | Deposit | Kept
+    | Lack | WantHeader | WantHeaders | Submit | Deposit | Kept
     | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
     | Parcel | Returned | Meet | Compare | Rival
 )  # fmt: skip
