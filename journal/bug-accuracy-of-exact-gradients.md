@@ -14,10 +14,25 @@ The nudge is what lets deep networks stay exact. These are residual networks wit
 | 33 | 23% | 40% |
 | 50 | 27% | 54% |
 
-**Cost.** Founding a fresh built-in model takes two more gradients.
+**Each tensor, and more batches.** Founding pools four batches. A tensor with over a thousandth of the gradient's length may be 50% off, plus three times a nudge's effect. It must be off in two batches, since a rarely chosen expert can gain or lose a token by rounding.
+`hf` had a probe of its own, at the embeddings. It now takes the common one, on an eighth of a batch.
 
-**Still open.** The comparison is not repeated during the run, so weights that become badly conditioned later go unnoticed. It looks at one batch, and at the whole gradient and not each tensor's.
+**During the run.** Every peer compares on its own batch after each 64 batches, and after a start. Only what depends on a weight is plain there, so no cache is spoilt. Three failed steps in a row stop the peer. No message plays a part, so liars cannot cause a stop, and a bad machine stops only itself.
 
-**Tests.** `test_founding_notices_a_gradient_of_the_right_length_in_a_wrong_direction` and `test_founding_checks_a_fresh_text_model_too_and_with_its_dropout` in `tests/tasks/exact/test_like_pytorch.py`.
+A healthy run's gradient is mostly rounding near an optimum, so a check fails only if the error is over 1% of the gradient at the task's first parameters, and:
 
-For the open parts, two cases of `test_founding_notices_a_reversed_gradient` in `tests/tasks/exact/test_blind_spots.py` are expected to fail: one tensor, and other batches. Later weights have no test.
+- over 50% of the gradient plus three times a nudge's effect, or 100% plus that for one tensor; or
+- the exact gradient is twice as long as the plain one, both here and with all weights scaled by 1 + 2^-10. A nudge breaks up terms that cancel, and would excuse them. A common scale does not, but it does move a model off its optimum.
+
+| Trial | Founding | During a run |
+|---|---|---|
+| ten small parity problems, checked every 5 of about 1,000 steps | pass | never fail |
+| DistilGPT2 and Pythia-70M | pass | pass |
+| Pythia-70M without [the cure for attention](exact-arithmetic.md#attention-on-pythia-was-noise), about 3,000% off | refused | fails |
+| Pythia-14M without it, 140% off | refused | passes |
+
+**Cost.** Founding takes eight gradients for two. A run takes two more for each 128, and a host buffer of the model's size if it has rounds.
+
+**Limits.** As the last row shows, a run goes on under errors that founding would refuse. A check that runs out of memory is skipped. A fault in what no weight reaches is seen only at founding.
+
+**Tests.** `tests/tasks/exact/test_blind_spots.py`, and `test_founding_notices_a_gradient_of_the_right_length_in_a_wrong_direction` and `test_founding_checks_a_fresh_text_model_too_and_with_its_dropout` in `tests/tasks/exact/test_like_pytorch.py`.

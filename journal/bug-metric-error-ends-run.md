@@ -6,8 +6,6 @@ Found by an independent test of tasks. A precision divided by zero for a few ear
 
 **Fix.** If a script's `metrics` raise, the peer prints the error and keeps the held-out loss alone. Training does not depend on them.
 
-**Still open.** An error in the held-out loss itself, or in another kind of task's `metrics`, still ends the peer.
+An error in the held-out loss itself, or in another kind of task's `metrics`, still ended the peer. Now the peer falls back on the loss alone, or else skips that evaluation, and `export` goes on too. Errors of the disk and hidden state still stop it.
 
-**Test.** `tests/tasks/test_script_like_pytorch.py`, `test_metrics_that_fail_at_some_steps_leave_the_loss`.
-
-For the open part, `test_an_evaluation_that_fails_at_one_step_does_not_end_the_peer` in `tests/tasks/test_whole_runs.py` is expected to fail.
+**Tests.** `test_metrics_that_fail_at_some_steps_leave_the_loss` in `tests/tasks/test_script_like_pytorch.py`, and `test_an_evaluation_that_fails_at_one_step_does_not_end_the_peer` in `tests/tasks/test_whole_runs.py`.

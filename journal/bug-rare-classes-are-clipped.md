@@ -6,6 +6,14 @@
 
 **Cause.** A rare, large gradient is clipped like a lie.
 
-**Open.** It has not been rechecked since, and no fix has been tried.
+**Open.** Four simulated peers, with batches of 16 for 800 steps, lost this much against the plain mean of the same batches:
 
-**Test.** None yet.
+| A radius remembers periods of | Seed 0 | Seed 1 | Seed 2 |
+|---|---|---|---|
+| 128 steps, as today | 11% | 21% | 44% |
+| up to 1,024 steps | 10% | 10% | 10% |
+
+So a longer memory does not mend it, and it would keep a radius wide for liars. What remains is probably the projection, which bounds a step's length by the radius. That bound is the promise against liars, and within one step a rare input and a lie look alike.
+A larger batch cures it, as [radius.md](radius.md) measures.
+
+**Test.** `tests/parity/test_rare_classes.py` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** The only test is the one for [divergence](divergence.md), whose factor of ten and 32 steps of patience were never tuned.
 
-**Open.** No fix has been tried.
+**Fix.** `join` and `local` end with status 2 and both losses if the last is over 1.5 times the first. A peer says so only after it has served the others, who would otherwise lack the final model. `export` still writes the last step, as PyTorch would keep an overfitted model.
 
-**Test.** `test_a_run_that_ends_with_five_times_its_first_loss_is_no_success` in `tests/tasks/test_whole_runs.py` is expected to fail.
+**Limits.** The factor leaves room for the jitter of a short successor, and was not tuned either. A peer that does not evaluate gives no verdict.
+
+**Test.** `test_a_run_that_ends_with_five_times_its_first_loss_is_no_success` in `tests/cli/test_export.py`.

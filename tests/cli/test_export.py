@@ -134,6 +134,37 @@ def test_a_local_swarm_that_diverges_fails(collective):
     assert done.returncode == 2 and "has diverged" in done.stderr
 
 
+@pytest.mark.parametrize("command", ["join", "local"])
+def test_a_run_that_ends_with_five_times_its_first_loss_is_no_success(collective, command):
+    (collective.folder / "cliff.py").write_text(CLIFF.replace("1e6", "5"))
+    if command == "local":
+        (scenario := collective.folder / "s.toml").write_text('[task]\nkind = "huge loss"')
+        words = "--task", "cliff:make", "--scenario", scenario, "--dir", collective.folder / "run"
+        done = collective.command("local", "--peers", 3, "--steps", 50, *words)
+        assert done.returncode == 2 and "worse than it began" in done.stderr
+        return
+    collective.found(task={"name": "cliff:make", "kind": "huge loss"}, steps=50)
+    peer = collective.join("organizer")
+    assert peer.wait() == 2 and "worse than it began" in peer.output
+    assert "Wrote step 50" in collective.succeed("export", peer.home, collective.folder / "m.safetensors")
+
+
+def test_an_average_that_is_worse_than_the_start_gives_way_to_the_steps_own_parameters(collective):
+    lagging = CLIFF.replace("if parameters.mean() > 0.02 else", "if 0 < parameters.mean() < 0.02 else")
+    (collective.folder / "cliff.py").write_text(lagging)
+    settings = '[task]\nname = "cliff:make"\nkind = "huge loss"\n[optimizer]\naverage_decay = 0.999\n'
+    (run := collective.folder / "run.toml").write_text(
+        f'name = "n"\nsteps = 50\n{settings}learning_rate = 0.01'
+    )
+    collective.succeed(
+        "init", run, "--home", collective.folder / "organizer", "--address", collective.address()
+    )
+    peer, target = collective.join("organizer"), collective.folder / "m.safetensors"
+    assert peer.wait() == 0
+    assert "step's own parameters" in collective.succeed("export", peer.home, target)
+    assert load_file(target)["parameters"].mean() > 0.02
+
+
 def test_a_spike_that_passes_does_not_stop_the_run():
     watch = Watch(SimpleNamespace(steps=1000, calibration=SimpleNamespace(initial_loss=2.0)))
     for step, loss in (1, 19), (100, 1e9), (131, math.nan), (132, 3), (200, 1e9):

@@ -1,14 +1,12 @@
 """What a run makes of its task over many steps: its buffers, its evaluations and its verdict."""
 
-from types import SimpleNamespace
-
 import pytest
 
-from swarmgrad.errors import Diverged
 from swarmgrad.lab.simulator import simulation
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.compute.divergence import Watch, has_blown_up
+from swarmgrad.node.compute.divergence import has_blown_up
 from swarmgrad.node.compute.evaluation import Evaluator
+from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.tasks.synthetic import SyntheticTask
 
@@ -58,7 +56,6 @@ def swarm_of(install, tmp_path, monkeypatch):
     return start
 
 
-@pytest.mark.xfail(strict=True, raises=Diverged, reason="the watch judges the average")
 def test_a_lagging_average_does_not_end_a_healthy_run(swarm_of):
     swarm = swarm_of("deep")
     engine = swarm.hosts[0].engine
@@ -67,6 +64,8 @@ def test_a_lagging_average_does_not_end_a_healthy_run(swarm_of):
         swarm.advance(16, swarm.hosts)
         assert not has_blown_up(swarm.run, swarm.task.loss(engine.model.parameters))
         evaluator.measure()
+        exported, _ = to_export(swarm.run, engine.model, swarm.task)
+        assert not has_blown_up(swarm.run, swarm.task.loss(exported))
 
 
 def test_a_flag_that_a_batch_clears_is_zero_afterwards(swarm_of):
@@ -75,7 +74,10 @@ def test_a_flag_that_a_batch_clears_is_zero_afterwards(swarm_of):
     assert swarm.task.tensors(swarm.hosts[0].engine.model.parameters)["fresh"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=ZeroDivisionError, reason="only a script's metrics may fail")
+def test_only_buffers_of_zeros_and_ones_count_as_flags(swarm_of):
+    assert not swarm_of("deep").run.optimizer.flags
+
+
 @pytest.mark.parametrize("part", ["loss", "metrics"])
 def test_an_evaluation_that_fails_at_one_step_does_not_end_the_peer(monkeypatch, part):
     swarm = WatchedSwarm(1)
@@ -86,11 +88,3 @@ def test_an_evaluation_that_fails_at_one_step_does_not_end_the_peer(monkeypatch,
         evaluator.measure()
     swarm.advance(1, swarm.hosts)
     assert "loss" in evaluator.measure()[1]
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only ten times the first loss counts")
-def test_a_run_that_ends_with_five_times_its_first_loss_is_no_success():
-    watch = Watch(SimpleNamespace(steps=1000, calibration=SimpleNamespace(initial_loss=2.0)))
-    with pytest.raises(Diverged):
-        for step in range(1001):
-            watch.check(step, 2 + 8 * step / 1000)

@@ -11,6 +11,7 @@ from safetensors.numpy import save_file
 
 from swarmgrad.cli.options import add_folder
 from swarmgrad.errors import UserError, describe
+from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import last_good_model
@@ -45,7 +46,10 @@ def run(arguments: Namespace) -> None:
         _check_not_worse(target, reader, latest.step, saved_step)
         model = last_good_model(reader, latest, task)
     state_hash = model.state_hash().hex()
-    parameters = model.parameters if arguments.last else model.averaged()
+    averages = bool(model.spec.average_decay) and not arguments.last
+    parameters = model.averaged() if averages else model.parameters
+    with suppress(UserError):  # The held-out data may be gone.
+        parameters = to_export(reader.run, model, task)[0] if averages and task else parameters
     with atomically(target) as draft:
         if task and as_folder:
             draft.mkdir()
@@ -65,6 +69,8 @@ def run(arguments: Namespace) -> None:
     say(f"Wrote step {model.step}, with state hash {state_hash}, to {arguments.file}")
     if parameters is not model.parameters:
         say("It holds the moving average of the parameters. --last writes those of the step itself.")
+    elif averages:
+        say("It holds the step's own parameters, since their moving average is worse than the run's start.")
     if model is not latest:
         say(f"The run had diverged by step {latest.step}, so this is its last good step.")
     if latest.step < saved_step:

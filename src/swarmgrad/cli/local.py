@@ -12,8 +12,9 @@ from swarmgrad.lab.local.plan import add_options
 from swarmgrad.lab.local.report import Report, build_report, summary, write_report
 from swarmgrad.lab.local.sites import Loopback, Site
 from swarmgrad.lab.local.swarm import open_swarm
-from swarmgrad.node.compute.divergence import blown_up, has_blown_up
+from swarmgrad.node.compute.divergence import require_success
 from swarmgrad.node.compute.engine import regenerate
+from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.compute.history import History
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.shelf import Shelf
@@ -36,8 +37,8 @@ def _inspect_model(home: Home, report: Report) -> str | None:
             sampled = end == "last" and type(task).sample is not Task.sample
             if (sampled or step not in losses) and (model := history.model_at(step)):
                 if step not in losses:
-                    report[f"{end}_metrics"] = metrics = dict(task.metrics(model.averaged()))
-                    losses[step] = metrics.pop("loss")
+                    report[f"{end}_metrics"] = metrics = dict(to_export(run, model, task)[1])
+                    losses |= {step: metrics.pop("loss")} if metrics else {}
                 sample = task.sample(model.parameters) if sampled else None
             report[f"{end}_loss"] = losses.get(step)
     report["losses"] = sorted(losses.items())
@@ -64,8 +65,8 @@ def run(options: argparse.Namespace, site: Site | None = None) -> int:
             raise launcher.divergence
         sample = _inspect_model(swarm.home(witness), report)
         write_report(path, report)
-        if (last := report["last_loss"]) is not None and has_blown_up(swarm.run, last):
-            raise blown_up(swarm.run, report["steps"], last)
+        if (last := report["last_loss"]) is not None:
+            require_success(swarm.run, report["steps"], last)
     print(f"{summary(report)}\nreport: {path}")
     if sample:
         print(f"\nThe model writes:\n\n{sample}")

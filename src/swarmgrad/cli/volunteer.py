@@ -80,6 +80,8 @@ def take_part(arguments: Namespace) -> NoReturn:
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
             asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, attendance.ask_to_leave)
         await attendance.run()
+        if not arguments.for_good:
+            attendance.shell.evaluator.require_success()
         return attendance.left_for_a_break
 
     code = 0

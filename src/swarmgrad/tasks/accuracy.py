@@ -2,41 +2,177 @@
 
 import math
 from collections.abc import Callable, Sequence
+from itertools import accumulate, pairwise
 from typing import Protocol
 
+import numpy as np
+from numpy.typing import NDArray
 from torch import Tensor
 
-from swarmgrad.errors import Inexact, UserError, describe, is_out_of_memory
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.errors import DiskError, Inexact, UserError, describe, is_out_of_memory
+from swarmgrad.numeric.specs import TensorSpec
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.exact import ExactMode
-from swarmgrad.tasks.exact.plain import CacheSafeMode
-from swarmgrad.tasks.sketch import signed_chunks
+from swarmgrad.tasks.exact.plain import CacheSafeMode, PlainMode
+from swarmgrad.tasks.sketch import WIDTH, Sketch, length, signed_chunks, sketch
 
+FOUNDING_SEEDS = bytes(32), *(derive("accuracy", number) for number in range(3))
 USUAL_ERROR = 0.15
 """A gradient may be this far off in any model. journal/exact-arithmetic.md has the errors of several."""
 NUDGE = 2.0**-12
 """A change of each weight that is about as large as the rounding of an exact product."""
 MOST_ERROR, MOST_STRETCH = 0.5, 1.25
 """Beyond this error, a gradient whose length is off by this factor is noise."""
+WOBBLES = 3
+"""So many times a nudge's effect is allowed, where chance could otherwise fail a sound model."""
+SLIGHT, NEGLIGIBLE = 1e-2, 1e-3
+"""Shares of a whole gradient. Some tensors' gradients are nothing but rounding, in PyTorch too."""
+LATER_STRETCH = 2
+
+Lengths = NDArray[np.float64]
+"""One for each tensor."""
+Sketches = list[list[Sketch]]
+"""For each tensor, one for each batch."""
 
 
 class Probe(Protocol):
-    def __call__(self, parameters: Vector, *, exact: bool) -> Tensor: ...
+    def __call__(self, parameters: Vector, seed: bytes, mode: type[ExactMode]) -> Vector: ...
 
 
-def require_accurate(probe: Probe, parameters: Vector, trainable: int) -> None:
-    """Raise Inexact unless the exact gradient is about PyTorch's, in direction and in length."""
-    # In this order, a cache is filled in exact arithmetic.
-    exact, plain = (probe(parameters, exact=exact) for exact in (True, False))
-    error, size, own = (_length(x) for x in (exact - plain, plain, exact))
-    if not error > USUAL_ERROR * size > 0:
-        return
-    if error <= MOST_ERROR * size or 1 / MOST_STRETCH < own / size < MOST_STRETCH:
-        # Any rounding turns the first gradients of a very deep network, and so does a nudge.
-        wobble = _length(probe(_nudged(parameters, trainable), exact=False) - plain)
-        if error <= USUAL_ERROR * size + wobble:
+class Comparison:
+    """Of both arithmetics on some batches. It keeps only sketches of the gradients."""
+
+    def __init__(
+        self, probe: Probe, tensors: Sequence[TensorSpec], parameters: Vector, plain: type[ExactMode]
+    ) -> None:
+        self._probe, self._tensors, self._parameters, self._mode = probe, tensors, parameters, plain
+        self._ends = [0, *accumulate(tensor.size for tensor in tensors)]
+        self._seeds: list[bytes] = []
+        self._exact: Sketches = [[] for _ in tensors]
+        self._plain: Sketches = [[] for _ in tensors]
+
+    def add(self, seed: bytes) -> None:
+        """A bad record is left out."""
+        try:
+            # In this order, a cache is filled in exact arithmetic.
+            pair = [self._sketches(self._parameters, seed, mode) for mode in (ExactMode, self._mode)]
+        except Exception as error:
+            if isinstance(error, UserError | OSError) or is_out_of_memory(error):
+                raise
             return
-    raise Inexact(f"this model magnifies their rounding, which leaves them {error / size:.0%} off")
+        if all(np.isfinite(part).all() for parts in pair for part in parts):
+            self._seeds.append(seed)
+            for exact, plain, ours, theirs in zip(self._exact, self._plain, *pair, strict=True):
+                exact.append(ours)
+                plain.append(theirs)
+
+    @property
+    def sizes(self) -> Lengths:
+        return _lengths(self._plain)
+
+    @property
+    def own(self) -> float:
+        return length(_lengths(self._exact))
+
+    @property
+    def errors(self) -> Lengths:
+        return _gaps(self._exact, self._plain)
+
+    @property
+    def often_off(self) -> NDArray[np.bool]:
+        """For each tensor. In one batch a rarely chosen expert may gain or lose a token."""
+        pairs = (zip(*pair, strict=True) for pair in zip(self._exact, self._plain, strict=True))
+        return np.array([sum(length(a - b) > MOST_ERROR * length(b) for a, b in row) > 1 for row in pairs])
+
+    def plain_at(self, point: Vector) -> tuple[Lengths, Lengths]:
+        """The lengths of PyTorch's gradients at another point, and how far they have moved."""
+        batches = [self._sketches(point, seed, self._mode) for seed in self._seeds]
+        there = [list(parts) for parts in zip(*batches, strict=True)]
+        return _lengths(there), _gaps(there, self._plain)
+
+    def wobbles(self) -> Lengths:
+        """Any rounding turns the gradients of a very deep network, or near an optimum. So does a nudge."""
+        point = self._parameters.copy()
+        for span, signs in signed_chunks("accuracy", self._ends[-1]):
+            point[: self._ends[-1]][span] *= 1 + signs * NUDGE
+        return self.plain_at(point)[1]
+
+    def fault(self, tensor: int | None = None) -> str:
+        """Of the whole gradient, or of one tensor's."""
+        if tensor is None:
+            share = length(self.errors) / length(self.sizes)
+            return f"this model magnifies their rounding, which leaves them {share:.0%} off"
+        share = self.errors[tensor] / self.sizes[tensor]
+        return f"that of {self._tensors[tensor].name!r} is then {share:.0%} off"
+
+    def _sketches(self, point: Vector, seed: bytes, mode: type[ExactMode]) -> list[Sketch]:
+        gradient = self._probe(point, seed, mode)
+        return [sketch(gradient[a:b])[: min(b - a, WIDTH)].copy() for a, b in pairwise(self._ends)]
+
+
+def _lengths(sketches: Sketches) -> Lengths:
+    return np.array([length(np.array(parts)) for parts in sketches])
+
+
+def _gaps(sketches: Sketches, origins: Sketches) -> Lengths:
+    return np.array([length(np.subtract(*pair)) for pair in zip(sketches, origins, strict=True)])
+
+
+def require_accurate(probe: Probe, tensors: Sequence[TensorSpec], parameters: Vector) -> None:
+    """Raise Inexact unless exact gradients are about PyTorch's, as a whole and for each tensor."""
+    both = Comparison(probe, tensors, parameters, PlainMode)
+    for seed in FOUNDING_SEEDS:
+        both.add(seed)
+    errors, sizes = both.errors, both.sizes
+    error, size = length(errors), length(sizes)
+    doubtful = both.often_off & (errors > MOST_ERROR * sizes) & (sizes > NEGLIGIBLE * size)
+    if not (error > USUAL_ERROR * size > 0 or doubtful.any()):
+        return
+    if error > MOST_ERROR * size and not 1 / MOST_STRETCH < both.own / size < MOST_STRETCH:
+        raise Inexact(both.fault())
+    if error > USUAL_ERROR * size + length(wobbles := both.wobbles()):
+        raise Inexact(both.fault())
+    if (wrong := doubtful & (errors > MOST_ERROR * sizes + WOBBLES * wobbles)).any():
+        raise Inexact(both.fault(int(wrong.argmax())))
+
+
+def later_fault(
+    probe: Probe,
+    tensors: Sequence[TensorSpec],
+    parameters: Vector,
+    seeds: Sequence[bytes],
+    initial: Callable[[], Vector],
+) -> str | None:
+    """What is wrong with exact gradients during a run. Faults end it, so the limits are far wider.
+
+    The other batches are tried only if the first one is in doubt.
+    """
+    both = Comparison(probe, tensors, parameters, CacheSafeMode)
+    try:
+        for more in seeds[:1], seeds[1:]:
+            for seed in more:
+                both.add(seed)
+            errors, sizes = both.errors, both.sizes
+            error, size = length(errors), length(sizes)
+            doubtful = (errors > sizes) & (sizes > SLIGHT * size)
+            if not (error > MOST_ERROR * size > 0 or doubtful.any()):
+                return None
+        # At an optimum a gradient is little but rounding, which is slight beside the first gradient.
+        first, wobbles = length(both.plain_at(initial())[0]), both.wobbles()
+        if error > SLIGHT * first:
+            if error > MOST_ERROR * size + WOBBLES * length(wobbles):
+                return both.fault()
+            # Weights whose terms cancel wobble too, but unlike an optimum they bear being scaled alike.
+            scaled = both.plain_at(parameters * np.float32(1 + 4 * NUDGE))[0]
+            if both.own > LATER_STRETCH * max(size, length(scaled)):
+                return both.fault()
+    except Exception as failure:  # A comparison that cannot be made shows nothing.
+        if isinstance(failure, UserError | DiskError) and not isinstance(failure, Inexact):
+            raise
+        return None
+    wrong = doubtful & (errors > sizes + WOBBLES * wobbles) & (errors > NEGLIGIBLE * first)
+    return both.fault(int(wrong.argmax())) if wrong.any() else None
 
 
 def require_own_failure(add: Callable[[ExactMode], None], out: Sequence[Tensor]) -> None:
@@ -75,14 +211,3 @@ class _NotFinite(Exception):
 
 def _is_finite(x: Tensor) -> bool:
     return math.isfinite(x.sum()) or bool(x.isfinite().all())
-
-
-def _length(x: Tensor) -> float:
-    return float(x.norm())
-
-
-def _nudged(parameters: Vector, trainable: int) -> Vector:
-    point = parameters.copy()
-    for span, signs in signed_chunks("accuracy", trainable):
-        point[:trainable][span] *= 1 + signs * NUDGE
-    return point

@@ -1,7 +1,7 @@
 """What the swarm needs from the thing that it trains."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
@@ -139,6 +139,10 @@ class Task(ABC):
 
     def test_accuracy(self, parameters: Vector) -> None:  # noqa: B027
         """Raise Inexact if exact arithmetic is on, and too coarse for these parameters."""
+
+    def inaccuracy(self, parameters: Vector, seeds: Sequence[bytes]) -> str | None:
+        """Why exact arithmetic has become too coarse for these parameters during a run, if it has."""
+        return None
 
     def tensors(self, parameters: Vector) -> dict[str, Vector]:
         """The parameters by name, for `swarmgrad export`."""

@@ -5,7 +5,7 @@ import json
 import tempfile
 import warnings
 from collections.abc import Sequence
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack
 from fnmatch import fnmatchcase
 from itertools import accumulate
 from pathlib import Path
@@ -26,14 +26,13 @@ from transformers.utils import logging
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.corpus import Corpus
-from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.hf import HfOptions, Lora
 from swarmgrad.tasks.hf_files import CONFIG, TOKENIZER, Files, write_files
 from swarmgrad.tasks.language_model import LanguageModelTask, cross_entropy, printable, read_and_predicted
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, decode_shard
 
-SAMPLE_TOKENS, PROBED_TOKENS = 48, 128
+SAMPLE_TOKENS = 48
 
 
 class Manifest(Struct, frozen=True):
@@ -201,27 +200,6 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
             self._model.set_attn_implementation("sdpa" if exact else "eager")
         # Grouped products take another path on each kind of device.
         self._model.set_experts_implementation("eager" if exact else self._usual_experts)
-
-    def _probe(self, parameters: Vector, *, exact: bool) -> Tensor:
-        """At the embeddings of held-out text. That has passed through every layer, and takes no memory."""
-        window, inputs = torch.from_numpy(self._corpus.held_out(1)[:, : 1 + PROBED_TOKENS]), []
-
-        def keep(module: nn.Module, arguments: object, output: Tensor) -> Tensor:
-            inputs.append(output.detach().requires_grad_())
-            return inputs[-1].clone()
-
-        self.set_arithmetic(exact=exact)
-        try:
-            with (
-                self.model_at(parameters) as model,
-                model.get_input_embeddings().register_forward_hook(keep),
-                torch.enable_grad(),
-                ExactMode() if exact else nullcontext(),
-            ):
-                loss = self.window_loss(model, torch.where(window < 0, ~window, window).to(self.device))
-                return torch.autograd.grad(loss, inputs[0])[0]
-        finally:
-            self.set_arithmetic(exact=True)
 
     def recompute_activations(self, wanted: bool) -> None:
         model = self._model

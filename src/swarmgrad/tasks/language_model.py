@@ -30,6 +30,8 @@ class Sizes(Protocol):
 
 
 class LanguageModelTask(TorchTask[Model]):
+    _compared_share = 1 / 8
+
     def __init__(self, setup: Setup, build: Callable[[], Model], corpus: Corpus, sizes: Sizes) -> None:
         self._corpus, self._sizes = corpus, sizes
         super().__init__(setup, build, self._loss_on_batch, self._loss_on_held_out)

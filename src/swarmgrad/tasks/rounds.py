@@ -100,6 +100,9 @@ class Rounds(Task):
     def test_accuracy(self, parameters: Vector) -> None:
         self.inner.test_accuracy(parameters)
 
+    def inaccuracy(self, parameters: Vector, seeds: Sequence[bytes]) -> str | None:
+        return self.inner.inaccuracy(parameters, seeds)
+
     def examples_digest(self, seed: bytes) -> bytes:
         return self.inner.examples_digest(seed)
 

@@ -17,13 +17,13 @@ from torch import Tensor, nn
 from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Role, TensorSpec
-from swarmgrad.tasks.accuracy import require_accurate, require_own_failure
+from swarmgrad.tasks.accuracy import later_fault, require_accurate, require_own_failure
 from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
 from swarmgrad.tasks.device_memory import Footprint
 from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.device_test import prove
-from swarmgrad.tasks.exact.plain import CacheSafeMode, PlainMode
+from swarmgrad.tasks.exact.plain import CacheSafeMode
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.torch_random import seeded
 from swarmgrad.tasks.torch_roles import find_roles
@@ -67,6 +67,9 @@ class TorchTask(Task, Generic[Model]):
     `batch_loss` may yield the loss in parts, such as micro-batches, and each part's graph is freed in turn.
     `held_out_loss` may return named figures, among them "loss".
     """
+
+    _compared_share = 1.0
+    """Of a batch, for comparing arithmetics. With BatchNorm a smaller one would be badly conditioned."""
 
     def __init__(
         self,
@@ -146,16 +149,24 @@ class TorchTask(Task, Generic[Model]):
 
     def test_accuracy(self, parameters: Vector) -> None:
         if self._exact:
-            require_accurate(self._probe, parameters, len(parameters) - self.buffer_floats)
+            require_accurate(self._gradient_in, self._with_role("trained"), parameters)
 
-    def _probe(self, parameters: Vector, *, exact: bool) -> Tensor:
-        """A gradient, in exact arithmetic or in PyTorch's own."""
-        self._mode = ExactMode if exact else PlainMode
+    def inaccuracy(self, parameters: Vector, seeds: Sequence[bytes]) -> str | None:
+        if not self._exact:
+            return None
+        return later_fault(self._gradient_in, self._with_role("trained"), parameters, seeds, self.initial)
+
+    def _gradient_in(self, parameters: Vector, seed: bytes, mode: type[ExactMode]) -> Vector:
+        """In some arithmetic. A device that takes rounds has no room for a buffer, so the host holds it."""
+        self._mode = mode
         try:
-            gradient = self.gradient(parameters, bytes(32), 1)
+            if "_output" in vars(self) or type(self).gradient is not TorchTask.gradient:
+                return self.gradient(parameters, seed, self._compared_share)
+            parts = list(self._views(output := torch.zeros(self._floats)).values())
+            self._add_gradient(self._on_device(parameters), seed, self._compared_share, parts)
+            return output.numpy()
         finally:
             self._mode = ExactMode
-        return torch.tensor(gradient[: len(gradient) - self.buffer_floats])
 
     def evaluating(self) -> AbstractContextManager[object]:
         return CacheSafeMode() if self._exact else nullcontext()

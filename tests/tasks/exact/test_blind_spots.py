@@ -1,10 +1,15 @@
-"""Exact gradients that are far from PyTorch's, where the comparison at founding does not look."""
+"""Exact gradients that are far from PyTorch's in one tensor, in some batches, or only for later weights."""
 
+import numpy as np
 import pytest
 
 pytest.importorskip("torch")
 
 from swarmgrad.errors import Inexact
+from swarmgrad.lab.simulator import simulation
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.tasks import torch_task
 from swarmgrad.tasks.exact import mode, operators
 
 TASK = """
@@ -21,10 +26,6 @@ def make(setup):
     build = lambda: torch.nn.Linear(16, 16)
     return TorchTask(setup, build, lambda model, batch: loss(model, batch.seed[0] > 127), loss)
 """
-
-
-def unnoticed(reason):
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
 
 
 @pytest.fixture
@@ -49,12 +50,10 @@ def task_of(founder, install, monkeypatch):
         pytest.param(
             "(x @ model.weight).square().mean() + (model.bias * x.sin()).mean() / 10",
             id="in one tensor",
-            marks=unnoticed("only the whole gradient is compared"),
         ),
         pytest.param(
             "(model(x) - (x.sin() if rare else x)).square().mean()",
             id="in half of the batches",
-            marks=unnoticed("only one batch is compared"),
         ),
     ],
 )
@@ -62,3 +61,59 @@ def test_founding_notices_a_reversed_gradient(task_of, expression):
     task = task_of(expression)
     with pytest.raises(Inexact, match="% off"):
         task.test_accuracy(task.initial())
+
+
+SEEDS = [bytes([number]) * 32 for number in range(4)]
+
+
+@pytest.mark.parametrize(("local_steps", "steps"), [(1, 64), (32, 2)])
+def test_a_run_stops_with_the_cause_once_its_weights_make_exact_gradients_wrong(
+    task_of, monkeypatch, local_steps, steps
+):
+    monkeypatch.setattr(torch_task, "prove", lambda device: None)
+    task_of("((y := model(x)) - 1 - (9 * y.sin() if model.bias.mean() > 0.26 else 0)).square().mean()")
+    monkeypatch.setattr(simulation, "default_optimizer", lambda *_: OptimizerSpec(learning_rate=0.01))
+    swarm = WatchedSwarm(1, task="blind:make", options={"arithmetic": "exact", "local_steps": local_steps})
+    with pytest.raises(Inexact, match=rf"by step {steps + 2} .*% off.*plain"):
+        swarm.advance(steps + 8, swarm.hosts)
+
+
+def test_one_reversed_tensor_is_named_during_a_run(task_of):
+    task = task_of("(x @ model.weight).square().mean() + (model.bias * model.bias.detach().sin()).mean()")
+    assert "'bias' is then 200% off" in task.inaccuracy(task.initial(), SEEDS)
+
+
+def test_weights_whose_terms_have_come_to_cancel_are_noticed(task_of):
+    task = task_of("(model(x[:, :8].repeat(1, 2) * torch.tensor([1.0] * 8 + [3.0] * 8)) - x).square().mean()")
+    point = task.initial()
+    assert task.inaccuracy(point, SEEDS) is None
+    weight = point[:256].reshape(16, 16)
+    weight[:, :8] *= 1e6
+    weight[:, 8:] = weight[:, :8] / -3
+    assert "magnifies their rounding" in task.inaccuracy(point, SEEDS)
+
+
+@pytest.mark.parametrize("distance", [0, 1e-7, 1e-6, 1e-5, 1e-4, 1e-3])
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "(model(x) - x).square().mean()",
+        "(model(x) - x).abs().mean()",
+        "(model(x) - x).square().mean().sqrt()",
+        "torch.nn.functional.cross_entropy(model(torch.eye(16) + x[:16] / 99) * 18, torch.arange(16))",
+    ],
+)
+def test_a_model_at_its_optimum_is_not_stopped(task_of, expression, distance):
+    task = task_of(expression)
+    best = np.append(np.eye(16), np.zeros(16)) + distance * np.random.default_rng(0).normal(size=272)
+    assert task.inaccuracy(best.astype(np.float32), SEEDS) is None
+
+
+def test_checks_that_fail_now_and_then_end_no_run(task_of, monkeypatch):
+    monkeypatch.setattr(torch_task, "prove", lambda device: None)
+    verdicts = iter(["off", "off", None, "off", "off", None])
+    monkeypatch.setattr(torch_task, "later_fault", lambda *_: next(verdicts))
+    task_of("model(x).square().mean()")
+    swarm = WatchedSwarm(1, task="blind:make", options={"arithmetic": "exact", "local_steps": 16})
+    swarm.advance(11, swarm.hosts)
+    assert not list(verdicts)

@@ -13,6 +13,7 @@ from torch import nn  # noqa: E402
 
 from swarmgrad.errors import Inexact  # noqa: E402
 from swarmgrad.tasks.exact import ExactMode, compute, mode, operators  # noqa: E402
+from swarmgrad.tasks.exact.plain import PlainMode  # noqa: E402
 
 TASK = """
 import functools, torch
@@ -184,8 +185,8 @@ def test_founding_notices_a_gradient_of_the_right_length_in_a_wrong_direction(
 
 def test_founding_checks_a_fresh_text_model_too_and_with_its_dropout(founder, monkeypatch, restored_tables):
     task = founder.task("text", width=32, layers=2, context=16, batch=6, dropout=0.3, arithmetic="exact")
-    exact, plain = (task._probe(task.initial(), exact=exact) for exact in (True, False))
-    assert 0 < (exact - plain).norm() < 0.01 * plain.norm()
+    exact, plain = (task._gradient_in(task.initial(), FIFTY, kind).copy() for kind in (ExactMode, PlainMode))
+    assert 0 < np.linalg.norm(exact - plain) < 0.01 * np.linalg.norm(plain)
     honest = operators.FLOAT32["mm"]
     monkeypatch.setitem(operators.FLOAT32, "mm", lambda a, b: honest(a, b).flip(1))
     mode._exact_version.cache_clear()

@@ -4,12 +4,14 @@ import math
 
 import numpy as np
 
-from swarmgrad.errors import Diverged
+from swarmgrad.errors import Diverged, UserError
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 
 BLOW_UP = 10
 """A held-out loss this many times the first one is no longer noise."""
+WORSE = 1.5
+"""A run that ends with this many times its first loss has failed, although its model is kept."""
 SMALL_LOSS = 0.1
 """A first loss nearer to zero counts as this large, so that jitter around a perfect start is no blow-up."""
 PATIENCE_STEPS = 32
@@ -22,8 +24,28 @@ def is_finite(vector: Vector) -> bool:
 
 
 def has_blown_up(run: Run, loss: float) -> bool:
+    return _has_grown(run, loss, BLOW_UP)
+
+
+def has_got_worse(run: Run, loss: float) -> bool:
+    return _has_grown(run, loss, WORSE)
+
+
+def _has_grown(run: Run, loss: float, factor: float) -> bool:
     first = run.calibration.initial_loss
-    return not (math.isfinite(loss) and loss <= first + (BLOW_UP - 1) * max(abs(first), SMALL_LOSS))
+    return not (math.isfinite(loss) and loss <= first + (factor - 1) * max(abs(first), SMALL_LOSS))
+
+
+def require_success(run: Run, step: int, loss: float) -> None:
+    """Raise unless a run that ends with this held-out loss may be called a success."""
+    if has_blown_up(run, loss):
+        raise blown_up(run, step, loss)
+    if has_got_worse(run, loss):
+        raise UserError(
+            f"the run has ended worse than it began, with a held-out loss of {loss:.3g} for "
+            f"{run.calibration.initial_loss:.3g}. `swarmgrad export` still writes that model, "
+            "and a new run needs a lower learning_rate or fewer steps"
+        )
 
 
 def diverged(sign: str) -> Diverged:

@@ -13,7 +13,9 @@ import numpy as np
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import checkpoints
+from swarmgrad.node.compute.accuracy import AccuracyCheck
 from swarmgrad.node.compute.calculator import Calculator, NoGradient, Unrepeatable
+from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, History, commits
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.compute.versions import Version, Versions
@@ -65,7 +67,7 @@ class Engine:
         self._calculator = Calculator(run, self._control, lambda *arguments: self.gradient(*arguments))
         self._versions: Versions | None = None
         self.task_cpu_seconds = 0.0
-        self._tested = False
+        self._tested, self._accuracy = False, AccuracyCheck(run)
         self._last: jobs.Contribution | None = None
 
     @property
@@ -117,7 +119,7 @@ class Engine:
         """The model's step, and the task's figures for the parameters that an export would hold."""
         if (model := self.model) is None:
             return None
-        return model.step, self._on_sound_data(lambda task: task.metrics(model.averaged()))
+        return model.step, self._on_sound_data(lambda task: to_export(self.run, model, task)[1])
 
     @singledispatchmethod
     def perform(self, job: object) -> Any:
@@ -141,7 +143,9 @@ class Engine:
             return None
         if ready := self.prepared(job):
             return replace(ready, seconds=0)
-        spec, start = _spec_of(job, version), time.monotonic()
+        if self._accuracy.is_due(spec := _spec_of(job, version)):
+            self._on_sound_data(partial(self._accuracy.check, spec, version.parameters))
+        start = time.monotonic()
         try:
             compute = partial(self.own_gradient, job.view, spec, version.parameters)
             gradient = self._while_wanted(job.wanted, spec, compute)

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from math import inf, nan
 
-from swarmgrad.node.compute.divergence import Watch, is_finite
+from swarmgrad.node.compute.divergence import Watch, is_finite, require_success
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.workers import Workers
 from swarmgrad.protocol.effects import Milestone, Perform, Reached
@@ -34,6 +34,7 @@ class Evaluator:
         self._due_at = 0.0
         self.step = -1
         """The last that was measured."""
+        self._loss: float | None = None
         self._watch = Watch(engine.run)
 
     def consider(self, reached: Reached) -> None:
@@ -55,10 +56,19 @@ class Evaluator:
         start, result = time.monotonic(), self._engine.metrics()
         self._due_at = start + max(MIN_INTERVAL_SECONDS, (time.monotonic() - start) / TIME_SHARE)
         if result and (model := self._engine.model):
-            self._watch.check(result[0], result[1]["loss"] if is_finite(model.parameters) else nan)
+            loss = result[1].get("loss") if is_finite(model.parameters) else nan
+            if loss is not None:
+                self._watch.check(result[0], loss)
         return result
 
     def _measured(self, result: Measurement | None) -> None:
         if result:
             self.step, others = result[0], dict(result[1])
-            self._report(step=self.step, loss=others.pop("loss"), **({"metrics": others} if others else {}))
+            self._loss = others.pop("loss", None)
+            if self._loss is not None:
+                self._report(step=self.step, loss=self._loss, **({"metrics": others} if others else {}))
+
+    def require_success(self) -> None:
+        """For when the peer has served the others, who need the final model however it has turned out."""
+        if self._loss is not None and self.step == self._engine.run.steps:
+            require_success(self._engine.run, self.step, self._loss)

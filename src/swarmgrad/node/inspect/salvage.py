@@ -4,7 +4,7 @@ import math
 from bisect import bisect_left
 from contextlib import suppress
 
-from swarmgrad.errors import Diverged, UserError
+from swarmgrad.errors import Diverged
 from swarmgrad.node.compute.divergence import has_blown_up, is_finite
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.numeric.model import Model
@@ -12,12 +12,12 @@ from swarmgrad.tasks.base import Task
 
 
 def last_good_model(reader: Reader, latest: Model, task: Task | None) -> Model:
-    """Without the task or its held-out data, any finite model counts as good."""
+    """Without the task or its held-out loss, any finite model counts as good."""
 
     def loss_of(model: Model) -> float:
         if not is_finite(model.parameters):
             return math.inf
-        with suppress(UserError):
+        with suppress(Exception):
             if task:
                 loss = task.loss(model.parameters)
                 return math.inf if has_blown_up(reader.run, loss) else loss

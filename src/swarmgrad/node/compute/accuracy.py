@@ -1,0 +1,39 @@
+"""When a peer holds exact gradients against PyTorch's own, since weights can become badly conditioned."""
+
+from swarmgrad.errors import Inexact
+from swarmgrad.protocol.rules.gradients import GradientSpec
+from swarmgrad.protocol.types.run import Run
+from swarmgrad.tasks.base import Task, Vector
+from swarmgrad.tasks.rounds import seed_of_step
+
+INTERVAL_BATCHES = 64
+COMPARED_BATCHES = 4
+STRIKES = 3
+"""A check that fails is repeated at the next step, since one odd batch must not end a run."""
+
+
+class AccuracyCheck:
+    """All peers check at the same steps, and each after a start. Nobody else's word plays any part."""
+
+    def __init__(self, run: Run) -> None:
+        self._run, self._passed = run, 0
+        self._failed: set[int] = set()
+
+    def _period(self, spec: GradientSpec) -> int:
+        return (spec.step - 1 - self._run.start) * self._run.task.local_steps // INTERVAL_BATCHES
+
+    def is_due(self, spec: GradientSpec) -> bool:
+        return self._run.calibration.exact and self._period(spec) != self._passed
+
+    def check(self, spec: GradientSpec, parameters: Vector, task: Task) -> None:
+        # These seeds name the part of a dataset that is at hand.
+        seeds = [seed_of_step(spec.batch_seed, number) for number in range(COMPARED_BATCHES)]
+        if not (fault := task.inaccuracy(parameters, seeds)):
+            self._passed, self._failed = self._period(spec), set()
+            return
+        self._failed.add(spec.step)
+        if len(self._failed) >= STRIKES:
+            raise Inexact(
+                f"by step {spec.step - 1} {fault}",
+                'export the model, or go on with `swarmgrad init --from` and arithmetic = "plain"',
+            )
