@@ -55,6 +55,25 @@ def test_an_unproven_disk_sits_out_the_height_at_which_it_may_have_voted():
     assert min(voted) >= height + 2
 
 
+def test_a_peer_that_has_caught_up_does_not_vouch_for_the_disk_that_it_started_from():
+    swarm = WatchedSwarm(1)
+    (owner,) = swarm.hosts
+    backup = owner.store.copy()
+    swarm.advance(3, swarm.hosts)
+    friends = [swarm.join(Profile()) for _ in range(3)]
+    swarm.advance(20, swarm.hosts)
+    swarm.feed(owner, fx.Leave())
+    assert swarm.run_until(lambda: 0 not in swarm.checker.view.grid.voters, 30)
+    swarm.crash(owner)
+    swarm.advance(5, friends)
+    owner.store, alone_at = backup, backup.height() + 1
+    memory = remember(backup, swarm.run, swarm.run_id, FakeVerifier())
+    swarm.start(owner, replace(memory, unproven=True))
+    recovery = owner.peer.recovery
+    assert swarm.run_until(lambda: recovery.done, 60)
+    assert recovery.unproven_through >= max(alone_at, owner.store.height())
+
+
 def test_the_only_voter_waits_for_its_owners_word_after_a_reboot():
     swarm = WatchedSwarm(1)
     swarm.advance(3, swarm.hosts)

@@ -86,9 +86,9 @@ class Marks:
         """Bind the new, empty ledger in `folder` to this key and run."""
         self._write_inner(folder, Vote())
 
-    def vouch(self) -> None:
-        """For a caller who knows that no other copy has voted, as when the key or the run is new."""
-        self.resumed(0)
+    def vouch(self, blocks: int = 0) -> None:
+        """For a caller who knows that no copy has voted after so many blocks, as in a new run."""
+        self.resumed(blocks)
 
     @disk_errors()
     def last_vote(self) -> Vote | None:

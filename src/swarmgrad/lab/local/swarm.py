@@ -85,7 +85,7 @@ class Swarm:
             for number, height in heights.items():
                 marks = self._marks(number)
                 if (vote := marks.last_vote()) and max(height, vote.height) >= longest:
-                    marks.vouch()
+                    marks.vouch(height)
 
     def configure(self, *, archive: bool) -> None:
         """Write every peer's settings for this launch."""

@@ -95,8 +95,11 @@ class Recovery:
 
     @property
     def unproven_through(self) -> int:
-        """Once I am done: the last height at which a start must not trust this disk."""
-        return self._doubt if self._suspect else 0
+        """Once I am done: the last height at which a start must not trust this disk.
+
+        What I have learnt holds for the ledger that I have now, and for no shorter copy of it.
+        """
+        return max(self._doubt if self._suspect else 0, self._ctx.view.state.height)
 
     @property
     def _trusted(self) -> bool:
