@@ -6,6 +6,8 @@
 
 **Cause.** `AuditRules.on_duty` ranks voters with a shrunk batch last, so the few others are always drawn. Duty replaces the gradient and is no miss, so they never shrink.
 
-**Open.** Ignoring the batch's size in the draw when whole batches are scarce worked in a simulated trial. It is not in the product.
+**Fix.** If fewer than twice as many able voters have whole batches as there are places on duty, the draw ignores the size of the batch, and the step counts on everybody on duty (`AuditRules.most_are_slow`).
 
-**Test.** `test_the_last_peers_with_whole_batches_contribute_too` in `tests/faults/test_stalls.py` is expected to fail.
+**Cost.** A slow auditor may then have to recompute a whole batch.
+
+**Test.** `test_the_last_peers_with_whole_batches_contribute_too` in `tests/faults/test_halts.py`.

@@ -6,6 +6,9 @@
 
 **Cause.** The fewest inputs are a third of the seats, which at the floor of seats is under twice the hostile.
 
-**Open.** No fix has been tried.
+**Fix.** A slice also needs more than twice as many inputs as can be hostile (`View.min_contributors`). Where that is the larger bound, owners wait for their share of it, and auditors on duty keep their own gradients unless enough others are left.
+Checked rounds keep the old bound: they have too few trainers, and every round that counts has been repeated.
 
-**Test.** `test_a_slice_needs_more_than_twice_as_many_inputs_as_can_be_hostile` in `tests/faults/test_halts.py` is expected to fail.
+**Cost.** At the floor of seats a step waits for about half of the seats, and not a third.
+
+**Tests.** `test_a_slice_needs_more_than_twice_as_many_inputs_as_can_be_hostile` and `test_three_quick_members_are_never_half_of_a_slice_while_eleven_of_twenty_sleep` in `tests/faults/test_halts.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Convictions count for 1,024 steps, but are compared with 15% of today's roll.
 
-**Open.** No fix has been tried.
+**Fix.** Convictions stop nothing any more: see [the other halt](bug-one-fault-lets-liars-halt.md). A leave can still make their count pass the bound, which only turns later bans for a wrong gradient into suspensions.
 
-**Test.** `test_an_honest_leave_between_two_bans_halts_nothing` in `tests/faults/test_halts.py` is expected to fail.
+**Test.** `test_an_honest_leave_between_two_bans_halts_nothing` in `tests/faults/test_halts.py`.

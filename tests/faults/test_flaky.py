@@ -6,7 +6,7 @@ import pytest
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.rules import cases
+from swarmgrad.protocol.rules import cases, fitness, shortage
 from swarmgrad.tasks.synthetic import SyntheticTask
 
 
@@ -28,7 +28,7 @@ def noisy(seed, chosen=lambda spec: True):
 
 
 def halted(swarm):
-    return swarm.checker.view.state.halted_at
+    return shortage.is_short(swarm.checker.view)
 
 
 def started(peers, **options):
@@ -121,29 +121,24 @@ def test_a_liar_in_an_inexact_task_is_banned_at_its_third_offence(monkeypatch):
     swarm.advance(3)
 
 
-def test_more_convictions_than_can_be_hostile_halt_the_swarm_until_most_members_restart():
+def test_once_more_are_convicted_than_can_be_hostile_the_rest_only_stop_computing():
     """Six of twenty machines compute other bytes, each the same ones every time."""
     swarm = started(20)
     swarm.checker.hostile = frozenset(range(6))  # A wrong result that a machine has signed is evidence.
     for host in swarm.hosts[:6]:
         alter(host, lambda gradient, _, factor=2 + host.number: gradient * np.float32(factor))
-    assert swarm.run_until(lambda: halted(swarm), 120)
-    swarm.wait(20)
+    swarm.advance(80, swarm.hosts[6:])
     state = swarm.checker.view.state
-    assert (
-        len(state.banned) == 4 and "machines differ" in swarm.noted("paused", swarm.hosts[19])[-1]["reason"]
-    )
+    assert len(state.banned) == 4 and state.banned | state.unfit == set(range(6))
 
-    members = [host for host in swarm.hosts if host.number not in state.banned]
-    swarm.restart(members[:8])
-    swarm.wait(20)
-    assert halted(swarm)
-    swarm.restart(members[8:9])
-    swarm.advance(5, members)
+    spared = [host for host in swarm.hosts[:6] if host.number not in state.banned]
+    assert all("library versions" in swarm.noted("unfit", host)[0]["reason"] for host in spared)
+    swarm.restart(spared)
+    assert swarm.run_until(lambda: all(map(swarm.contributed, spared)), 60)
     assert swarm.checker.view.state.banned == state.banned
 
 
-def test_liars_that_come_one_after_another_do_not_add_up_to_a_halt():
+def test_liars_that_come_one_after_another_do_not_add_up():
     """Each is the only hostile member of eight."""
     swarm = started(7)
     for number in range(7, 10):
@@ -151,9 +146,10 @@ def test_liars_that_come_one_after_another_do_not_add_up_to_a_halt():
         liar = swarm.join(Profile(parts=parts_for("sign-flip", first_step=1, settings={}, allies=())))
         assert swarm.run_until(lambda: liar.number in swarm.checker.view.state.banned, 120)  # noqa: B023
         swarm.advance(3, swarm.hosts[:7])
+    assert not swarm.noted("suspended")
 
 
-def test_admissions_between_convictions_do_not_put_off_a_halt():
+def test_admissions_between_convictions_do_not_lower_their_count():
     swarm = started(8)
     swarm.checker.hostile = frozenset({0, 1})
     for host in swarm.hosts[:2]:
@@ -161,4 +157,4 @@ def test_admissions_between_convictions_do_not_put_off_a_halt():
         assert swarm.run_until(lambda: swarm.contributed(newcomer), 60)  # noqa: B023
         alter(host, lambda gradient, _: 2 * gradient)
         assert swarm.run_until(lambda: host.number in swarm.checker.view.state.banned, 120)  # noqa: B023
-    assert halted(swarm)
+    assert fitness.too_many_convicted(swarm.run.rules, swarm.checker.view.state)

@@ -202,7 +202,7 @@ def test_a_halt_lets_no_leaver_go_before_the_handover():
     swarm.advance(2)
     for host in swarm.hosts[:2]:
         host.peer._court.health.on_unsteady("a test")
-    assert swarm.run_until(lambda: swarm.checker.view.state.halted_at and swarm.noted("paused"), 30)
+    assert swarm.run_until(lambda: len(swarm.checker.view.state.unfit) == 2 and swarm.noted("paused"), 30)
     swarm.wait(1)
     assert swarm.leave(swarm.hosts[:2], 60) < 8
     assert swarm.checker.view.grid.voters == {2, 3}

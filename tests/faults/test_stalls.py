@@ -29,21 +29,6 @@ def goes_on(swarm, seconds):
     return swarm.run_until(lambda: swarm.step >= goal, seconds)
 
 
-@known("voters with shrunk batches come last in the draw for duty")
-def test_the_last_peers_with_whole_batches_contribute_too():
-    swarm = training(20, options={"floats": 64})
-    for host in swarm.hosts:
-        host.profile.gradient_seconds = 4
-    swarm.advance(2)
-    for host in swarm.hosts[3:]:
-        host.peer._contributor._announce(2)
-        swarm.feed(host, fx.Tick())
-    swarm.advance(8)
-    swarm.advance(20, seconds=600)
-    works = [block.work for block in swarm.checker.blocks[-20:] if block.work]
-    assert [peer for peer in range(3) if not any(work.share_of(peer) for work in works)] == []
-
-
 @known("blocks come only over direct links, and only once saved")
 def test_a_peer_catches_up_behind_a_lone_relay_whose_disk_is_full():
     swarm = WatchedSwarm(1)

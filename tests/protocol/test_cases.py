@@ -397,7 +397,7 @@ def test_one_step_cannot_be_vetoed_without_end(court):
     results = []
     for accuser in range(cases.MAX_VETOES + 1):
         verdicts = [court.verdict(case.accusation, Finding.GUILTY) for case in court.state.cases.values()]
-        court.state.convicted.clear()  # So many would halt the swarm.
+        court.state.convicted.clear()  # After so many, nobody would be banned at once.
         results.append(vetoes(court, *verdicts, court.accusation(accuser, court.input(19 - accuser)[0])))
     assert results == [True] * cases.MAX_VETOES + [False]
 

@@ -11,9 +11,9 @@ from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routes import routes_of
 from swarmgrad.protocol.net.routing import stand_ins
-from swarmgrad.protocol.rules.fitness import cause_of_halt
 from swarmgrad.protocol.rules.grid import Grid, Layout, quorum
 from swarmgrad.protocol.rules.membership import cause_of_wait
+from swarmgrad.protocol.rules.shortage import cause_of_shortage
 from swarmgrad.protocol.types.run import PeerId, name_peers
 
 GUEST_LINKS = 12
@@ -159,7 +159,7 @@ class Neighbourhood:
             if hidden and (relays := stand_ins(ctx, routes_of(ctx.view))):
                 paused += f". Nobody who can be dialled is here to relay, such as {name_peers(relays)}"
         self.blocked = bool(paused)
-        paused = paused or cause_of_halt(ctx.view.state) or cause_of_wait(ctx.view)
+        paused = paused or cause_of_wait(ctx.view) or cause_of_shortage(ctx.view, ctx.down)
         changed, self._cut_off = cut_off != self._cut_off, cut_off
         if paused != self._paused:
             self._paused, changed = paused, True

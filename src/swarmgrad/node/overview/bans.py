@@ -23,6 +23,7 @@ from swarmgrad.protocol.types.blocks import (
     decode_block,
     decode_commit,
 )
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Accusation, read, read_as
 
 _TAGS = [str(entry.__struct_config__.tag).encode() for entry in (Verdict, Equivocation)]
@@ -124,6 +125,7 @@ class BanFinder:
                         # An offence that bans only when it is repeated gives way to any later one.
                         if ban.peer in unexplained:
                             self.found[ban.peer] = ban
-                            unexplained -= {ban.peer} if at_once else set()
+                            final = at_once and ban.height >= state.banned_at.get(PeerId(ban.peer), 0)
+                            unexplained -= {ban.peer} if final else set()
             self._read += len(records) or state.height
         self._read = state.height

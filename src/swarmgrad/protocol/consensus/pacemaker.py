@@ -5,6 +5,7 @@ from math import inf
 
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.consensus.stage import Stage
+from swarmgrad.protocol.rules.shortage import awaits_restarts
 from swarmgrad.protocol.types.statements import Vote
 
 MIN_PATIENCE_SECONDS = 0.12
@@ -13,8 +14,8 @@ MAX_REPEAT_SECONDS = 1.5
 """The longest pause between repeats of my timeout vote, unless steps are slow."""
 IDLE_SECONDS = 0.25
 """A leader's shortest rest before a block without a step."""
-HALTED_SECONDS = 5.0
-"""The same during a halt, which lasts until people have acted."""
+UNFIT_SECONDS = 5.0
+"""The same while too many are unfit, which lasts until people have acted."""
 BACKOFF = 1.5
 """The factor by which each round that times out lengthens the waits."""
 GRACE = 0.75
@@ -38,8 +39,8 @@ OUTLIER = 4
 
 def idle_seconds(stage: Stage) -> float:
     """A leader's rest before a block without a step. Terms count blocks, and jurors need time to compute."""
-    if stage.view.state.halted_at:
-        return HALTED_SECONDS
+    if awaits_restarts(stage.view) and not stage.view.handing_over:
+        return UNFIT_SECONDS
     trying = stage.view.state.cases and not stage.view.handing_over
     return max(IDLE_SECONDS, stage.ctx.step_seconds / 2 if trying else 0)
 

@@ -9,7 +9,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import expiry
 from swarmgrad.protocol.jobs import ModelState
 from swarmgrad.protocol.net.routing import Router
-from swarmgrad.protocol.rules import gradients, membership
+from swarmgrad.protocol.rules import gradients, membership, shortage
 from swarmgrad.protocol.types.blocks import Block, Entry
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 
@@ -49,7 +49,7 @@ class Stage:
         finished = view.state.step >= ctx.options.stop_at
         self.behind = model.step < view.state.step
         """A computation keeps me from applying the last step, so I am here only for a handover."""
-        self.training = not (few or view.handing_over or view.state.halted_at or finished or self.behind)
+        self.training = not (few or view.handing_over or shortage.is_short(view) or finished or self.behind)
         gathering = few and not membership.awaits_layout(view)
         self.settled = (finished or gathering) and view.settled and not view.handing_over
         """Only an entry calls for a block: the run is over, or it may wait days for its first voters."""

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.rules import cases, fitness
+from swarmgrad.protocol.rules import cases
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.statements import Fitness
 
@@ -22,20 +22,20 @@ class Health:
     def __init__(self, ctx: Context, on_change: Callable[[], None]) -> None:
         self._ctx, self._on_change = ctx, on_change
         self.fit = True
-        self._first: tuple[int, int] | None = None
-        """The first height in which this process took part, and how many offences I had by then."""
+        self._earlier: int | None = None
+        """How many offences I had when this process first took part."""
 
     def on_unsteady(self, reason: str) -> None:
         self._give_up(f"{reason}. {UNSTEADY}")
 
     def begin(self) -> None:
         """Call as a height begins. A jury that has found against me shows that my machine differs."""
-        view = self._ctx.view
-        offences = cases.offences(view.state, self._ctx.me)
-        self._first = self._first or (view.height, offences)
+        offences = cases.offences(self._ctx.view.state, self._ctx.me)
+        if self._earlier is None:
+            self._earlier = offences
         if offences + 1 >= cases.BANNING_OFFENCE:
             self._give_up(LAST_OFFENCE)
-        elif offences > self._first[1]:
+        elif offences > self._earlier:
             self._give_up(FIRST_OFFENCE)
 
     def _give_up(self, reason: str) -> None:
@@ -45,11 +45,7 @@ class Health:
             self._on_change()
 
     def report(self) -> list[Signed]:
-        """What the ledger has yet to learn. A process that began in a halt has tested itself since."""
-        ctx, state = self._ctx, self._ctx.view.state
-        began_halted = self._first is not None and state.halted_at < self._first[0]
-        if (began_halted or not self.fit or ctx.me in state.unfit) and fitness.is_news(
-            state, ctx.me, fit=self.fit
-        ):
-            return [ctx.sign(Fitness(ctx.view.height, self.fit))]
-        return []
+        """What the ledger has yet to learn."""
+        ctx = self._ctx
+        is_news = self.fit == (ctx.me in ctx.view.state.unfit)
+        return [ctx.sign(Fitness(ctx.view.height, self.fit))] if is_news else []

@@ -55,6 +55,22 @@ class AuditRules:
     def _audit_rate(self) -> float:
         return min(1.0, self._view.run.rules.audit_rate * (WATCH_FACTOR if self.watching else 1))
 
+    @property
+    def _places(self) -> int:
+        enough = min(self._view.hostile + 1, SAFE_DUTY)
+        return max(enough, round((self._audit_rate - COVERT_SHARE) * len(self._view.grid.voters)))
+
+    @cached_property
+    def _able(self) -> frozenset[PeerId]:
+        view = self._view
+        return view.grid.voters.difference(view.state.speeds.laggards, view.quiet, view.state.unfit)
+
+    @cached_property
+    def most_are_slow(self) -> bool:
+        """So few have whole batches that duty would fall on them at most steps. It then falls on anybody."""
+        shrunk = {peer for peer in self._able if self._view.effort(peer) < FULL_EFFORT}
+        return bool(shrunk) and len(self._able - shrunk) < 2 * self._places
+
     @cached_property
     def on_duty(self) -> frozenset[PeerId]:
         """Auditors that a mesh draws in public, since secret draws among so few give too many or none.
@@ -66,15 +82,13 @@ class AuditRules:
         voters, seed = self._view.grid.voters, derive("duty", self._view.state.beacon)
 
         def rank(peer: PeerId) -> tuple[bool, int, bytes]:
-            slow = peer in self._view.state.speeds.laggards or self._view.effort(peer) < FULL_EFFORT
-            unable = slow or peer in self._view.quiet or peer in self._view.state.unfit
+            slow = self._view.effort(peer) < FULL_EFFORT and not self.most_are_slow
+            unable = slow or peer not in self._able
             # A lone auditor has no substitute. Leaders choose who is seen, but here none can be hostile.
             unseen = 0 if self._view.hostile else self._view.state.height - self._view.state.seen[peer]
             return unable, unseen, digest(seed + peer.to_bytes(8))
 
-        enough = min(self._view.hostile + 1, SAFE_DUTY)
-        wanted = round((self._audit_rate - COVERT_SHARE) * len(voters))
-        return frozenset(sorted(voters, key=rank)[: max(enough, wanted)])
+        return frozenset(sorted(voters, key=rank)[: self._places])
 
     def audit_share(self, round: int) -> float:
         """The share of voters drawn to audit a gradient. Each failed round doubles it."""

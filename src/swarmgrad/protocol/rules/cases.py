@@ -48,7 +48,6 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     """Open a case. One peer may face several, since otherwise its allies' sham cases would shield it."""
     accuser, challenge = signed.signer, accusation.charge is Charge.WITHHOLDING
     require(accuser in view.grid.voters and accuser not in state.banned, "this peer may not accuse")
-    require(not state.halted_at, "an accusation during a halt")
     # Going by the accusation's own height stops others from replaying it once the suspension is over.
     term = state.suspensions.get("challenger" if challenge else "accuser", {}).get(accuser)
     require(term is None or term.until <= min(accusation.height, state.height), "a suspended accuser")
@@ -241,12 +240,13 @@ def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
         culprits, dated = (
             ((case.accuser,), accusation.height) if finding is Finding.INNOCENT else (case.accused, dated)
         )
+        spared = case.charge is Charge.GRADIENT and fitness.too_many_convicted(view.run.rules, state)
         for peer in culprits:
-            if proves_intent(view.run, case.charge, finding):
+            if proves_intent(view.run, case.charge, finding) and not spared:
                 news += _ban(state, peer, grounds, case)
             else:
                 news += _count_offence(state, peer, dated, grounds, case)
-            fitness.note_conviction(view.run.rules, state, peer)
+            fitness.note_conviction(state, peer)
     # Without a price for overstating, a pair of allies could veto every step with one bad batch.
     lost = finding is Finding.INNOCENT or (finding is Finding.UNCOMPUTABLE and case.gross)
     if lost and case.accuser not in state.banned:

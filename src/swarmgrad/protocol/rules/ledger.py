@@ -19,6 +19,7 @@ from swarmgrad.protocol.rules import (
     radius,
     resting,
     roll,
+    shortage,
 )
 from swarmgrad.protocol.rules.carries import Carries
 from swarmgrad.protocol.rules.debts import LANES, NOTHING_OWED
@@ -209,7 +210,7 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
         raise Invalid("a step from unknown parameters")
     require(work.radii == view.radii and len(work.slices) == grid.columns, "a step for another grid")
     require(len(grid.voters) >= view.voters_to_begin, "too few peers to begin")
-    require(not view.state.halted_at, "a step during a halt")
+    require(not shortage.is_short(view), "a step while too few members can work")
     for result in work.slices:
         require(
             bitmap.count(result.contributors) >= view.min_contributors, "a slice with too few contributors"
@@ -294,8 +295,6 @@ def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     hasty = block.redraw or handing_over
     news += cases.summon(view, state, redraw=hasty, idle=not (block.work or hasty or veto))
     news += membership.reseat(view, state, block)
-    if state.halted_at:
-        fitness.review(view.run.rules, state)
     batches.deal(view.run, state)
     if state.layout_since == state.height:
         state.carries = Carries() if block.redraw else state.carries.for_new_layout()

@@ -229,8 +229,6 @@ class State(Struct, kw_only=True):
     """Members that have reported that their machines cannot be trusted with gradients."""
     reported: dict[PeerId, int] = {}
     """The block with each member's last report on that."""
-    halted_at: int = 0
-    """The block since which training has been halted for too many faulty members, or 0."""
     juror_debt: int = 0
     """Jurors called beyond the allowance. Those who find against the accused are taken off again."""
     alert_until: int = 0

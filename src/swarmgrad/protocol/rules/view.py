@@ -240,9 +240,29 @@ class View:
 
     @cached_property
     def min_contributors(self) -> int:
-        """More than twice the hostile share, so that fast attackers are never most of a slice."""
+        """More than twice the hostile, so that fast attackers are never most of a slice.
+
+        Checked rounds have too few trainers for that, and no need of it, since each one that counts is true.
+        """
         voters = len(self.grid.voters)
-        return (min(voters, self.lineup.size) if self.lineup else voters) // 3 + 1
+        if self.lineup:
+            return min(voters, self.lineup.size) // 3 + 1
+        # A quorum is the smaller only once bans have thinned the hostile of this layout.
+        return max(voters // 3 + 1, min(2 * self.hostile + 1, self.quorum))
+
+    @cached_property
+    def likely_contributors(self) -> frozenset[PeerId]:
+        return frozenset(self.grid.place.keys() - self.benched - self.quiet)
+
+    @property
+    def share_of_inputs(self) -> float:
+        """How many of the likely contributors a slice needs."""
+        return self.min_contributors / max(len(self.likely_contributors), 1)
+
+    @cached_property
+    def inputs_are_scarce(self) -> bool:
+        """A third of each row would not make a slice, as at the floor of seats."""
+        return not self.lineup and self.min_contributors > len(self.grid.voters) // 3 + 1
 
     @cached_property
     def quiet(self) -> frozenset[PeerId]:

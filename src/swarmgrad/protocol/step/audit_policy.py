@@ -80,9 +80,10 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     def is_drawn(failed_rounds: int) -> bool:
         return me.peer in voters and (on_duty or me.lot < view.audits.audit_share(failed_rounds))
 
+    excused = slow and not view.audits.most_are_slow
     # Whether the step counts on it. Where only one is on duty, the swarm is too small for a hostile member.
     secretly_on_duty = len(view.audits.on_duty) > 1 and me.lot < COVERT_SHARE and is_drawn(0)
-    counted_on = not slow and ((on_duty or secretly_on_duty) if view.meshed else is_drawn(0))
+    counted_on = not excused and ((on_duty or secretly_on_duty) if view.meshed else is_drawn(0))
 
     # What its time allows.
     few_drawn = len(voters) >= SMALL_VOTERS and (view.audits.alert or view.audits.audit_share(0) < 0.5)
@@ -102,6 +103,7 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     costs_gradient = (
         keeps_to_one
         and view.state.redraws < 2
+        and _can_spare_auditors(view)
         and (counted_on or unannounced)
         and len(voters) > (3 if view.meshed else 3 * MIN_EXPECTED_AUDITS)
     )
@@ -143,6 +145,12 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
         all_columns=all_columns,
         tile_chance=_tile_chance(view, me.lot, counted_on=counted_on),
     )
+
+
+def _can_spare_auditors(view: View) -> bool:
+    """A slice would have its inputs without those on duty, even if the hostile sent none."""
+    others = view.likely_contributors - view.audits.on_duty
+    return not view.inputs_are_scarce or len(others) - view.hostile >= view.min_contributors
 
 
 def _volunteer_share(view: View) -> float:

@@ -217,9 +217,10 @@ class Column:
 
     @property
     def moving_on(self) -> bool:
-        """Most of the tiles are here, or half of them are and would do for a step."""
+        """Most of the tiles are here, or half are and would do for a step. Scarce inputs must always do."""
         surplus = 2 * len(self.ready) - self._stage.grid.rows
-        return surplus > 0 or (surplus == 0 and self._has_contributors)
+        ample = surplus > 0 and not self._stage.view.inputs_are_scarce
+        return ample or (surplus >= 0 and self._has_contributors)
 
     def review(self) -> None:
         """Report once the wait is over. A leader gives up on too few tiles, so with those I wait on."""

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.carries import COLUMNS
 from swarmgrad.protocol.rules.grid import majority
+from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
 from swarmgrad.protocol.step.gather import MOST, stragglers
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Signed, SliceResult
@@ -106,12 +107,19 @@ class Planner:
         lost = any(2 * len(peers) >= self._reports[column] for column, peers in self._lacking.items())
         return lost and self._stage.view.state.carries.may_lose(COLUMNS)
 
+    @property
+    def _row_share(self) -> float:
+        view = self._stage.view
+        return (
+            min(max(MIN_ROW_SHARE, view.share_of_inputs), MOST) if view.inputs_are_scarce else MIN_ROW_SHARE
+        )
+
     def _viable(self, column: int) -> bool:
         grid = self._stage.grid
         covered = len(self._tiles(column))
         # Once a round has failed, no more tiles are likely, and a third may have enough contributors.
         failed = self._stage.setbacks > 0
-        enough_rows = 3 * covered > grid.rows if failed else covered >= MIN_ROW_SHARE * grid.rows
+        enough_rows = 3 * covered > grid.rows if failed else covered >= self._row_share * grid.rows
         return enough_rows and self._reports[column] >= self._needed(column)
 
     def on_claim(self, signed: Signed, claim: Claim) -> bool:
@@ -164,12 +172,16 @@ class Planner:
         return 3 * len({row for row, _ in +self._holders[column]}) <= grid.rows
 
     def is_thin(self, keys: list[bytes]) -> bool:
-        """A slice has too few contributors, and few tiles can still come. Tiles are made only once."""
+        """A slice has too few contributors, and few tiles can still come. Tiles are made only once.
+
+        Where inputs are scarce, a plan often just comes too early, and the next leader can make a fuller one.
+        """
         stage, grid = self._stage, self._stage.grid
+        early = stage.view.inputs_are_scarce and stage.round < REDRAW_ROUND
         return any(
             (result := settled.get(key))
             and bitmap.count(result.contributors) < stage.view.min_contributors
-            and (bitmap.count(result.rows) >= MOST * grid.rows or self._has_heard_all(column))
+            and (early or bitmap.count(result.rows) >= MOST * grid.rows or self._has_heard_all(column))
             for column, (settled, key) in enumerate(zip(self._settled, keys, strict=True))
         )
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
+from math import ceil
 
 from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.protocol.consensus.stage import Stage
@@ -55,6 +56,9 @@ class TileOwner:
         earliest = ctx.pace.typical(f"inputs to {column}", 0)
         # A slice needs over a third of the inputs. A redraw may have been for lack of them.
         fewest = len(awaited) // (2 if stage.view.state.redraws else 3) + 1
+        if stage.view.inputs_are_scarce:
+            likely = len(awaited & stage.view.likely_contributors)
+            fewest = max(fewest, ceil(stage.view.share_of_inputs * likely))
         self.gather = Gather(
             stage, map(self._duty, awaited), INPUT_LIMIT, self._clip, earliest=earliest, fewest=fewest
         )
