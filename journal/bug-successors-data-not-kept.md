@@ -6,6 +6,8 @@
 
 **Cause.** Any plain shard outranks the dataset's, whether or not the run still names it.
 
-**Open.** No fix has been tried.
+**Fix.** What the present run does not name is dropped first.
 
-**Test.** `test_an_earlier_runs_shards_give_way_to_the_present_runs` in `tests/node/test_shelf.py` is expected to fail.
+**Cost.** A volunteer whose limit is reached loses the earlier run's files sooner, among them the batches behind its bans.
+
+**Test.** `test_an_earlier_runs_shards_give_way_to_the_present_runs` in `tests/node/test_shelf.py`.

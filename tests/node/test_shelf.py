@@ -119,7 +119,6 @@ def test_a_shard_gets_its_name_only_once_its_bytes_would_survive_a_power_cut(sou
     assert synced == [(path.stat().st_size, False)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the folder is listed once")
 def test_shards_that_are_put_back_beside_a_running_peer_are_served(source, tmp_path):
     spec, name = source[0], source[0].dataset.batch(bytes(32)).name
     shelf = Shelf(tmp_path / "restored", shared=spec)
@@ -128,7 +127,6 @@ def test_shards_that_are_put_back_beside_a_running_peer_are_served(source, tmp_p
     assert shelf.serve(name)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any plain shard outranks the dataset's")
 def test_an_earlier_runs_shards_give_way_to_the_present_runs(source, tmp_path):
     (folder := tmp_path / "volunteer").mkdir()
     write_data([bytes([number]) * 8000 for number in range(40)], folder)

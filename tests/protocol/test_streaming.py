@@ -1,6 +1,7 @@
 """Data that no volunteer can hold: the ledger deals it, and peers fetch what they and their audits need."""
 
 import random
+import shutil
 from collections import Counter
 from dataclasses import replace
 from pathlib import Path
@@ -176,7 +177,6 @@ def test_one_epoch_trains_on_nearly_every_batch(streaming):
     assert len(set(used_batches(swarm))) > 0.97 * len(used_batches(swarm))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a long stretch of the ring is cut short")
 def test_every_shard_has_three_keepers_when_all_have_room_for_twice_their_share(streaming):
     swarm = streaming([Profile() for _ in range(16)], 4000, 3, room=3_800_000)
     loaders = [host.peer._loader for host in swarm.hosts[1:]]
@@ -184,3 +184,14 @@ def test_every_shard_has_three_keepers_when_all_have_room_for_twice_their_share(
         pytest.fail("the volunteers keep no spare copies")
     copies, dataset = Counter(name for loader in loaders for name in loader._spares), swarm.run.task.dataset
     assert min(copies[dataset.shard(number).name] for number in range(dataset.shards)) >= KEEPERS
+
+
+def test_a_run_goes_on_when_its_only_copy_is_put_back_beside_the_running_source(streaming):
+    swarm = streaming([Profile() for _ in range(3)], 4000, 60)
+    swarm.crash(source := swarm.hosts[0])
+    spare, source.profile = source.shelf._folder, Profile(data_bytes=1 << 30)
+    swarm.start(source)
+    assert not reaches(swarm, 1, 60) and events(swarm, "awaiting_data")
+    shutil.copytree(spare, source.shelf._folder, dirs_exist_ok=True)
+    assert reaches(swarm, 60, 120)
+    assert {*swarm.run.task.shard_names} <= source.peer._loader._held

@@ -376,3 +376,9 @@ def test_a_conversation_in_a_string_that_is_not_json_is_refused(tmp_path):
     (path := tmp_path / "a.jsonl").write_text(json.dumps({"messages": repr(TURNS)}))
     with pytest.raises(UserError, match=r"'messages' in line 1 .* is not a list in JSON"):
         list(read_passages(Source([path]), "messages"))
+
+
+@pytest.mark.parametrize("role", ["Assistant", " assistant ", "assistant."])
+def test_an_answer_whose_role_is_misspelt_is_refused(base, role):
+    with pytest.raises(UserError, match=f"line 1 has the `role` {role!r}"):
+        read_and_learned(base, TEMPLATE, [*TURNS[:3], TURNS[3] | {"role": role}])

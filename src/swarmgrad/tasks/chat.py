@@ -76,7 +76,7 @@ class ChatEncoder:
         check_tokens(tokens, self._vocabulary)
         ends, masked, stop = np.array([end for _, end in encoded.offset_mapping]), ~tokens, 0
         for number, message in enumerate(chat.messages):
-            if number and message["role"] == "assistant" and _counts(message, chat):
+            if number and _counts(message, chat):
                 earlier, start = stop, self._end_of(chat, number, text, prompt=True)
                 if not earlier <= start <= (stop := self._end_of(chat, number + 1, text)):
                     raise _untraceable(chat)
@@ -116,6 +116,10 @@ class ChatEncoder:
 
 
 def _counts(message: dict[str, Any], chat: Chat) -> bool:
+    if (role := message["role"]) != "assistant":
+        if str(role).strip(" .:").lower() == "assistant":
+            raise UserError(f"a message in {chat.place} has the `role` {role!r}: write 'assistant'")
+        return False
     if (weight := message.get("weight")) not in (None, 0, 1):
         raise UserError(f"an answer in {chat.place} has the `weight` {weight!r:.20}: give it 0 or 1")
     return weight != 0

@@ -58,6 +58,7 @@ class Shelf:
         self._shared = (
             {*shared.shards, *([shared.dataset.root] if shared.dataset else ())} if shared else set()
         )
+        self._shard_level = shared.dataset.shard_level if shared and shared.dataset else 0
         self._folder, self._request, self._limit = folder, request, limit
         self._lock = threading.RLock()
         self._recent: OrderedDict[bytes, Buffer] = OrderedDict()
@@ -87,6 +88,9 @@ class Shelf:
     @cached_property
     def _files(self) -> OrderedDict[bytes, int]:
         """The footprint of each file, from the least recently used on."""
+        return self._listing()
+
+    def _listing(self) -> OrderedDict[bytes, int]:
         found = []
         with suppress(FileNotFoundError, NotADirectoryError):
             for entry in os.scandir(self._folder):
@@ -96,8 +100,8 @@ class Shelf:
 
     @cached_property
     def _levels(self) -> set[int]:
-        """Those of the tree at which I have held parts."""
-        return {part.level for part in map(merkle.part_named, self._files) if part}
+        """Those of the tree at which I may hold parts."""
+        return {self._shard_level, *(part.level for part in map(merkle.part_named, self._files) if part)}
 
     @disk_errors()
     def perform(self, job: jobs.Job[object]) -> set[bytes] | list[bytes]:
@@ -105,14 +109,18 @@ class Shelf:
             if isinstance(job, jobs.Shelve):
                 self._own, self._spares = job.own, job.spares
                 return self._put(job.blob.digest, job.blob.data, job.needed)
+            self._files.update(self._listing())
             self._make_room(0)
             return set(self._files)
 
     def serve(self, name: bytes) -> Blob | None:
         """For another peer. It never waits."""
-        part = merkle.part_named(name)
-        data = self._find(name) if (part.root if part else name) in self._shared else None
+        data = self._find(name) if self._is_shared(name) else None
         return None if data is None else Blob.of(data)
+
+    def _is_shared(self, name: bytes) -> bool:
+        part = merkle.part_named(name)
+        return (part.root if part else name) in self._shared
 
     def content(self, name: bytes) -> bytes:
         """For the task: the very bytes that were checked. Blocks while they are fetched."""
@@ -173,7 +181,7 @@ class Shelf:
             wholes = (
                 [part.within(level) for level in self._levels if level] if part and not part.level else []
             )
-            wholes = [whole for whole in wholes if whole.name in self._files]
+            wholes = [whole for whole in wholes if self._has(whole.name)]
         data = self._load(name)
         self._note_use(name, sound=data is not None)
         for whole in wholes:
@@ -182,6 +190,13 @@ class Shelf:
                 data = merkle.extract(part, whole, content)
                 self._note_use(whole.name, sound=data is not None or merkle.is_part(whole, content))
         return data
+
+    def _has(self, name: bytes) -> bool:
+        """An organizer may put lost files back while its peer runs."""
+        if name not in self._files:
+            with suppress(OSError):
+                self._files[name] = _footprint((self._folder / name.hex()).stat().st_size)
+        return name in self._files
 
     def _note_use(self, name: bytes, *, sound: bool) -> None:
         """A damaged file stays until a good one replaces it, since it may be all that is left of the data."""
@@ -216,7 +231,7 @@ class Shelf:
     def _write(self, name: bytes, data: Buffer) -> list[bytes]:
         """A power cut must not leave a name without its bytes, or I would claim data that I lack."""
         size, path = _footprint(len(data)), self._folder / name.hex()
-        if name in self._files and self._load(name) is not None:
+        if self._has(name) and self._load(name) is not None:
             return []
         if self._limit is not None and size > self._limit:
             return [name]
@@ -246,7 +261,9 @@ class Shelf:
         return dropped
 
     def _worth(self, name: bytes) -> tuple[bool, ...]:
-        """Used shards go first, and last what the task needs to start, such as the self-test's batch."""
+        """Another run's files go first, then used shards, and last what the task needs to start."""
+        if self._shared and not self._is_shared(name):
+            return ()
         part = merkle.part_named(name)
         basic = name in self._basic or part is None or part.level == 0
         return name in self._fresh_loans, name in self._basic, basic, name in self._own, name in self._spares

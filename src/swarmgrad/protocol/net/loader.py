@@ -9,7 +9,7 @@ from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.effects import Obtained, Perform
-from swarmgrad.protocol.jobs import CHUNK_BYTES, ListData, Shelve
+from swarmgrad.protocol.jobs import CHUNK_BYTES, ListData, ReadBlobs, Shelve
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.rules import batches, cases, gradients, holders
 from swarmgrad.protocol.rules.gradients import GradientSpec
@@ -217,6 +217,7 @@ class Loader:
         """Tell the volunteer of a long wait, once for all the orders that share it."""
         ctx, order = self._ctx, self._orders[name]
         order.scope.after(REPORT_SECONDS, partial(self._report, name))
+        order.scope.run(ReadBlobs([name]), partial(self._looked_at_home, name))
         if ctx.now >= self._quiet_until and (name in self._places or order.awaited):
             self._quiet_until = ctx.now + REPORT_SECONDS
             if name in self._places:
@@ -224,6 +225,12 @@ class Loader:
                 ctx.note("stocking", held=held, shards=len(self._places))
             else:
                 ctx.note("awaiting_data", holders=order.holders, online=len(ctx.links & set(order.holders)))
+
+    def _looked_at_home(self, name: bytes, found: list[Blob | None]) -> None:
+        """If what no peer sends is on my own disk, somebody has put files back, and so I list them again."""
+        if blob := found[0]:
+            self._arrived(self._orders[name], Blob(name, blob.data))
+            self.start()
 
     def _holders(self, name: bytes, owner: PeerId | None) -> list[PeerId]:
         """In the order of asking. Those who probably have a copy go first, to spare the sources."""
