@@ -261,3 +261,15 @@ def test_a_run_begins_without_the_founders_who_have_left_for_good():
     assert swarm.step == 0
     swarm.leave(swarm.hosts[1:], 30, for_good=True)
     swarm.advance(3, [swarm.join(Profile())])
+
+
+@pytest.mark.parametrize("hidden", [(), range(2, 7)], ids=["dialable", "behind NAT"])
+def test_voters_that_have_left_and_come_back_lead_when_the_others_are_gone(hidden):
+    swarm = training(7, hidden=hidden)
+    swarm.leave(five := swarm.hosts[:5], 60)
+    assert swarm.checker.view.state.away == set(range(5))
+    for host in swarm.hosts[5:]:
+        swarm.crash(host)
+    for host in five:
+        swarm.start(host)
+    assert goes_on(swarm, 90)

@@ -5,7 +5,6 @@ from dataclasses import replace
 import pytest
 
 from swarmgrad.lab.promises import BrokenPromise
-from swarmgrad.lab.schedules import RoundsSchedule
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.rules import evidence
@@ -57,10 +56,3 @@ def test_a_machine_that_spoils_one_sum_is_not_banned(monkeypatch, job, function)
     engine.perform = flaky
     swarm.advance(30, swarm.hosts[1:])
     assert spoiled and not swarm.checker.view.state.banned
-
-
-@still_open(AssertionError, "those who left still count in the planned size")
-def test_a_run_begins_without_the_founders_who_left_before_its_first_step():
-    schedule = RoundsSchedule(300719)
-    schedule.run()
-    assert not [line for line in schedule.mishaps.log if "come back" in line]

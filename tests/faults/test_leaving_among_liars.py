@@ -114,3 +114,23 @@ def test_a_leave_waits_for_a_request_to_join_that_the_voters_still_hold(asker):
         voter.profile.gradient_seconds = Profile().gradient_seconds
     swarm.advance(5, seconds=300)
     assert roll.has_left(swarm.checker.view.state, 2)
+
+
+def test_a_leave_by_the_last_member_awake_fails_and_works_once_another_is_back():
+    swarm = WatchedSwarm(2)
+    swarm.advance(2)
+    sleeper, last = swarm.hosts
+    swarm.leave([sleeper], 30)
+    swarm.feed(last, fx.Leave(for_good=True))
+
+    def leaves(seconds):
+        ctx = last.peer.ctx
+        farewell, said = Farewell(ctx, swarm.now), {"behind": False, "paused": False, "level_voters": 1}
+        return swarm.run_until(lambda: farewell.is_done(swarm.now, abreast=bool(ctx.links), **said), seconds)
+
+    with pytest.raises(UserError, match="take its seat"):
+        leaves(2 * PAUSE_SECONDS)
+    swarm.start(sleeper)
+    assert leaves(30)
+    swarm.crash(last)
+    swarm.advance(3)

@@ -28,6 +28,8 @@ class Farewell:
         self._current = False
         """The last that I heard was that I am abreast. Members may hang up as soon as I have left."""
         self._current_seconds, self._asked_at = 0.0, now
+        self._replaceable_at = now
+        """When I last saw no reason why my seat could not go."""
 
     def is_done(self, now: float, *, abreast: bool, behind: bool, paused: bool, level_voters: int) -> bool:
         """Whether the run no longer needs my key. Raises `UserError` once there is no use in waiting.
@@ -56,6 +58,13 @@ class Farewell:
                     return True
             elif self._current_seconds > LAST_BLOCKS_SECONDS:
                 self._check_that_i_may_leave()
+        if not (gone and self._is_irreplaceable()):
+            self._replaceable_at = now
+        elif now - self._replaceable_at > (DOWNLOAD_SECONDS if ctx.links else PAUSE_SECONDS):
+            raise not_left(
+                "too few members are awake to take its seat",
+                "run `swarmgrad leave` again once more are, unless nobody wants the run or its model",
+            )
         waited = now - self._moved_at
         if not ctx.links and waited > PAUSE_SECONDS:
             raise not_left("no other member can be reached")
@@ -66,6 +75,11 @@ class Farewell:
         if waited > DOWNLOAD_SECONDS:
             raise not_left("nobody has sent it the run's latest blocks")
         return False
+
+    def _is_irreplaceable(self) -> bool:
+        """I may still make blocks, but none of them can free me."""
+        rules, state = self._ctx.view.run.rules, self._ctx.view.state
+        return not (membership.can_spare(state, self._ctx.me) or membership.could_go_on(rules, state, set()))
 
     def _request_is_pending(self) -> bool:
         """In a slow step, voters may still hold it. A run that takes no steps would have taken it at once."""

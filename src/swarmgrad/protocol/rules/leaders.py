@@ -17,21 +17,25 @@ LIVELY_BLOCKS = 12
 
 
 class LeaderOrder(NamedTuple):
-    """Recent and reliable voters lead first. Later rounds go through everybody."""
+    """Recent and reliable voters lead first. Later rounds go through everybody.
+
+    Those who are away come last. They must come, since it takes a block to show that they are back.
+    """
 
     favoured: list[PeerId]
-    able: list[PeerId]
+    everybody: list[PeerId]
 
     def leader(self, round: int) -> PeerId:
-        return self.favoured[round] if round < len(self.favoured) else self.able[round % len(self.able)]
+        order = self.favoured if round < len(self.favoured) else self.everybody
+        return order[round % len(order)]
 
 
 def leader_order(state: State, voters: frozenset[PeerId], *, owners_are_scarce: bool) -> LeaderOrder:
-    able = sorted(voters - state.away or voters)
     # The last leader knew the beacon as it chose its block. So each peer has a rank of its own, which
     # no change to the list can move, and being left out of a few certificates costs it no turn.
     seed = derive("leaders", state.beacon)
-    able.sort(key=lambda peer: digest(seed + peer.to_bytes(8)))
+    everybody = sorted(voters, key=lambda peer: (peer in state.away, digest(seed + peer.to_bytes(8))))
+    able = [peer for peer in everybody if peer not in state.away] or everybody
     oldest = max(0, state.height - LIVELY_BLOCKS)
     # A leader knows its beacon first, and could give up each turn whose beacon it dislikes.
     failing = forfeits.excess(state.lost_turns, voters)
@@ -40,4 +44,4 @@ def leader_order(state: State, voters: frozenset[PeerId], *, owners_are_scarce: 
     unreliable.update(state.resting.keys() - state.missed.keys(), state.lapsed())
     unreliable.update(() if owners_are_scarce else state.speeds.laggards)
     alive = (peer for peer in able if state.seen[peer] > oldest and peer not in unreliable)
-    return LeaderOrder(list(islice(alive, FAVOURED_ROUNDS)) or able[:FAVOURED_ROUNDS], able)
+    return LeaderOrder(list(islice(alive, FAVOURED_ROUNDS)) or able[:FAVOURED_ROUNDS], everybody)
