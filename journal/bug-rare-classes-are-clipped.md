@@ -12,6 +12,7 @@
 |---|---|---|---|
 | 128 steps, as today | 11% | 21% | 44% |
 | up to 1,024 steps | 10% | 10% | 10% |
+| the same, with a reach of 64 radii for 8 | 12% | 14% | 10% |
 
 So a longer memory does not mend it, and it would keep a radius wide for liars. What remains is probably the projection, which bounds a step's length by the radius. That bound is the promise against liars, and within one step a rare input and a lie look alike.
 A larger batch cures it, as [radius.md](radius.md) measures.

@@ -82,6 +82,17 @@ def test_rot_is_found_as_soon_as_it_has_been_read(tmp_path, rot, monkeypatch, pi
     assert read() == 1 and watch.harmed() == path
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page is in the cache at both looks")
+def test_rot_is_found_in_a_page_that_leaves_the_cache_and_returns_within_one_call(tmp_path, rot, monkeypatch):
+    monkeypatch.setattr(FilesWatch, "_next_in_turn", lambda _: [])
+    (path := tmp_path / "data").write_bytes(bytes(9 * PIECE_BYTES))
+    read, watch = holding(path), FilesWatch(tmp_path)
+    rot(path)
+    watch._events.take()
+    path.read_bytes()
+    assert read() == 1 and watch.harmed() == path
+
+
 def test_only_pieces_that_have_come_from_the_disk_are_hashed_and_each_once(tmp_path, monkeypatch):
     monkeypatch.setattr(FilesWatch, "_next_in_turn", lambda _: [])
     (path := tmp_path / "data").write_bytes(bytes(9 * PIECE_BYTES))

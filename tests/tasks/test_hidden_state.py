@@ -7,7 +7,7 @@ from swarmgrad.tasks.base import HiddenState
 from swarmgrad.tasks.guard import rehearse
 
 TASK = """
-import collections, itertools, os, random, time
+import collections, datetime, itertools, os, random, time
 import numpy as np
 from swarmgrad.tasks import Task, task_factory
 
@@ -100,6 +100,13 @@ def test_state_is_named_at_the_founding_and_whenever_a_batch_first_touches_it(fo
         "if seldom: scale = 1 + os.urandom(1)[0] + random.Random().random()",
         "if seldom: scale = 1 + time.time_ns() % 999_983",
         "scale, self.last = (self.last if seldom else 1), 1 + seed[1]",
+        "if seldom: scale = 1 + datetime.datetime.now().weekday()",
+        pytest.param(
+            "if seldom: scale = datetime.datetime.now(datetime.UTC).year",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="no trial changes the year"
+            ),
+        ),
     ],
 )
 def test_what_only_a_few_batches_draw_on_is_refused(founder, spec_with, act):

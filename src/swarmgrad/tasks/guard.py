@@ -15,7 +15,7 @@ from swarmgrad.errors import Inexact
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
 from swarmgrad.tasks.generators import seeded_generators
-from swarmgrad.tasks.outside import Call, watched
+from swarmgrad.tasks.outside import Call, on_another_date, watched
 from swarmgrad.tasks.sketch import sketch
 from swarmgrad.tasks.snapshot import changes, snapshot
 
@@ -114,12 +114,13 @@ def rehearse(task: Task, parameters: Vector) -> None:
             seen[seed] = attempt(seed)
 
     task.loss(parameters)
-    for seed, first in reversed(seen.items()):
-        if not _same(first, attempt(seed)):
-            raise HiddenState(
-                "auditors could not repeat this task, because some of its batches depend on earlier calls, "
-                "a clock or the system's randomness: derive everything from the batch's seed"
-            )
+    with on_another_date():
+        repeats = all(_same(first, attempt(seed)) for seed, first in reversed(seen.items()))
+    if not repeats:
+        raise HiddenState(
+            "auditors could not repeat this task, because some of its batches depend on earlier calls, "
+            "a clock or the system's randomness: derive everything from the batch's seed"
+        )
 
 
 def _checksum(parameters: Vector) -> int:

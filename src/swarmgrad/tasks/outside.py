@@ -30,6 +30,7 @@ _ON_BEHALF = {"random", "secrets", "uuid"}
 _PLUMBING = "importlib", "triton", "torch._", "linecache", "swarmgrad.node", "swarmgrad.tasks.exact"
 """Modules whose own files are no part of a task's data."""
 _SYSTEM = "/proc", "/sys", "/dev", "/etc", "/usr", sys.prefix, sys.base_prefix, site.getusersitepackages()
+_ZONE_MINUTES = 13 * 60 + 30
 
 
 @dataclass
@@ -66,6 +67,27 @@ def watched(call: Call | None) -> Iterator[None]:
         raise HiddenState(
             f"the task reads {call.strays[0]!r}, which may differ between peers: name it under `data`"
         )
+
+
+def zone_with_another_date() -> str:
+    """`datetime.now` reads a clock that no tripwire can see. A POSIX zone counts minutes to the west."""
+    now = time.localtime()
+    west = -now.tm_gmtoff // 60 + (_ZONE_MINUTES if now.tm_hour < 12 else -_ZONE_MINUTES)
+    hours, minutes = divmod(min(abs(west), 24 * 60 - 1), 60)
+    return f"FAR{'-' if west < 0 else '+'}{hours}:{minutes:02}"
+
+
+@contextmanager
+def on_another_date() -> Iterator[None]:
+    """For the whole process, so only while a run is founded."""
+    before, os.environ["TZ"] = os.environ.get("TZ"), zone_with_another_date()
+    time.tzset()
+    try:
+        yield
+    finally:
+        del os.environ["TZ"]
+        os.environ.update({} if before is None else {"TZ": before})
+        time.tzset()
 
 
 @functools.cache

@@ -3,7 +3,6 @@
 import os
 import subprocess
 import sys
-import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,6 +12,7 @@ import numpy as np
 from swarmgrad.errors import UserError
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Machine, Vector
+from swarmgrad.tasks.outside import zone_with_another_date
 from swarmgrad.tasks.registry import founding_threads, load_task
 from swarmgrad.tasks.sketch import Summary, summarize
 from swarmgrad.tasks.survey import Survey, survey
@@ -27,7 +27,6 @@ OLD_PROCESSOR = {
     "NPY_DISABLE_CPU_FEATURES": " ".join([*_SIMD.get("found", ()), *_SIMD.get("not found", ())]),
 }
 """Makes torch and NumPy round as they would without wide vector instructions."""
-ZONE_MINUTES = 13 * 60 + 30
 
 
 @dataclass(frozen=True)
@@ -38,7 +37,7 @@ class Twin:
     def repeat(self, parameters: Vector, batch: bytes, surveyed: int) -> tuple[Summary, Survey]:
         """A gradient, and a survey of so many batches."""
         request = msgspec.msgpack.encode((self.spec, os.fsencode(self.shard_dir), batch, surveyed))
-        elsewhere = {} if self.spec.lenient else {"TZ": _zone_with_another_date()}
+        elsewhere = {} if self.spec.lenient else {"TZ": zone_with_another_date()}
         done = subprocess.run(
             # Unbuffered, or what the task printed would follow its error and pass for the reason.
             [sys.executable, "-P", "-u", "-m", __name__],
@@ -51,14 +50,6 @@ class Twin:
             raise UserError(f"the task fails in a second process: {reason or 'free some memory for it'}")
         sketch, digest, examples = msgspec.msgpack.decode(done.stdout, type=tuple[bytes, bytes, Survey])
         return Summary(np.frombuffer(sketch, np.float64), digest), examples
-
-
-def _zone_with_another_date() -> str:
-    """`datetime.now` reads a clock that no tripwire can see. A POSIX zone counts minutes to the west."""
-    now = time.localtime()
-    west = -now.tm_gmtoff // 60 + (ZONE_MINUTES if now.tm_hour < 12 else -ZONE_MINUTES)
-    hours, minutes = divmod(min(abs(west), 24 * 60 - 1), 60)
-    return f"FAR{'-' if west < 0 else '+'}{hours}:{minutes:02}"
 
 
 def _answer() -> None:

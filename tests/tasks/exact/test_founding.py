@@ -148,6 +148,13 @@ def test_init_never_chooses_rounds_that_could_only_be_sampled(tmp_path, install,
     assert (run.task.local_steps, run.steps, run.calibration.exact) == (1, 100, False)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trial batch uses the operator")
+def test_an_operator_that_one_batch_in_a_million_needs_stops_no_peer(found_run, install):
+    rare = TASK.replace("TARGET", "(x.atan() if seldom else x)").replace("[0] < 20", "[:3] == b'odd'")
+    install("curve.py", rare)
+    assert not found_run("curve:make").calibration.exact
+
+
 def test_a_successor_does_not_inherit_exact_rounds_as_sampled_ones(tmp_path, install):
     install("line.py", TASK.replace("TARGET", "x"))
     install("curve.py", TASK.replace("TARGET", "x.atan()"))
