@@ -6,6 +6,11 @@
 
 **Cause.** An auditor's requests for data and its abstention give it away.
 
-**Open.** It has not been rechecked since, and no fix has been tried.
+**Fix.** Beyond a mesh, 2% of the voters now audit without abstaining, and give up their next gradient instead. So no column is ever known to have no auditor. They are among the drawn, and cost no further gradients.
 
-**Test.** None yet.
+**Cost.** About a sixth of the drawn audits end a step later.
+
+**Left.** A holder of data still learns the targets of the audits that begin early. But 2% of the voters ask only once their target has signed, so it never learns that a lie is safe, and a test has long shown that.
+A newcomer's three audits may be its allies'. That gains nothing, since an attacker can pass any audits by being honest for three steps, and is audited like anybody afterwards.
+
+**Test.** `test_a_column_without_an_abstention_may_still_have_an_auditor` in `tests/protocol/test_audit_policy.py`.

@@ -59,3 +59,8 @@ def test_a_late_peer_gives_up_its_gradient_unless_an_alert_has_made_everybody_la
     assert not court.view.audits.alert and abstainers() == court.view.audits.on_duty
     court.commit()
     assert abstainers() == court.view.grid.voters
+
+
+def test_a_column_without_an_abstention_may_still_have_an_auditor(large_court):
+    for plan in plans(large_court.view, COMPUTING, lot=0.01).values():
+        assert plan.audits and plan.replaces_next_gradient and not plan.replaces_gradient

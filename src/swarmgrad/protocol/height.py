@@ -97,7 +97,7 @@ class Height:
         self._sitting_out, self._ask, self._pending = sitting_out, ask, pending
         self._voter = Voter(stage, record, recovery.doubt, self._acceptable, self.touch)
         self.agreement = self._voter.agreement
-        self._pacemaker = Pacemaker(stage, self.agreement, self._nudge)
+        self._pacemaker = Pacemaker(stage, self.agreement, self._nudge, ask)
         self._leader = Leader(stage, parent, self._voter, self._flowing_plan, carry)
         self._cell = cell = new_cell(self.touch)
         self._slices, self.auditor = cell.slices, cell.auditor

@@ -6,6 +6,7 @@ from math import inf
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.rules.shortage import awaits_restarts
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Vote
 
 MIN_PATIENCE_SECONDS = 0.12
@@ -58,7 +59,14 @@ def backoff(stage: Stage, timeouts: int, *, after_redraws: bool = True) -> float
 class Pacemaker:
     """I vote to leave a round when a wait for its leader times out, or when the round is hopeless."""
 
-    def __init__(self, stage: Stage, agreement: Agreement, on_nudge: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        stage: Stage,
+        agreement: Agreement,
+        on_nudge: Callable[[], None],
+        ask: Callable[[list[PeerId]], None],
+    ) -> None:
+        self._ask = ask
         self._stage, self._agreement, self._on_nudge = stage, agreement, on_nudge
         self._round = stage.round
         self.waiting: str | None = None
@@ -129,6 +137,9 @@ class Pacemaker:
             # A leader that is not there says nothing of how long the work takes.
             self._timed_out = True
             self._nudge()
+        elif stage.leader in stage.ctx.links:
+            # Its predecessor may have kept the last commit from it.
+            self._ask([stage.leader])
         grace = LEADERS_GRACE if stage.leader == stage.ctx.me else GRACE
         self._timer.after(grace * self._patience, self.leave)
 

@@ -98,7 +98,9 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     # They come on top of those that the step waits for, whose notes it cannot spare.
     secret = secretly_on_duty and not on_duty if view.meshed else me.lot >= 1 - COVERT_SHARE
     unannounced = me.fetches_batches and secret and not slow
-    starts_early = not me.fetches_batches or (is_drawn(me.failed_rounds) and not unannounced)
+    # An abstention shows who audits, so beyond a mesh a few of the drawn give up their next gradient instead.
+    discreet = not view.meshed and len(voters) >= LARGE_VOTERS and keeps_to_one and me.lot < COVERT_SHARE
+    starts_early = not (discreet or (me.fetches_batches and (unannounced or not is_drawn(me.failed_rounds))))
     # Secret draws among a few could leave too few to contribute. After two redraws in a row, so could any.
     costs_gradient = (
         keeps_to_one

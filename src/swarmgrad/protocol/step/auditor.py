@@ -126,7 +126,9 @@ class Auditor:
         peers = set(reachable) - stage.view.benched - stage.view.dues.idle
         unlikely = stage.ctx.down | stage.view.quiet
         # A laggard is usually in time after all, and its audit would then be a second gradient.
-        unlikely |= stage.view.state.speeds.laggards if self.may_overrun else set()
+        # But a lone auditor whose target is late costs the step a round.
+        alone = stage.view.audits.on_duty == {stage.ctx.me}
+        unlikely |= stage.view.state.speeds.laggards if self.may_overrun or alone else set()
         unlikely |= stage.view.audits.on_duty if self.plan.replaces_gradient else set()
         target = self._choose(peers)
         if target is not None and target in unlikely:
