@@ -6,6 +6,10 @@
 
 **Cause.** Each peer counts 32 steps from its own first bad measurement. Once a third have stopped, the others never reach their step.
 
-**Open.** No fix has been tried.
+**Fix.** A peer whose swarm has been paused for 20 s measures the loss again. It gives up with the same message if that has blown up, and it has seen no good loss in the last 16 steps.
 
-**Test.** `test_peers_give_up_on_a_diverged_run_at_one_step` in `tests/node/test_giving_up.py` is expected to fail. It shows the cause, and starts no peers.
+A common step at which to stop was the first idea. But peers measure at different steps and round differently, so any such step has a boundary on whose two sides they can fall.
+
+**Cost.** A peer that is cut off for 20 s during a long spike stops, and must be started again. One that does not evaluate still only waits.
+
+**Test.** `tests/node/test_giving_up.py`.

@@ -24,12 +24,20 @@ Checking only the first few hundred gradients would make bans rarer, and not end
 A contribution to an exact run takes twice the computing, so a run that computing bounds goes at half the speed. `init`'s forecast counts that, and may choose shorter rounds. The simulator does not:
 its `gradient_seconds` is the time of any job that computes a gradient.
 
+## The other statements
+
+Tiles, slices and the packing of a gradient were still computed once, and one flipped bit in any of them was a ban. Each is now computed until two results agree, at most four times (`node/compute/repetition`).
+
+Two computations also agree on bytes that have gone bad in memory. So the inputs of a tile or a slice, the exhibits behind a finding of guilt, and the parameters behind a gradient are hashed again after the work.
+
+An accuser or a juror checked a tile twice, but compared only its two findings, and two different faults both say "guilty". It now compares the bytes. An attestation needed nothing: it is signed only if the result has the owner's hash.
+
+That doubles the clipping and the packing, and adds a pass of hashing over their inputs and the parameters.
+
 ## What remains
 
-A fault that repeats exactly cannot be told from a lie. Tiles, slices and the packing of a gradient are still computed once before they are signed.
+A fault that repeats exactly cannot be told from a lie.
 
 ## Tests
 
-`test_a_machine_signs_no_gradient_that_it_cannot_repeat` and `test_machines_that_spoil_a_few_of_their_computations_are_not_banned` in `tests/faults/test_flaky.py`.
-
-For what remains, `test_a_machine_that_spoils_one_sum_is_not_banned` in `tests/faults/test_honest_losers.py` is expected to fail, for a tile and for a slice.
+`test_a_machine_signs_no_gradient_that_it_cannot_repeat` and `test_machines_that_spoil_a_few_of_their_computations_are_not_banned` in `tests/faults/test_flaky.py`, and `tests/faults/test_flipped_bits.py`.

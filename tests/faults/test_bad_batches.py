@@ -1,14 +1,18 @@
 """A batch without a gradient, or a lack of memory, costs one contribution and never a signature."""
 
+from copy import copy
+from functools import partial
+
 import numpy as np
 import pytest
 
-from swarmgrad.errors import Diverged, UserError
+from swarmgrad.errors import Diverged, Inexact, UserError
 from swarmgrad.lab.attacks import BUILT_IN, Attack
 from swarmgrad.lab.attacks.harness import HostileEngine
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import calculator
 from swarmgrad.protocol.types.statements import Input
+from swarmgrad.tasks.base import HiddenState
 from swarmgrad.tasks.calibrate import proven_batches
 from swarmgrad.tasks.synthetic import SyntheticTask
 
@@ -24,6 +28,8 @@ FAULTS = {
     "ValueError": raising(ValueError("this record cannot be decoded")),
     "OSError": raising(OSError("this image is cut short")),
     "not finite": lambda gradient: gradient * np.float32("inf"),
+    "a rare operator": raising(Inexact("it needs a rare operator")),
+    "a counter": raising(HiddenState("this batch changed a counter")),
 }
 
 
@@ -118,7 +124,8 @@ def test_a_peer_whose_every_batch_fails_stops_and_says_why(spoil, fault, error, 
         swarm.advance(3)
 
 
-def test_a_bad_batch_is_no_cover_for_a_lie(spoil, monkeypatch):
+@pytest.mark.parametrize("fault", ["ValueError", "a rare operator", "a counter"])
+def test_a_bad_batch_is_no_cover_for_a_lie(spoil, monkeypatch, fault):
     """The liar's batches are all bad, and it sends what it likes in their place."""
     seeds = set()
 
@@ -129,7 +136,50 @@ def test_a_bad_batch_is_no_cover_for_a_lie(spoil, monkeypatch):
     monkeypatch.setitem(BUILT_IN, "plain", Attack)
     monkeypatch.setattr(HostileEngine, "own_gradient", invent)
     swarm = WatchedSwarm(8, hostile=[7], attack="plain")
-    spoil(seeds.__contains__, FAULTS["ValueError"])
+    spoil(seeds.__contains__, FAULTS[fault])
     assert swarm.run_until(lambda: swarm.checker.view.state.banned, 300)
     assert swarm.noted("banned")[0]["reason"] == "a gradient for a batch that has none"
     assert {note["peer"] for note in swarm.noted("suspended")} == {7}
+
+
+@pytest.mark.parametrize("fault", ["a rare operator", "a counter"])
+def test_a_peer_whose_task_refuses_many_batches_stops_and_says_why(spoil, fault):
+    swarm = WatchedSwarm(3)
+    swarm.advance(1, swarm.hosts)
+    spoil(one_in(2, swarm), FAULTS[fault])
+    with pytest.raises(UserError, match=fault):
+        swarm.advance(60, seconds=600)
+
+
+def test_hidden_state_on_a_batch_of_the_accused_stops_no_juror():
+    swarm = WatchedSwarm(8, hostile=[7], attack="sign-flip")
+    assert swarm.run_until(lambda: swarm.noted("accused"), 30)
+    for host in swarm.hosts[:7]:
+
+        def gradient(parameters, spec, sound=host.engine.gradient):
+            if spec.peer == 7:
+                raise HiddenState("this batch changed a counter")
+            return sound(parameters, spec)
+
+        host.engine.gradient = gradient
+    swarm.advance(10, swarm.hosts[:7])
+
+
+def test_what_a_rare_batch_has_changed_reaches_no_other(monkeypatch):
+    swarm, sound = WatchedSwarm(8), SyntheticTask.gradient
+    swarm.advance(1, swarm.hosts)
+    rare = one_in(16, swarm)
+    for host in swarm.hosts:  # Simulated hosts share one task.
+        host.engine._load_task = partial(copy, host.engine.task)
+        del host.engine.task
+
+    def gradient(task, parameters, seed, share):
+        if rare(seed):
+            task.counter = getattr(task, "counter", 0) + 1
+            raise HiddenState("this batch changed a counter")
+        return sound(task, parameters, seed, share) + np.float32(getattr(task, "counter", 0))
+
+    monkeypatch.setattr(SyntheticTask, "gradient", gradient)
+    swarm.advance(30, swarm.hosts)
+    assert swarm.noted("skipped")
+    assert_nobody_is_blamed(swarm)

@@ -1,26 +1,52 @@
 """Peers that give up on a diverged run leave nobody waiting for their votes."""
 
+import asyncio
 from math import nan
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from swarmgrad.errors import Diverged
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.compute.divergence import Watch
+from swarmgrad.node.compute import evaluation
 
 
-def last_step(run, measured):
-    watch = Watch(run)
-    for step in measured:
-        try:
-            watch.check(step, nan)
-        except Diverged:
-            return step
-    pytest.fail("it never gave up")
+def gives_up(losses, pauses):
+    """Whether a peer stops that has measured `losses` by step, and then has its swarm pause or go on."""
+    engine = SimpleNamespace(run=WatchedSwarm(1).run, model=SimpleNamespace(parameters=np.zeros(1)))
+    jobs = []
+    evaluator = evaluation.Evaluator(engine, SimpleNamespace(submit=jobs.append), print)
+    for step, loss in losses.items():
+        engine.metrics = lambda step=step, loss=loss: (step, {"loss": loss})
+        evaluator.measure()
+
+    async def pause():
+        for paused in pauses:
+            evaluator.on_pause(paused=paused)
+        await asyncio.sleep(0.01)
+
+    asyncio.run(pause())
+    try:
+        for _ in jobs:
+            evaluator.measure()
+    except Diverged:
+        return True
+    return False
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each counts from its own first bad loss")
-def test_peers_give_up_on_a_diverged_run_at_one_step():
-    """The first to stop take the quorum with them, so a later step never comes."""
-    run = WatchedSwarm(1).run
-    assert last_step(run, range(10, 200)) == last_step(run, range(13, 200))
+@pytest.fixture(autouse=True)
+def no_wait(monkeypatch):
+    monkeypatch.setattr(evaluation, "DESERTED_SECONDS", 0)
+
+
+@pytest.mark.parametrize("losses", [{9: 0, 13: nan, 42: nan}, {9: 0, 42: nan}, {42: nan}])
+def test_a_peer_gives_up_on_a_diverged_run_that_the_others_have_left(losses):
+    """They first saw it at step 10. With them went the quorum, so a later step never comes."""
+    assert gives_up(losses, [True])
+
+
+def test_a_pause_stops_no_peer_of_a_sound_run_or_in_a_short_spike():
+    assert not gives_up({9: 0, 42: 0}, [True])
+    assert not gives_up({38: 0, 42: nan}, [True])
+    assert not gives_up({9: 0, 42: nan}, [True, False])

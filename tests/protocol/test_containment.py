@@ -4,9 +4,8 @@ import asyncio
 
 import pytest
 
-from swarmgrad.errors import Inexact, Invalid
+from swarmgrad.errors import Invalid
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.compute.calculator import Calculator
 from swarmgrad.node.compute.versions import Versions
 from swarmgrad.node.compute.workers import Workers
 from swarmgrad.protocol import effects as fx
@@ -88,19 +87,6 @@ def test_an_error_in_my_own_ledger_or_model_stops_me(monkeypatch, owner, method,
     monkeypatch.setattr(owner, method, broken)
     with pytest.raises(Damaged, match="broken"):
         swarm.advance(3)
-
-
-def test_anothers_batch_that_cannot_be_exact_stops_no_auditor(monkeypatch):
-    swarm, expect = lenient(), Calculator.expect
-
-    def refuse(calculator, parameters, spec, *more):
-        if spec.peer == 1:
-            raise Inexact("it needs a rare operator")
-        return expect(calculator, parameters, spec, *more)
-
-    monkeypatch.setattr(Calculator, "expect", refuse)
-    swarm.advance(15, swarm.hosts)
-    assert {note["type"] for note in swarm.noted("mishandled")} == {"Inexact"} and not swarm.noted("suspect")
 
 
 def test_a_real_worker_reports_a_failed_check_and_crashes_on_a_failed_write():

@@ -253,6 +253,8 @@ class Shell:
                 "peak_memory_bytes": peak_resident_bytes(),
                 "links": self.transport.links,
             }
+        elif name in ("paused", "unpaused") and self.settings.evaluate:
+            self.evaluator.on_pause(paused=name == "paused")
         self.note(name, **fields)
 
     def _on_milestone(self, reached: fx.Reached) -> None:

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
-from swarmgrad.errors import DiskError, Inexact, UserError, describe
+from swarmgrad.errors import DiskError, UserError, describe
 from swarmgrad.protocol.jobs import Job
 
 
@@ -43,7 +43,6 @@ def result_of(job: Job[Any], perform: Callable[[Job[Any]], Any]) -> Any:
     try:
         return perform(job)
     except Exception as error:
-        # Another member may have chosen a batch for the operator that it needs. Refusing that harms nothing.
-        if not job.foreign or (isinstance(error, OWN_TROUBLE) and not isinstance(error, Inexact)):
+        if not job.foreign or isinstance(error, OWN_TROUBLE):
             raise
         return Failed(error)

@@ -146,7 +146,7 @@ class ClipTile(Job[Clipping]):
     row: int
     column: int
     inputs: list[Blob]
-    carry: Buffer | None = None
+    carry: Blob | None = None
 
 
 @dataclass(frozen=True)

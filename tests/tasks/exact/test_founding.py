@@ -1,6 +1,7 @@
 """A run is exact wherever its task allows, and says what stood in the way if not."""
 
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ torch = pytest.importorskip("torch")
 
 from swarmgrad.crypto.keys import Identity  # noqa: E402
 from swarmgrad.errors import Inexact, UserError  # noqa: E402
+from swarmgrad.node.compute.calculator import Calculator, NoGradient  # noqa: E402
 from swarmgrad.node.setup.founding import Charter, found  # noqa: E402
 from swarmgrad.node.setup.runfile import RunFile  # noqa: E402
 from swarmgrad.numeric.specs import OptimizerSpec, Precision  # noqa: E402
@@ -148,11 +150,20 @@ def test_init_never_chooses_rounds_that_could_only_be_sampled(tmp_path, install,
     assert (run.task.local_steps, run.steps, run.calibration.exact) == (1, 100, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trial batch uses the operator")
-def test_an_operator_that_one_batch_in_a_million_needs_stops_no_peer(found_run, install):
+def test_an_operator_that_one_batch_in_a_million_needs_stops_no_peer(found_run, founder, install):
     rare = TASK.replace("TARGET", "(x.atan() if seldom else x)").replace("[0] < 20", "[:3] == b'odd'")
     install("curve.py", rare)
-    assert not found_run("curve:make").calibration.exact
+    run = found_run("curve:make")
+    task, seeds = founder.load(run.task), {1: b"odd".ljust(32), 2: bytes(32)}
+    calculator = Calculator(
+        run,
+        lambda parameters, seed: task.gradient(parameters, seed, 1),
+        lambda parameters, spec: task.gradient(parameters, seeds[spec.step], 1),
+    )
+    with pytest.raises(NoGradient) as skipped:
+        calculator.gradient_to_sign(task.initial(), SimpleNamespace(step=1))
+    assert "atan" in skipped.value.failure.reason
+    assert calculator.gradient_to_sign(task.initial(), SimpleNamespace(step=2)).any()
 
 
 def test_a_successor_does_not_inherit_exact_rounds_as_sampled_ones(tmp_path, install):

@@ -9,9 +9,10 @@ from functools import partial
 
 import numpy as np
 
-from swarmgrad.crypto.hashing import digest
-from swarmgrad.errors import DiskError, UserError, describe, is_out_of_memory
+from swarmgrad.crypto.hashing import Blob, digest
+from swarmgrad.errors import DiskError, Inexact, UserError, describe, is_out_of_memory
 from swarmgrad.node.compute.divergence import diverged, is_finite
+from swarmgrad.node.compute.repetition import agreed
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol.jobs import Unsteady
 from swarmgrad.protocol.rules import claims, gradients
@@ -20,7 +21,7 @@ from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.statements import Input, read_as
-from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.base import DamagedData, HiddenState, Vector
 from swarmgrad.tasks.calibrate import proven_batches
 from swarmgrad.tasks.sketch import length, relative_distance
 from swarmgrad.tasks.wobble import allowances
@@ -32,6 +33,8 @@ WIDEST_JUMP = 0.5
 """As a share of a slice. No kink has moved a gradient by a fifth of this, so wider gaps get no nudges."""
 LEAST_LENGTH = 0.003
 """As a share of the first radius."""
+MOST_REFUSED, RECENT_BATCHES = 8, 32
+"""A peer stops once its task has refused so many of so many batches."""
 
 
 class NoGradient(Exception):
@@ -53,6 +56,8 @@ class Calculator:
     ) -> None:
         """Each calls the task once: `control` on the whole batch of a seed, and `compute` for a step."""
         self._run, self._control, self._compute = run, control, compute
+        self._refused: dict[bytes, bool] = {}
+        """For each of my recent batches."""
 
     def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
         """A finite gradient, in the task's own buffer. Raises `NoGradient` if this batch has none."""
@@ -110,8 +115,19 @@ class Calculator:
             gradient = self.gradient_to_sign(parameters, spec)
         except NoGradient as error:
             return None if error.failure.for_memory else b""
-        inputs = Codec(len(gradient), columns, self._run.precision).encode(gradient, spec.rounding_key)
-        return b"".join(map(digest, inputs))
+        return _names(self.pack(gradient, spec, Codec(len(gradient), columns, self._run.precision)))
+
+    def pack(self, gradient: Vector, spec: GradientSpec, codec: Codec) -> list[Blob]:
+        """The inputs to sign."""
+        return agreed(lambda: [Blob.of(data) for data in codec.encode(gradient, spec.rounding_key)], _names)
+
+    def count_own(self, spec: GradientSpec, failure: Failure | None) -> None:
+        """Call for each batch of my own. If the task refuses many, the model would never learn their kind."""
+        self._refused[spec.draw] = failure is not None and failure.refused
+        if len(self._refused) > RECENT_BATCHES:
+            del self._refused[next(iter(self._refused))]
+        if failure and sum(self._refused.values()) >= MOST_REFUSED:
+            raise UserError(f"{MOST_REFUSED} of the last batches were skipped, because {failure.reason}")
 
     def confirm(self, parameters: Vector, claim: Claim) -> Finding | Unsteady | None:
         """Compute a gradient again whose input has failed `claims.check`, before anybody acts on that."""
@@ -156,6 +172,10 @@ class Calculator:
         return Finding.GUILTY
 
 
+def _names(inputs: list[Blob]) -> bytes:
+    return b"".join(blob.digest for blob in inputs)
+
+
 def _bits(gradient: Vector) -> bytes:
     return digest(np.ascontiguousarray(gradient).view(np.uint8).data)
 
@@ -175,6 +195,11 @@ def _attempt(compute: Callable[[], Vector]) -> Vector | Failure:
 def _once(compute: Callable[[], Vector]) -> Vector | Failure:
     try:
         gradient = compute()
+    except DamagedData:
+        raise
+    except (HiddenState, Inexact) as error:
+        # A liar can choose the batch, so this must neither stop its checkers nor spare it their check.
+        return Failure(str(error), refused=True)
     except (UserError, DiskError):
         raise
     except Exception as error:

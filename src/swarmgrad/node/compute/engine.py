@@ -6,6 +6,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import cached_property, partial, singledispatchmethod
 from itertools import count, islice
+from operator import itemgetter
 from typing import Any, TypeVar
 
 import numpy as np
@@ -17,6 +18,7 @@ from swarmgrad.node.compute.accuracy import AccuracyCheck
 from swarmgrad.node.compute.calculator import Calculator, NoGradient, Unrepeatable
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, History, commits
+from swarmgrad.node.compute.repetition import FaultyMachine, agreed, require_whole
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.compute.versions import Version, Versions
 from swarmgrad.node.storage.store import Store
@@ -28,11 +30,11 @@ from swarmgrad.protocol.rules import cases, claims, evidence, gradients, ledger
 from swarmgrad.protocol.rules.gradients import GradientSpec
 from swarmgrad.protocol.rules.state import Case
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Finding, Work, encode
+from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Finding, Outcome, Work, encode
 from swarmgrad.protocol.types.messages import MAX_COMMITS
 from swarmgrad.protocol.types.run import FULL_EFFORT, Run
 from swarmgrad.protocol.types.statements import Charge
-from swarmgrad.tasks.base import DamagedData, Task, Vector
+from swarmgrad.tasks.base import DamagedData, HiddenState, Task, Vector
 from swarmgrad.tasks.calibrate import self_test
 
 SNAPSHOT_BLOCKS = 32
@@ -98,7 +100,9 @@ class Engine:
                     result = work(self.task)
             except DamagedData as error:
                 damage = error.with_traceback(None)
-            except Exception:
+            except Exception as error:
+                if isinstance(error, HiddenState):
+                    self.__dict__.pop("task", None)  # Whatever the call has changed must not reach the next.
                 if self._data_was_sound(thorough):
                     raise
             else:
@@ -144,18 +148,26 @@ class Engine:
         if ready := self.prepared(job):
             return replace(ready, seconds=0)
         if self._accuracy.is_due(spec := _spec_of(job, version)):
-            self._on_sound_data(partial(self._accuracy.check, spec, version.parameters))
+            with suppress(HiddenState):  # A batch that the task refuses says nothing of its accuracy.
+                self._on_sound_data(partial(self._accuracy.check, spec, version.parameters))
         start = time.monotonic()
         try:
             compute = partial(self.own_gradient, job.view, spec, version.parameters)
             gradient = self._while_wanted(job.wanted, spec, compute)
         except NoGradient as error:
+            self._calculator.count_own(spec, error.failure)
             return error.failure
         if isinstance(gradient, jobs.Unfinished | jobs.Unsteady):
             return gradient
+        self._calculator.count_own(spec, None)
         seconds = time.monotonic() - start
-        inputs = job.view.codec().encode(gradient, spec.rounding_key)
-        self._last = jobs.Contribution(spec, [Blob.of(data) for data in inputs], seconds)
+        try:
+            inputs = self._calculator.pack(gradient, spec, job.view.codec())
+        except FaultyMachine as error:
+            return jobs.Unsteady(str(error))
+        if _hash_of(version.parameters) != spec.state_hash:
+            return claims.Failure("the parameters in memory no longer match their hash")
+        self._last = jobs.Contribution(spec, inputs, seconds)
         return self._last
 
     def own_gradient(self, view: View, spec: GradientSpec, parameters: Vector) -> Vector:
@@ -207,7 +219,12 @@ class Engine:
     @perform.register
     def _check(self, job: jobs.Check) -> Finding | jobs.Unsteady:
         finding, charge = claims.check(job.claim), job.claim.accusation.charge
-        if finding is Finding.INNOCENT or charge is Charge.GRADIENT or claims.check(job.claim) is finding:
+        if finding is Finding.INNOCENT:
+            return finding
+        view, accusation, exhibits = job.claim.view, job.claim.accusation, job.claim.exhibits
+        sure = charge is Charge.GRADIENT or evidence.is_surely_wrong(view, accusation, exhibits)
+        require_whole(exhibits)
+        if sure:
             return finding
         return jobs.Unsteady(f"two computations of one {charge.name.lower()} differed")
 
@@ -230,14 +247,19 @@ class Engine:
     @perform.register
     def _clip_tile(self, job: jobs.ClipTile) -> jobs.Clipping:
         view, carried = job.view, [] if job.carry is None else [job.carry]
-        bundle = Blob.of(self.store.bundles.joined([*(blob.data for blob in job.inputs), *carried]))
-        parts, _ = evidence.split(view.codec(), bundle.data, len(job.inputs))
+        bundle = Blob.of(self.store.bundles.joined([blob.data for blob in (*job.inputs, *carried)]))
+        parts, carry = evidence.split(view.codec(), bundle.data, len(job.inputs))
         place = view.height, job.row, job.column
-        clipped = self._stowed(evidence.clip(view.codec(), place, parts, view.reaches[job.column], job.carry))
-        outcome = evidence.outcome_of(clipped)
+        clip = partial(evidence.clip, view.codec(), place, parts, view.reaches[job.column], carry)
+        clipped, outcome = self._clipped_twice(clip)
         inputs = [Blob(blob.digest, part) for blob, part in zip(job.inputs, parts, strict=True)]
+        require_whole([bundle, *inputs, *(Blob(blob.digest, carry or b"") for blob in carried)])
         tile = Blob(outcome.digest, clipped.data)
         return jobs.Clipping(tile, outcome, [bundle, *inputs], clipped.residue)
+
+    def _clipped_twice(self, clip: Callable[[], Clipped]) -> tuple[Clipped, Outcome]:
+        clipped, outcome = agreed(lambda: (made := clip(), evidence.outcome_of(made)), itemgetter(1))
+        return self._stowed(clipped), outcome
 
     @perform.register
     def _remake_tile(self, job: jobs.RemakeTile) -> Clipped | None:
@@ -256,8 +278,9 @@ class Engine:
 
     @perform.register
     def _clip_slice(self, job: jobs.ClipSlice) -> jobs.Clipping:
-        clipped = self._stowed(evidence.combine_tiles(job.view, job.recipe, job.tiles))
-        outcome = evidence.outcome_of(clipped)
+        clip = partial(evidence.combine_tiles, job.view, job.recipe, job.tiles)
+        clipped, outcome = self._clipped_twice(clip)
+        require_whole(job.tiles)
         return jobs.Clipping(Blob(outcome.digest, clipped.data), outcome, [], clipped.residue)
 
     @perform.register

@@ -1,10 +1,18 @@
 """The held-out loss and other metrics, at the run's interval and as often as a little spare time allows."""
 
+import asyncio
 import time
 from collections.abc import Callable
 from math import inf, nan
 
-from swarmgrad.node.compute.divergence import Watch, is_finite, require_success
+from swarmgrad.node.compute.divergence import (
+    PATIENCE_STEPS,
+    Watch,
+    blown_up,
+    has_blown_up,
+    is_finite,
+    require_success,
+)
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.workers import Workers
 from swarmgrad.protocol.effects import Milestone, Perform, Reached
@@ -12,6 +20,8 @@ from swarmgrad.protocol.jobs import Job, Queue
 
 TIME_SHARE = 0.05
 MIN_INTERVAL_SECONDS = 0.5
+DESERTED_SECONDS = 20.0
+"""After so long a pause, a loss that has stayed blown up shows why the others have gone."""
 
 Measurement = tuple[int, dict[str, float]]
 
@@ -36,6 +46,10 @@ class Evaluator:
         """The last that was measured."""
         self._loss: float | None = None
         self._watch = Watch(engine.run)
+        self._good_step = -inf
+        """The last at which the loss had not blown up."""
+        self._pause: asyncio.TimerHandle | None = None
+        self._deserted = False
 
     def consider(self, reached: Reached) -> None:
         """Between the set times it follows my own gradient, which would otherwise queue behind it."""
@@ -48,6 +62,18 @@ class Evaluator:
             self._due_at = inf
             self._submit(Evaluate())
 
+    def on_pause(self, *, paused: bool) -> None:
+        """Peers give up on a diverged run at different steps, and the first take the quorum with them."""
+        if paused and self._pause is None:
+            self._pause = asyncio.get_running_loop().call_later(DESERTED_SECONDS, self._measure_last)
+        elif self._pause and not paused:
+            self._pause.cancel()
+            self._pause, self._deserted = None, False
+
+    def _measure_last(self) -> None:
+        self._deserted = True
+        self._submit(Evaluate())
+
     def _submit(self, job: Evaluate) -> None:
         self._workers.submit(Perform(job, self._measured, lambda: True))
 
@@ -58,8 +84,15 @@ class Evaluator:
         if result and (model := self._engine.model):
             loss = result[1].get("loss") if is_finite(model.parameters) else nan
             if loss is not None:
-                self._watch.check(result[0], loss)
+                self._judge(result[0], loss)
         return result
+
+    def _judge(self, step: int, loss: float) -> None:
+        self._watch.check(step, loss)
+        if not has_blown_up(self._engine.run, loss):
+            self._good_step = step
+        elif self._deserted and step - self._good_step > PATIENCE_STEPS // 2:
+            raise blown_up(self._engine.run, step, loss)
 
     def _measured(self, result: Measurement | None) -> None:
         if result:

@@ -28,6 +28,8 @@ class Failure:
     reason: str
     for_memory: bool = False
     """That says nothing about the batch, so no finding may rest on it."""
+    refused: bool = False
+    """Plain PyTorch would have trained on it, but others could not have repeated that."""
 
 
 Expected = bytes | Floats | Failure

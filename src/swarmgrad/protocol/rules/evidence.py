@@ -1,6 +1,7 @@
 """The form of an accusation, the exhibits that it needs, and the arithmetic of tiles and slices."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import Invalid
@@ -139,6 +140,12 @@ def clip(
 
 def remake(view: View, tile: Tile, bundle: Blob) -> Clipped | None:
     """The tile, if all that its owner has signed follows from the bundle."""
+    clipped = _clip_bundle(view, tile, bundle)
+    return clipped if clipped and outcome_of(clipped) == tile.outcome else None
+
+
+def _clip_bundle(view: View, tile: Tile, bundle: Blob) -> Clipped | None:
+    """None unless the bundle holds what the tile lists."""
     parts, carry = split(view.codec(tile.columns), bundle.data, len(tile.inputs))
     if (digest(carry)[:FINGERPRINT_BYTES] if carry else None) != tile.carry:
         return None
@@ -148,8 +155,7 @@ def remake(view: View, tile: Tile, bundle: Blob) -> Clipped | None:
         return None
     if any(given.digest != digest(part) for given, part in zip(inputs, parts, strict=True)):
         return None
-    clipped = clip(view.codec(tile.columns), (tile.height, tile.row, tile.column), parts, tile.radius, carry)
-    return clipped if outcome_of(clipped) == tile.outcome else None
+    return clip(view.codec(tile.columns), (tile.height, tile.row, tile.column), parts, tile.radius, carry)
 
 
 def _tile_is_right(view: View, tile: Tile, bundle: Blob) -> bool:
@@ -196,3 +202,16 @@ def is_right(view: View, accusation: Accusation, blobs: Sequence[Blob]) -> bool:
         return _tile_is_right(view, subject, blobs[0])
     claimed = read_as(accusation.statement, Claim).result.outcome
     return outcome_of(combine_tiles(view, _recipe(accusation), blobs)) == claimed
+
+
+def is_surely_wrong(view: View, accusation: Accusation, blobs: Sequence[Blob]) -> bool:
+    """Two computations give the same bytes, and not the signed ones. Two faults would each give others."""
+    subject = subject_of(accusation)
+    compute: Callable[[], Clipped | None]
+    if isinstance(subject, Tile):
+        signed, compute = subject.outcome, partial(_clip_bundle, view, subject, blobs[0])
+    else:
+        signed = read_as(accusation.statement, Claim).result.outcome
+        compute = partial(combine_tiles, view, _recipe(accusation), blobs)
+    first, second = (outcome_of(made) if (made := compute()) else None for _ in range(2))
+    return first == second != signed

@@ -171,9 +171,7 @@ class TileOwner:
                 self._send(signed, result)
 
         blobs = [blob for _, blob in inputs]
-        stage.scope.run(
-            ClipTile(stage.view, self._row, self._column, blobs, carry.data if carry else None), publish
-        )
+        stage.scope.run(ClipTile(stage.view, self._row, self._column, blobs, carry), publish)
 
     def _send(self, tile: Signed, result: Clipping) -> None:
         stage, self._tile = self._stage, tile

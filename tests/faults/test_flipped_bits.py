@@ -1,0 +1,141 @@
+"""A machine that flips a bit, in a sum or in memory, signs nothing that would be held against it."""
+
+from dataclasses import replace
+from itertools import count
+
+import pytest
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.numeric.codec import Codec
+from swarmgrad.protocol import jobs
+from swarmgrad.protocol.rules import evidence
+
+
+@pytest.fixture
+def swarm():
+    made = WatchedSwarm(8, rules={"audit_rate": 1.0})
+    made.advance(2, made.hosts)
+    return made
+
+
+def flipped(data, bit=0):
+    changed = bytearray(data)
+    changed[len(changed) // 2 + bit // 8] ^= 1 << bit % 8
+    return bytes(changed)
+
+
+def spoil(monkeypatch, swarm, kinds, owner, name, change, times=1):
+    """In host 0's jobs of these `kinds`, the next results of a function each get another wrong bit."""
+    engine, sound, calls, spoiled = swarm.hosts[0].engine, getattr(owner, name), count(), []
+    perform = engine.perform
+
+    def faulty(*given, **named):
+        if (call := next(calls)) >= times:
+            return sound(*given, **named)
+        spoiled.append(call)
+        return change(sound(*given, **named), call)
+
+    def flaky(job):
+        with monkeypatch.context() as patch:
+            if isinstance(job, kinds):
+                patch.setattr(owner, name, faulty)
+            return perform(job)
+
+    engine.perform = flaky
+    return spoiled
+
+
+def in_sum(clipped, bit):
+    return replace(clipped, data=flipped(clipped.data, bit))
+
+
+def in_inputs(inputs, bit):
+    return [flipped(data, bit) for data in inputs]
+
+
+def assert_no_harm(swarm, steps=30):
+    swarm.advance(steps, swarm.hosts)
+    assert not any(swarm.noted(event) for event in ("suspect", "accused", "suspended", "banned"))
+
+
+@pytest.mark.parametrize(("job", "function"), [(jobs.ClipTile, "clip"), (jobs.ClipSlice, "combine_tiles")])
+def test_a_machine_that_spoils_one_sum_is_not_banned(monkeypatch, swarm, job, function):
+    spoiled = spoil(monkeypatch, swarm, job, evidence, function, in_sum)
+    assert_no_harm(swarm)
+    assert spoiled
+
+
+def test_a_machine_that_spoils_the_packing_of_a_gradient_is_not_banned(monkeypatch, swarm):
+    spoiled = spoil(monkeypatch, swarm, jobs.Contribute, Codec, "encode", in_inputs, times=3)
+    assert_no_harm(swarm)
+    assert spoiled
+
+
+def test_an_attester_that_spoils_three_sums_in_a_row_accuses_nobody(monkeypatch, swarm):
+    spoiled = spoil(monkeypatch, swarm, (jobs.RemakeTile, jobs.Check), evidence, "clip", in_sum, times=40)
+    assert_no_harm(swarm)
+    assert len(spoiled) >= 3 and swarm.noted("unfit", swarm.hosts[0])
+
+
+def rotten(blob):
+    return Blob(blob.digest, flipped(blob.data))
+
+
+ROT = {
+    jobs.ClipTile: lambda job: replace(job, inputs=[rotten(blob) for blob in job.inputs]),
+    jobs.ClipSlice: lambda job: replace(job, tiles=[rotten(blob) for blob in job.tiles]),
+    jobs.RemakeTile: lambda job: replace(job, bundle=rotten(job.bundle)),
+    jobs.Check: lambda job: replace(
+        job, claim=replace(job.claim, exhibits=[rotten(blob) for blob in job.claim.exhibits])
+    ),
+}
+
+
+@pytest.mark.parametrize("kinds", [(jobs.ClipTile,), (jobs.ClipSlice,), (jobs.RemakeTile, jobs.Check)])
+def test_bytes_that_go_bad_in_memory_bring_no_statement(swarm, kinds):
+    engine, swarm.strict = swarm.hosts[0].engine, False
+    perform = engine.perform
+    engine.perform = lambda job: perform(ROT[type(job)](job) if isinstance(job, kinds) else job)
+    assert_no_harm(swarm)
+    assert {note["type"] for note in swarm.noted("mishandled")} == {"FaultyMachine"}
+
+
+def test_a_gradient_from_parameters_that_went_bad_is_not_signed(swarm):
+    engine, bad = swarm.hosts[0].engine, []
+    perform = engine.perform
+
+    def flaky(job):
+        if isinstance(job, jobs.Contribute) and not bad:
+            bad.append(engine.model.parameters.copy())
+            engine.model.parameters[:] += 1
+            result = perform(job)
+            engine.model.parameters[:] = bad[0]
+            return result
+        return perform(job)
+
+    engine.perform = flaky
+    assert_no_harm(swarm)
+    assert "their hash" in swarm.noted("skipped", swarm.hosts[0])[0]["reason"]
+
+
+@pytest.fixture
+def rounds():
+    made = WatchedSwarm(8, options={"floats": 64, "local_steps": 4})
+    made.advance(2, made.hosts)
+    assert made.checker.view.lineup
+    return made
+
+
+def test_a_checker_that_spoils_the_packing_of_a_round_is_not_banned(monkeypatch, rounds):
+    spoiled = spoil(monkeypatch, rounds, jobs.Repeat, Codec, "encode", in_inputs, times=1)
+    assert_no_harm(rounds, 12)
+    assert spoiled
+
+
+def test_a_checker_that_cannot_repeat_a_round_vouches_for_nothing(rounds):
+    engine, noise = rounds.hosts[0].engine, count(1)
+    sound = engine.gradient
+    engine.gradient = lambda parameters, spec: sound(parameters, spec) + (spec.peer != 0) * next(noise)
+    assert_no_harm(rounds, 12)
+    assert rounds.checker.view.state.unfit == {0}
