@@ -80,8 +80,9 @@ def test_three_quick_members_are_never_half_of_a_slice_while_eleven_of_twenty_sl
     assert min(bitmap.count(result.contributors) for work in works for result in work.slices) >= 7
 
 
-def test_a_swarm_with_too_few_to_contribute_names_the_unfit_and_the_missing():
-    swarm = WatchedSwarm(20, options={"floats": 64})
+@pytest.mark.parametrize("seed", [0, 2])
+def test_a_swarm_with_too_few_to_contribute_names_the_unfit_and_the_missing(seed):
+    swarm = WatchedSwarm(20, seed=seed, options={"floats": 64})
     swarm.advance(2, swarm.hosts)
     swarm.leave(swarm.hosts[13:], 60)
     swarm.advance(8)

@@ -72,7 +72,7 @@ class Context:
         self.now = 0.0
         self.committed_at = 0.0
         self.resumed_height = 0
-        """The last block before I began to take part."""
+        """The last block before I began to take part, or that was bound to fail for lack of members."""
         self.certified_at = 0.0
         """When I last saw a certificate within a height, which shows that a quorum is in touch."""
         self.checked_at = 0.0

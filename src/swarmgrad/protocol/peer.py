@@ -30,6 +30,7 @@ from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.reachability import Reachability
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.rules import shortage
 from swarmgrad.protocol.rules.certificates import Forged
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.rules.view import View
@@ -536,6 +537,8 @@ class Peer:
             ctx.reach(fx.Milestone.RESUMED, model.step, height=ctx.view.state.height)
             if not was_blank:
                 self._sync.say("tell", sorted(ctx.links))
+        if shortage.is_hopeless(ctx.view, ctx.down):
+            ctx.resumed_height = ctx.view.height  # No longer wait could have saved this height.
         self._begun = ctx.view.height
         self._height = self._new_height(model)
         stage = self._height.stage

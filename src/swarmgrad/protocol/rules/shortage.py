@@ -20,9 +20,13 @@ def awaits_restarts(view: View) -> bool:
     return too_many_unfit(view) or len(view.grid.place.keys() - view.state.unfit) < view.min_contributors
 
 
+def is_hopeless(view: View, down: Collection[PeerId] = ()) -> bool:
+    return len(view.grid.place.keys() - view.benched.union(down)) < view.min_contributors
+
+
 def is_short(view: View) -> bool:
     """The ledger shows that no step should be tried."""
-    return too_many_unfit(view) or len(view.grid.place.keys() - view.benched) < view.min_contributors
+    return too_many_unfit(view) or is_hopeless(view)
 
 
 def cause_of_shortage(view: View, down: Collection[PeerId]) -> str:

@@ -228,7 +228,8 @@ class Column:
         if self.reported or not (gather.closed or gather.awaited.isdisjoint(self._parts)):
             return
         enough = self._has_contributors and 3 * len(self.ready) > rows
-        if enough or len(self.ready) >= MOST * rows or len(self._lost.union(self.ready)) == rows:
+        most = len(self.ready) >= MOST * rows and not self._stage.view.inputs_are_scarce
+        if enough or most or len(self._lost.union(self.ready)) == rows:
             self.report()
 
     def report(self) -> None:

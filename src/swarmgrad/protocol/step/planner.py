@@ -107,19 +107,19 @@ class Planner:
         lost = any(2 * len(peers) >= self._reports[column] for column, peers in self._lacking.items())
         return lost and self._stage.view.state.carries.may_lose(COLUMNS)
 
-    @property
-    def _row_share(self) -> float:
+    def _row_share(self, column: int) -> float:
+        """Scarce inputs take more tiles, for as long as more may be reported."""
         view = self._stage.view
-        return (
-            min(max(MIN_ROW_SHARE, view.share_of_inputs), MOST) if view.inputs_are_scarce else MIN_ROW_SHARE
-        )
+        if view.inputs_are_scarce and not self._has_heard_all(column):
+            return min(max(MIN_ROW_SHARE, view.share_of_inputs), MOST)
+        return MIN_ROW_SHARE
 
     def _viable(self, column: int) -> bool:
         grid = self._stage.grid
         covered = len(self._tiles(column))
         # Once a round has failed, no more tiles are likely, and a third may have enough contributors.
         failed = self._stage.setbacks > 0
-        enough_rows = 3 * covered > grid.rows if failed else covered >= self._row_share * grid.rows
+        enough_rows = 3 * covered > grid.rows if failed else covered >= self._row_share(column) * grid.rows
         return enough_rows and self._reports[column] >= self._needed(column)
 
     def on_claim(self, signed: Signed, claim: Claim) -> bool:
