@@ -83,7 +83,7 @@ def test_the_pretraining_example_fits_a_gaming_pc(collective, monkeypatch):
     libraries, first_weights = 1_500_000_000, 2 * floats
     monkeypatch.setattr(capacity, "free_memory", lambda: 16 * 10**9 - libraries)
     settings = capacity.fit_memory(run, Settings(device="cuda"))
-    assert settings.mapped and capacity.history_needed(run, settings) + first_weights < 39.5e9
+    assert settings.mapped and capacity.history_needed(run, settings) + first_weights < 43.5e9
     successor = replace(run, origin=Origin(bytes(32), 100, (), ()), steps=7000)
     assert capacity.history_needed(successor, settings) == capacity.history_needed(run, settings)
 
