@@ -4,6 +4,7 @@ import errno
 import os
 import re
 import shutil
+import sqlite3
 from contextlib import closing
 
 import numpy as np
@@ -122,6 +123,30 @@ def test_a_member_that_lacks_the_same_steps_follows_on_its_owners_word(pair):
         follow(pair.member, successor, print)
     follow(pair.member, successor, (told := []).extend, at_step=4)
     assert pair.member.run().start == 4 and "it gives up steps 5 to 12" in " ".join(told)
+
+
+def spoil_ledger(home, statement):
+    with closing(sqlite3.connect(home.path / "ledger.sqlite")) as database, database:
+        database.execute(statement)
+
+
+@pytest.mark.parametrize(
+    "damage", ["UPDATE ledger SET value = x'00' WHERE height = 6", "DELETE FROM ledger WHERE height > 6"]
+)
+def test_a_member_with_a_damaged_ledger_follows_only_a_successor_that_keeps_its_steps(pair, damage):
+    run = decode_run(pair.successor(pair.organizer))
+    spoil_ledger(pair.member, damage)
+    with pytest.raises(UserError, match="gives up steps 12 to 12"):
+        follow(pair.member, replace(run, origin=replace(run.origin, step=11)).encode(), print)
+    follow(pair.member, run.encode(), print)
+    assert pair.member.run() == run
+
+
+def test_a_successor_that_has_trained_is_not_undone_although_its_ledger_is_gone(pair):
+    follow(pair.member, pair.successor(pair.organizer), print)
+    pair.train(pair.organizer, pair.member)
+    spoil_ledger(pair.member, "DELETE FROM ledger")
+    assert "would lose those steps" in pair.cli("init", "--undo", "--home", pair.member.path, fails=True)
 
 
 def test_a_follower_is_told_of_looser_audits(pair):

@@ -87,14 +87,19 @@ class Reader:
         try:
             return self._latest_beside_peer()
         except Invalid:
-            sound = self.store.sound_heights()
-            gap = next(height for height in range(1, len(sound) + 2) if height not in sound)
-            if gap > self.store.height():
+            saved = self.saved_step()
+            if not self.stop_at_damage():
                 raise
-        saved = self.saved_step()
-        self.store.gaps = (gap,)
         view = self.view()
         return Latest(view, self.latest_model(view), saved)
+
+    def stop_at_damage(self) -> bool:
+        """From now on the ledger ends before its first damaged block. Returns whether it has one."""
+        sound = self.store.sound_heights()
+        gap = next(height for height in range(1, len(sound) + 2) if height not in sound)
+        if damaged := gap <= self.store.height():
+            self.store.gaps = (gap,)
+        return damaged
 
     def _latest_beside_peer(self) -> Latest:
         """The packs are listed after the ledger is read, so that the list is never the older of the two."""

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.succession.swap import earlier
 from swarmgrad.protocol.types.run import FORMAT, Member, Run, format_of, origin_of
@@ -60,7 +61,7 @@ def check_untrained(home: Home) -> None:
     if format_of(bytes(home.run_blob().data)) != FORMAT:
         raise UserError(f"{home.path} holds a run of an older format, whose steps would be lost")
     with closing(Reader(home)) as reader:
-        if reader.view().state.step > reader.run.start:
+        if max(reader.saved_step(), last_logged_step(home)) > reader.run.start:
             raise UserError(f"{home.path} has trained on in a successor, and would lose those steps")
 
 

@@ -10,6 +10,7 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.holdings import last_logged_step
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import last_good_model, step_to_keep
 from swarmgrad.node.settings import Settings
@@ -167,8 +168,10 @@ def follow(
     """
     run = decode_run(data)
     with closing(Reader(predecessor(home, run), home.shards)) as reader:
+        saved = max(reader.saved_step(), last_logged_step(reader.home))
+        reader.stop_at_damage()
         view = reader.view()
-        state, kept, why = view.state, view.state.step, "in which the run diverged"
+        state, kept, why = view.state, saved, "in which the run diverged"
         left_at = run.origin.lineage[reader.run_id] if run.origin else 0
         if left_at < kept:
             latest = reader.latest_model(view)
@@ -186,8 +189,8 @@ def follow(
     check_successor(run, Knowledge(kept, state.members, state.banned, held, admitted, reader.run_id))
     told = [starting_point(run, checked=bool(model)), *changed_settings(reader.run, run)]
     told += changed_roll(run, len(state.members), len(state.banned))
-    if left_at < state.step:
-        told.append(f"it gives up steps {left_at + 1:,} to {state.step:,}, {why}")
+    if left_at < saved:
+        told.append(f"it gives up steps {left_at + 1:,} to {saved:,}, {why}")
     if is_source := home.run().is_source(home.identity().key):
         told.append("this peer's copy of all the earlier data may be pruned once the new run has trained")
     consent(told)

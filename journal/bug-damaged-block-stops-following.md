@@ -1,0 +1,13 @@
+# One damaged block kept a member from following a successor
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** `join` ended with "record 50 is damaged", even with `--repair`, and nobody served the old run any more. By the same tester's reading, `init --undo` could abandon a trained successor whose ledger had lost its end.
+
+**Cause.** Following read the old ledger as if it were whole, and both commands took its end for the last saved step.
+
+**Fix.** A follower reads as far as the first damaged block. The step that must not be lost is the later of the last readable block's and the event log's, for `--undo` as well.
+
+**Cost.** One pass over the ledger. Such a follower is told that it cannot check the model.
+
+**Tests.** `test_a_member_with_a_damaged_ledger_follows_only_a_successor_that_keeps_its_steps` and `test_a_successor_that_has_trained_is_not_undone_although_its_ledger_is_gone` in tests/cli/test_successor_chains.py.
