@@ -6,7 +6,7 @@
 
 **Cause.** A follower compared only the Ed25519 keys, and was shown only the list of former members.
 
-**Fix.** Both keys must be the ones in the follower's ledger, and the list that is shown includes those on probation. A member without a ledger checks its own key. Followers are also told if the error that audits allow, or the bounds of the radius, grow over fourfold.
+**Fix.** Both keys must be the ones in the follower's ledger, and the list that is shown includes those on probation, with a plain warning if half of the members or fewer are left. That is not refused, since `--without` does the same on purpose. A member without a ledger checks its own key. Followers are also told if the error that audits allow, or the bounds of the radius, grow over fourfold.
 
 **Cost.** None.
 

@@ -149,6 +149,16 @@ def test_a_successor_that_has_trained_is_not_undone_although_its_ledger_is_gone(
     assert "would lose those steps" in pair.cli("init", "--undo", "--home", pair.member.path, fails=True)
 
 
+def test_a_follower_is_told_if_few_members_will_decide(pair):
+    run = decode_run(pair.successor(pair.organizer))
+    follow(
+        pair.member,
+        replace(run, origin=replace(run.origin, probation=((1, 3),))).encode(),
+        (told := []).extend,
+    )
+    assert "only 1 of its 2 members decide until then: you must trust them" in told
+
+
 def test_a_follower_is_told_of_looser_audits(pair):
     run = decode_run(pair.successor(pair.organizer))
     loose = replace(run, calibration=replace(run.calibration, suspend_gap=0.5))

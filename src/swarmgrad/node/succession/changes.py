@@ -63,3 +63,5 @@ def changed_roll(new: Run, members: int, banned: int) -> Iterator[str]:
         yield f"it bans {len(new.origin.banned) - banned} members whom this peer has not seen banned"
     if new.origin and (off_roll := {*new.origin.former, *dict(new.origin.probation)} - {*new.origin.banned}):
         yield f"it does not wait for {name_peers(off_roll)}, who may come back"
+        if 2 * (left := len(new.founders) - len({*off_roll, *new.origin.banned})) <= len(new.founders):
+            yield f"only {left} of its {len(new.founders)} members decide until then: you must trust them"
