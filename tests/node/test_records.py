@@ -94,3 +94,20 @@ def test_promises_that_vanish_from_a_long_ledger_count_as_a_lost_disk(tmp_path):
         file.write(bytes(2))
     with closing(Store(tmp_path)) as store:
         assert store.created
+
+
+@pytest.mark.parametrize("offset", [0, 16, 20, 28, 31, 100, 108, 3960, 4070, None])
+def test_damage_to_the_first_page_costs_no_block(tmp_path, offset):
+    with closing(Store(tmp_path)) as store:
+        store.append_many(1, RECORDS[:300])
+        store.put(WAL_RECORD, b"a vote")
+    data = bytearray((tmp_path / DATABASE).read_bytes())
+    if offset is None:
+        data[:4096] = bytes(4096)
+    else:
+        data[offset] ^= 4
+    (tmp_path / DATABASE).write_bytes(data)
+    with closing(Store(tmp_path)) as store:
+        assert store.records(1, 1000) == RECORDS[:300]
+        assert store.created and store.get(WAL_RECORD) is None
+    assert not list(tmp_path.glob("*.copy*"))

@@ -245,7 +245,7 @@ def test_a_damaged_database_is_moved_aside(filled, text):
     assert contents(filled) == before
     with closing(Store(filled)) as store:
         assert store.created
-        assert store.records(1, 100) == ([] if text == b"SQLite format" else RECORDS)
+        assert store.records(1, 100) == RECORDS
         assert store.get("vote") is None
         assert store.read(DIGESTS[2]) == BLOBS[2]
     assert (filled / "ledger.sqlite.damaged1").read_bytes() == before[filled / "ledger.sqlite"]

@@ -1,5 +1,6 @@
 """Moving a damaged database aside, and copying what is sound in it to a new one. This may be cut short."""
 
+import shutil
 from contextlib import ExitStack, closing
 from itertools import count, takewhile
 from pathlib import Path
@@ -7,6 +8,11 @@ from pathlib import Path
 from swarmgrad.errors import Invalid
 from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.records import Records, cast_suspicion
+
+_PAGE_COUNT = slice(28, 32)
+"""In SQLite's header. Where it is zero, the file's size counts."""
+_PAGE_SIZE = slice(16, 18)
+_SUFFIXES = "", "-wal", "-shm"
 
 
 def open_or_rescue(database: Path) -> Records:
@@ -25,12 +31,36 @@ def open_or_rescue(database: Path) -> Records:
         if unfinished.exists():
             for damaged in _kept(database):
                 records.salvage(damaged)
+                _salvage_without_first_page(records, damaged, Path(f"{database}.copy"))
             cast_suspicion(database)
             unfinished.unlink()
             sync_directory(database.parent)
             records.suspect = records.created = True
         opened.pop_all()
     return records
+
+
+def _salvage_without_first_page(records: Records, damaged: Path, copy: Path) -> None:
+    """SQLite reads nothing if that page is damaged. It only says where the tables are, as any other does."""
+    _delete(copy)
+    try:
+        Records(copy, readonly=False).close()
+        blank = copy.read_bytes()
+        page = bytearray(blank[: int.from_bytes(blank[_PAGE_SIZE])])
+        page[_PAGE_COUNT] = bytes(4)
+        for suffix in _SUFFIXES[:2]:
+            if (file := Path(f"{damaged}{suffix}")).exists():
+                shutil.copyfile(file, f"{copy}{suffix}")
+        with copy.open("r+b") as opened:
+            opened.write(page)
+        records.salvage(copy)
+    finally:
+        _delete(copy)
+
+
+def _delete(database: Path) -> None:
+    for suffix in _SUFFIXES:
+        Path(f"{database}{suffix}").unlink(missing_ok=True)
 
 
 def _kept(database: Path) -> list[Path]:
@@ -40,6 +70,6 @@ def _kept(database: Path) -> list[Path]:
 
 def _move(database: Path, target: Path) -> None:
     # The database goes first. Left behind without its log, it could pass for a sound, older one.
-    for suffix in ("", "-wal", "-shm"):
+    for suffix in _SUFFIXES:
         if (file := Path(f"{database}{suffix}")).exists():
             file.rename(f"{target}{suffix}")
