@@ -10,6 +10,8 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import remember
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.jobs import SaveCommits
+from swarmgrad.protocol.rules.membership import coming_voters
 from swarmgrad.protocol.types.blocks import Phase
 from swarmgrad.protocol.types.statements import Vote
 
@@ -183,3 +185,52 @@ def test_a_swarm_whose_disks_all_go_back_at_a_reboot_does_not_resume_from_there(
         host.store = backup
     reboot(swarm, swarm.hosts)
     swarm.wait(30)
+
+
+def until_its_last_block_with_others(swarm, heir):
+    """The others leave, and the heir has saved all but the block that makes it the only voter."""
+    swarm.advance(3, swarm.hosts)
+    for host in swarm.hosts:
+        if host is not heir:
+            swarm.feed(host, fx.Leave())
+
+    def is_last():
+        view = heir.peer.ctx.view
+        saved = all(host.store.height() == view.state.height for host in swarm.hosts)
+        return saved and coming_voters(view, redraw=False) == [{heir.number}]
+
+    assert swarm.run_until(is_last, 30)
+
+
+@pytest.mark.parametrize("peers", [2, 3])
+def test_an_heir_that_reboots_before_anybody_has_locked_its_layout_resumes_unaided(peers):
+    swarm = WatchedSwarm(peers)
+    *leavers, heir = swarm.hosts
+    until_its_last_block_with_others(swarm, heir)
+    swarm.restart(leavers)
+    reboot(swarm, [heir])
+    swarm.advance(10, swarm.hosts)
+
+
+@pytest.mark.parametrize("peers", [2, 3])
+def test_a_copy_of_an_heir_does_not_resume_where_the_others_only_locked_its_layout(peers):
+    swarm = WatchedSwarm(peers)
+    *leavers, heir = swarm.hosts
+    until_its_last_block_with_others(swarm, heir)
+    backup = heir.store.copy()
+
+    def lose_the_block(host, effect):
+        if host is not heir and isinstance(getattr(effect, "job", None), SaveCommits) and host.life == 1:
+            host.store.full = True
+
+    swarm.observers.append(lose_the_block)
+    swarm.advance(5, [heir])
+    swarm.crash(heir)
+    heir.store = backup
+    swarm.restart(leavers)
+    for host in leavers:
+        host.store.full = False
+    resumed = len(swarm.noted("resumed", heir))
+    reboot(swarm, [heir])
+    swarm.wait(30)
+    assert len(swarm.noted("resumed", heir)) == resumed

@@ -185,20 +185,36 @@ class Recovery:
             voters &= neighbours | {self._ctx.me}
         # If the others have committed this block, the voters that it seats may have gone on without them.
         coming = membership.coming_voters(view, redraw=self._may_be_redrawn([own, *level.values()], sound))
-        if self._enough(voters, level, sound, coming):
+        # Nobody else can speak for a layout that is mine alone. But it may be certain not to have begun.
+        unsure = not self._trusted and any(ctx.me in group for group in coming)
+        undecided = unsure and self._is_undecided([own, *level.values()], sound)
+        if self._enough(voters, level, sound, () if undecided else coming):
             reached = max((said.height for peer, said in level.items() if peer in voters), default=0)
             # These voters cannot speak for heights before their layout.
             reached = max(reached, view.state.layout_since)
             if view.height > self._cleared_after or (self._vouched and voters == {ctx.me}):
                 self._lost_disk = self._suspect = False
             self._doubt = reached + 1 if self._suspect or self._boot_height < reached else 0
+            if undecided:
+                self._doubt = min(self._doubt, view.height)
+                self._cleared_after = min(self._cleared_after, view.height)
             self._suspect, self.done = not self._trusted, True
         return self.done
 
+    def _know_every_lock(self, sound: Collection[PeerId]) -> bool:
+        """A quorum locks a block before it commits, so one of these witnesses would hold that lock."""
+        voters = self._ctx.view.grid.voters
+        return self._witnesses(voters, sound) >= fewest_witnesses(len(voters), self._ctx.view.tolerated)
+
+    def _is_undecided(self, statuses: list[Status], sound: Collection[PeerId]) -> bool:
+        """No block of my height had been committed when I started."""
+        proofs = (proof for status in statuses for proof in status.proofs)
+        locked = any(p.height == self._ctx.view.height and p.phase is not Phase.TIMEOUT for p in proofs)
+        return not locked and self._know_every_lock(sound)
+
     def _may_be_redrawn(self, statuses: list[Status], sound: Collection[PeerId]) -> bool:
-        """A quorum locks a block before it commits, so enough witnesses would know of a redraw."""
         view = self._ctx.view
-        if self._witnesses(view.grid.voters, sound) < fewest_witnesses(len(view.grid.voters), view.tolerated):
+        if not self._know_every_lock(sound):
             return True
         for proof in (proof for status in statuses for proof in status.proofs):
             if proof.phase is Phase.EMPTY and proof.round >= REDRAW_ROUND and proof not in self._forged:
