@@ -6,6 +6,8 @@
 
 **Cause.** A request is charged to a quota of three for each page and minute, and is then dropped if another read for that peer is under way. So the quota is spent on a page that was never sent.
 
-**Open.** No fix has been tried.
+**Fix.** A request that would be dropped is not charged.
 
-**Test.** `test_a_page_that_was_never_sent_can_be_asked_for_again` in `tests/faults/test_stalls.py` is expected to fail.
+**Cost.** None. A peer still has one read under way at most.
+
+**Test.** `test_a_page_that_was_never_sent_can_be_asked_for_again` in `tests/faults/test_stalls.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** The run file is fetched only by dialling, and the only contact is the peer itself. It does not listen until it has that file.
 
-**Open.** No fix has been tried.
+**Fix.** A folder with a key and no run file also listens at its address under that key, and asks whoever calls for the file. It dials nobody under that key, so it displaces no running peer's links.
 
-**Test.** `test_the_only_dialable_member_recovers_from_its_key_and_an_invitation` in `tests/cli/test_stragglers.py` is expected to fail.
+**Cost.** Such a `join` gives up after 50 s instead of 20, since members that have waited long call only every 30 s.
+
+**Test.** `test_the_only_dialable_member_recovers_from_its_key_and_an_invitation` in `tests/cli/test_stragglers.py`.

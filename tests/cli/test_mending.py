@@ -4,6 +4,11 @@ import sqlite3
 from contextlib import closing
 
 
+def damage(home, height):
+    with closing(sqlite3.connect(home / "ledger.sqlite", timeout=60)) as database, database:
+        database.execute("UPDATE ledger SET checksum = x'00' WHERE height = ?", (height,))
+
+
 def test_a_peer_with_a_damaged_early_block_dials_members_who_came_later(collective):
     collective.found()
     organizer = collective.join("organizer").takes_part()
@@ -14,6 +19,19 @@ def test_a_peer_with_a_damaged_early_block_dials_members_who_came_later(collecti
     hidden.advances(70)
     hidden.process.kill()
     hidden.wait()
-    with closing(sqlite3.connect(hidden.home / "ledger.sqlite")) as database, database:
-        database.execute("UPDATE ledger SET checksum = x'00' WHERE height = 1")
+    damage(hidden.home, 1)
     collective.join("hidden", "--repair").takes_part().advances()
+
+
+def test_a_peer_with_a_damaged_block_dials_the_address_in_a_renewed_invitation(collective):
+    collective.found()
+    organizer = collective.join("organizer").takes_part()
+    (invitation,) = collective.invite()
+    member = collective.join("member", invitation).takes_part()
+    member.advances(70)
+    member.leave()
+    organizer.leave()
+    collective.join("organizer", "--address", collective.address()).takes_part()
+    damage(member.home, 2)
+    renewed = collective.succeed("invite", "--home", organizer.home, "--renew", invitation)
+    collective.join("member", renewed.strip(), "--repair").takes_part()

@@ -45,7 +45,6 @@ def test_a_peer_that_stays_after_the_end_obeys_a_pause(collective):
     assert within(8, lambda: "you paused it" in peer.output)
 
 
-@known("it listens only once it has the run file")
 def test_the_only_dialable_member_recovers_from_its_key_and_an_invitation(collective):
     with setting_up():
         collective.found(address := collective.address(), min_peers=4)

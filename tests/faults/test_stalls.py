@@ -51,7 +51,6 @@ def test_peers_that_cannot_punch_train_on_behind_a_lone_relay_whose_disk_is_full
     assert goes_on(swarm, 120)
 
 
-@known("a request is charged although it is dropped")
 def test_a_page_that_was_never_sent_can_be_asked_for_again():
     swarm = training(2)
     swarm.advance(10)

@@ -63,7 +63,7 @@ def _prepare(home: Home, arguments: Namespace) -> None:
             invitation=invite.entry_pass,
             anchor=invite.anchor,
         )
-    data = _run_file(home, invite)
+    data = _run_file(home, invite, settings.listen)
     run = decode_run(data)
     following = not new and data != home.run_blob().data
     if invite and not _is_founder(home, run):
@@ -149,7 +149,7 @@ def _with_options(settings: Settings, arguments: Namespace) -> Settings:
     return replace(settings, stop_at=None, **changes)
 
 
-def _run_file(home: Home, invite: Invite | None) -> bytes:
+def _run_file(home: Home, invite: Invite | None, listen: str) -> bytes:
     if home.run_file.exists():
         blob = home.run_blob()
         if invite is None or invite.run_id == blob.digest:
@@ -161,8 +161,10 @@ def _run_file(home: Home, invite: Invite | None) -> bytes:
     if invite.network != "internet":
         say(f"The invitation is for a run on {_PLACES[invite.network]}: this peer will dial addresses there.")
     say(f"Asking {', '.join(address for _, address in invite.contacts)} for the run file.")
+    only_key = home.key_file.exists() and not home.run_file.exists()
+    post = (home.identity(), listen) if only_key and listen else None
     with addresses.runner(invite.network) as runner:
-        return runner.run(fetch_run(invite.run_id, invite.callees))
+        return runner.run(fetch_run(invite.run_id, invite.callees, post))
 
 
 def _check_network(invite: Invite, run: Run) -> None:

@@ -219,10 +219,12 @@ class Shell:
                 wanted = {member.key: member.address for member in effect.members}
                 members = self.peer.ctx.view.state.members
                 given = {contact.key: contact.address for contact in contacts}
-                given |= self._later if self.peer.ctx.view.state.height < self._mended_at else {}
+                later = self._later if self.peer.ctx.view.state.height < self._mended_at else {}
+                given = later | given
                 # Either the ledger's address or the invitation's may be the newer.
                 listed = {key: members[self._ids[key]].address for key in given if self.is_member(key)}
                 spare = listed | {key: wanted[key] for key in given if key in wanted}
+                spare |= {key: address for key, address in later.items() if address != given[key]}
                 self.transport.want(wanted | given, searching=effect.searching, spare=spare)
             case fx.Probe() if effect.peer in self._keys:
                 self.transport.call_back(self._keys[effect.peer], effect.address)

@@ -355,11 +355,14 @@ class Peer:
                 self._sync.say("tell", [sender])
             reads = served or status.height <= self.ctx.view.state.banned_at.get(sender, -1)
             if reads and (status.mode == "follow" or (status.mode == "ask" and status.height < mine)):
-                if status.height + 1 >= mine or self._server.allow_page(sender, status.height):
+                if status.height + 1 >= mine or self._may_read(sender, status.height):
                     self._sync.send_commits(sender, status.height)
             elif served and status.height == mine and (height := self._height):
                 height.repair(sender, status, self._server.allow)
         self._learn(sender, status)
+
+    def _may_read(self, peer: PeerId, start: int) -> bool:
+        return not self._sync.is_reading_for(peer) and self._server.allow_page(peer, start)
 
     def _learn(self, peer: PeerId, status: wire.Status) -> None:
         """A status counts only after its locks, since a fence relies on my having adopted them."""

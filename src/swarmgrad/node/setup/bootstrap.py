@@ -7,6 +7,8 @@ from collections.abc import Sequence
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
+from swarmgrad.node.net.addresses import split_address
+from swarmgrad.node.net.backoff import SEARCHING_S
 from swarmgrad.node.net.failures import Cause, LinkError
 from swarmgrad.node.net.transport import Transport
 from swarmgrad.node.settings import Contact
@@ -18,10 +20,10 @@ PATIENCE_SECONDS = 20.0
 
 
 class _Caller:
-    def __init__(self, run_id: bytes, contacts: Sequence[Contact]) -> None:
+    def __init__(self, run_id: bytes, contacts: Sequence[Contact], identity: Identity | None = None) -> None:
         self._run_id, self._contacts = run_id, contacts
         # A key of its own keeps this call from displacing the link of a peer that is running.
-        self.transport = Transport(Identity(secrets.token_bytes(32)), run_id, self)
+        self.transport = Transport(identity or Identity(secrets.token_bytes(32)), run_id, self)
         self.answer: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
         self.failures: dict[bytes, LinkError] = {}
 
@@ -52,14 +54,27 @@ class _Caller:
         return True
 
 
-async def fetch_run(run_id: bytes, contacts: Sequence[Contact], seconds: float = PATIENCE_SECONDS) -> bytes:
-    caller = _Caller(run_id, contacts)
-    caller.transport.want({contact.key: contact.address for contact in contacts})
+async def fetch_run(
+    run_id: bytes,
+    contacts: Sequence[Contact],
+    post: tuple[Identity, str] | None = None,
+    seconds: float = PATIENCE_SECONDS,
+) -> bytes:
+    """A member that has lost all but its key waits at its `post` too, since it may be the only contact."""
+    callers = [caller := _Caller(run_id, contacts)]
     try:
-        await asyncio.wait([caller.answer], timeout=seconds)
+        if post:
+            callers.append(_Caller(run_id, (), post[0]))
+            await callers[-1].transport.listen(*split_address(post[1]))
+            contacts = [contact for contact in contacts if contact.key != post[0].key]
+            seconds += SEARCHING_S
+        caller.transport.want({contact.key: contact.address for contact in contacts})
+        answers = [each.answer for each in callers]
+        done, _ = await asyncio.wait(answers, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
     finally:
-        await caller.transport.close()
-    if caller.answer.done() and (data := caller.answer.result()):
+        for each in callers:
+            await each.transport.close()
+    if data := next(filter(None, (answer.result() for answer in done)), None):
         return data
     if caller.outdated:
         raise UserError(str(caller.outdated[0]))

@@ -158,6 +158,10 @@ class Sync:
             ctx.send([peer], Commits(start, tuple(commits)), urgency=urgency)
         return urgency
 
+    def is_reading_for(self, peer: PeerId) -> bool:
+        """Another request for a page would be dropped, and so must not be charged."""
+        return peer in self._reading
+
     def send_commits(self, peer: PeerId, start: int) -> None:
         """Now, or once I have saved the first. Newcomers that it seats could go on without its voters."""
         ctx = self._ctx
