@@ -17,6 +17,7 @@ from swarmgrad.cli import dashboard
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.store import Store
+from swarmgrad.terminal import inert
 
 expect.set_options(timeout=60_000)
 
@@ -66,7 +67,7 @@ def test_metrics_parse_and_a_name_forges_none(serve, recording, home):
     families = text_string_to_metric_families(fetch(serve(home), "/metrics")[1])
     samples = [sample for family in families for sample in family.samples]
     assert all(sample.name.startswith("swarmgrad_") for sample in samples)
-    assert samples[0].labels["name"] == recording.name
+    assert samples[0].labels["name"] == inert(recording.name) and "\x1b" in recording.name
     values = {(sample.name, *sample.labels.values()): sample.value for sample in samples}
     assert values["swarmgrad_step",] == recording.state.step
     assert values["swarmgrad_loss",] == 100 / recording.state.step
