@@ -9,7 +9,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.rules import ledger, membership, roll
+from swarmgrad.protocol.rules import fitness, ledger, membership, roll
 from swarmgrad.protocol.rules.view import View
 
 
@@ -273,3 +273,12 @@ def test_voters_that_have_left_and_come_back_lead_when_the_others_are_gone(hidde
     for host in five:
         swarm.start(host)
     assert goes_on(swarm, 90)
+
+
+def test_convictions_of_waiting_members_cast_no_doubt_on_the_juries():
+    view = training(6).checker.view
+    state = view.state.draft()
+    state.waiting = {4, 5}
+    for peer in state.waiting:
+        fitness.note_conviction(state, peer)
+    assert not fitness.too_many_convicted(view.run.rules, state)

@@ -26,8 +26,8 @@ def report(view: View, state: State, signed: Signed, fitness: Fitness) -> list[L
 
 
 def note_conviction(state: State, peer: PeerId) -> None:
-    """Only for those of the roll, since anybody can get a seat on probation."""
-    if peer not in state.probation:
+    """Only for those of the roll. Others can contribute too, but its bound does not count them."""
+    if peer not in state.probation and peer not in state.waiting:
         state.convicted[peer] = state.step, len(state.members)
 
 
