@@ -68,6 +68,32 @@ def test_who_pays_for_each_finding(court, gross, finding, news):
     assert not court.state.cases
 
 
+def miss(court, steps_later, **details):
+    court.state.step += steps_later
+    court.state.juror_debt = 0
+    return decide(court, accuse(court, **details), Finding.NEAR)
+
+
+def test_near_misses_cost_nothing_until_they_come_too_often(inexact_court):
+    court = inexact_court
+    assert not any(miss(court, cases.MISS_STEPS // cases.FREE_MISSES + 1, gross=False) for _ in range(8))
+    assert not (court.state.convicted or court.view.audits.alert or court.view.benched)
+    assert miss(court, 1, gross=False) == [("suspended", 1)]
+
+
+def test_a_near_miss_counts_once_and_shields_no_lie(inexact_court):
+    court = inexact_court
+    first, _ = (accuse(court, accuser, gross=False) for accuser in (0, 2))
+    assert not decide(court, first, Finding.NEAR) and not court.state.cases
+    refused(court, "has been counted", court.accusation(0, court.input(1)[0], gross=False))
+    court.state.juror_debt = 0
+    assert decide(court, accuse(court, 4), Finding.GUILTY) == [("suspended", 1)]
+
+
+def test_calling_a_near_miss_gross_costs_only_the_right_to_accuse(inexact_court):
+    assert miss(inexact_court, 0) == [("suspended", 0)] and not inexact_court.view.benched
+
+
 def test_a_wrong_tile_bans_its_attester_too(court):
     tile = court.tile(1)[0]
     attestation = court.sign(2, Attestation(1, 0, 0, tile.digest))

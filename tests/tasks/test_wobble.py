@@ -32,10 +32,7 @@ def test_a_bias_of_a_tenth_of_the_noise_is_suspended():
     assert not skirmish.banned and skirmish.suspended.keys() == {6}
 
 
-MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the nudges miss a rare honest jump")
-
-
-@pytest.mark.parametrize("first_seed", [pytest.param(0, marks=MISSED), 1])
+@pytest.mark.parametrize("first_seed", [0, 1])
 def test_machines_that_round_to_different_sides_of_kinks_accuse_nobody(monkeypatch, first_seed):
     pytest.importorskip("torch")
     exact = Engine.gradient

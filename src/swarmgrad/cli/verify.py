@@ -12,7 +12,12 @@ from swarmgrad.node.migration.procedure import check_old_ledgers
 from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.terminal import say
 
-_FINDINGS = {Finding.INNOCENT: "right", Finding.UNCOMPUTABLE: "undefined", Finding.GUILTY: "wrong"}
+_FINDINGS = {
+    Finding.INNOCENT: "right",
+    Finding.UNCOMPUTABLE: "undefined",
+    Finding.GUILTY: "wrong",
+    Finding.NEAR: "slightly off",
+}
 
 
 def configure(parser: ArgumentParser) -> None:

@@ -21,6 +21,8 @@ DIRECTIONS = 3
 FAR_NUDGE, FAR_DIRECTIONS = 1e-5, range(DIRECTIONS, DIRECTIONS + 12)
 STRAIGHT = 0.1
 """Two opposite moves have crossed no kink if they cancel to within this share."""
+RARE_WOBBLES = 2
+"""Now and then rounding tips a set of kinks that no nudge does. That stays within so many widest moves."""
 
 
 def nudged(parameters: Vector, trainable: int) -> Iterator[Vector]:

@@ -24,7 +24,7 @@ from swarmgrad.protocol.types.statements import Input, read_as
 from swarmgrad.tasks.base import DamagedData, HiddenState, Vector
 from swarmgrad.tasks.calibrate import proven_batches
 from swarmgrad.tasks.sketch import length, relative_distance
-from swarmgrad.tasks.wobble import allowances
+from swarmgrad.tasks.wobble import RARE_WOBBLES, allowances
 
 MEMORY_WAITS = (0.0, 0.5, 2.0)
 """Seconds before each further attempt at a gradient for which there was no memory."""
@@ -155,12 +155,14 @@ class Calculator:
         self, parameters: Vector, claim: Claim, spec: GradientSpec, values: Vector
     ) -> Finding | None:
         given = read_as(claim.accusation.statement, Input)
-        codec = claim.view.codec(given.columns)
+        codec, widest = claim.view.codec(given.columns), np.zeros_like(values)
 
         def move(point: Vector) -> Vector:
             if isinstance(gradient := _attempt(partial(self._compute, point, spec)), Failure):
                 raise NoGradient(gradient)
-            return codec.take(given.column, gradient) - values
+            moved = codec.take(given.column, gradient) - values
+            np.maximum(widest, np.abs(moved), out=widest)
+            return moved
 
         try:
             for wobble, jump in allowances(parameters, self._run.calibration.trainable, move):
@@ -169,7 +171,8 @@ class Calculator:
                     return Finding.INNOCENT
         except NoGradient:
             return None
-        return Finding.GUILTY
+        rare = claims.check(replace(claim, wobble=RARE_WOBBLES * widest))
+        return Finding.NEAR if rare is Finding.INNOCENT else Finding.GUILTY
 
 
 def _names(inputs: list[Blob]) -> bytes:

@@ -13,7 +13,7 @@ from swarmgrad.protocol.disputes.juror import Juror, recomputation
 from swarmgrad.protocol.disputes.weighing import weigh
 from swarmgrad.protocol.jobs import SaveBlobs
 from swarmgrad.protocol.net.fetch import Fetcher
-from swarmgrad.protocol.rules import cases, evidence, ledger
+from swarmgrad.protocol.rules import cases, evidence, gradients, ledger
 from swarmgrad.protocol.rules.claims import Claim, Expected
 from swarmgrad.protocol.types.blocks import Finding, Signed
 from swarmgrad.protocol.types.run import PeerId
@@ -21,6 +21,8 @@ from swarmgrad.protocol.types.statements import Accusation, Charge, Tile, read_a
 
 MAX_PENDING = 8
 """The accusations that I keep offering to leaders."""
+DOUBT_STEPS = 32
+"""For so long after a near miss I seek out its peer in my audits, and accuse it of any other."""
 
 
 class Court:
@@ -29,6 +31,8 @@ class Court:
         self._pending: list[Signed] = []
         self.caught: set[PeerId] = set()
         """Those whose gradients I have found wrong myself."""
+        self._near_misses: dict[PeerId, int] = {}
+        """The step of the last that I have seen of each peer."""
         self.exhibits = Exhibits(ctx, fetcher)
         self.health = Health(ctx, on_change)
         self.juror = Juror(ctx, self.exhibits, self.health, on_change, self._follow_up)
@@ -44,7 +48,8 @@ class Court:
         ctx, view = self._ctx, self._ctx.view
 
         def found(finding: Finding) -> None:
-            if finding is not Finding.INNOCENT:
+            excused = finding is Finding.NEAR and self._excuses(accusation)
+            if finding is not Finding.INNOCENT and not excused:
                 try:
                     evidence.check_form(view, accusation)
                 except Invalid:
@@ -65,6 +70,19 @@ class Court:
                 if_innocent()
 
         weigh(self.health, ctx.forever, Claim(view, accusation, blobs, expected, accusing=True), found)
+
+    @property
+    def doubted(self) -> set[PeerId]:
+        """Those in whose work I have lately seen a near miss."""
+        now = self._ctx.view.state.step
+        return {peer for peer, step in self._near_misses.items() if now < step + DOUBT_STEPS}
+
+    def _excuses(self, accusation: Accusation) -> bool:
+        """One near miss is as likely my own machine's rounding as the other's, so it takes a second."""
+        peer, step = accusation.statement.signer, gradients.disputed(accusation)[0].step
+        again = peer in self.doubted and step != self._near_misses[peer]
+        self._near_misses[peer] = step
+        return not again
 
     def keeps_out(self, given: Signed) -> bool:
         """One voter is no jury, so all that it can do with a liar is to leave its inputs unused."""

@@ -39,6 +39,8 @@ BANNING_OFFENCE = 3
 
 An honest peer stops computing gradients for good at its second, and so never comes to that.
 """
+FREE_MISSES, MISS_STEPS = 3, 256
+"""So many near misses in so many steps cost nothing. An accuser can search all of a peer's work for one."""
 
 EQUIVOCATION = "two versions of one message"
 _NAMES = {Charge.GRADIENT: "wrong gradient", Charge.TILE: "wrong tile", Charge.SLICE: "wrong slice"}
@@ -64,10 +66,11 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     require(not (challenge and tileless), "this owner is suspended already")
     grave = accusation.gross and proves_intent(view.run, accusation.charge, Finding.GUILTY)
     require(grave or not _punished(state, target, subject.height), "this statement has been punished")
+    step = state.step if isinstance(subject, Recipe) else subject.step
+    require(accusation.gross or not _has_missed(state, target, step), "this near miss has been counted")
     view.check_signed(signed)
     accused = evidence.check_form(view, accusation)
 
-    step = state.step if isinstance(subject, Recipe) else subject.step
     if accusation.charge is Charge.GRADIENT and confirmations.contradicts(
         state.rounds, *gradients.disputed(accusation)
     ):
@@ -148,6 +151,18 @@ def _punished(state: State, peer: PeerId, height: int) -> bool:
     return height <= state.judged.get(peer, 0)
 
 
+def _has_missed(state: State, peer: PeerId, step: int) -> bool:
+    return step in state.near_misses.get(peer, ())
+
+
+def _excuse(state: State, case: Case) -> bool:
+    """Count a near miss, once for each gradient. False if they come more often than rounding explains."""
+    peer = case.accused[0]
+    steps = {step for step in state.near_misses.get(peer, ()) if step > case.step - MISS_STEPS}
+    state.near_misses[peer] = tuple(sorted({*steps, case.step}))
+    return case.step in steps or len(steps) < FREE_MISSES
+
+
 def justifies_veto(view: View, news: Sequence[LedgerEvent], *, refutations: bool = True) -> bool:
     """Whether a block's new cases are grounds to drop the step at hand and redo it without the accused.
 
@@ -190,7 +205,7 @@ def grounds_for_ban(charge: Charge, finding: Finding, *, gross: bool) -> str:
     """The accuser's offence if the finding is innocent, and otherwise the accused's. Empty for none."""
     if charge is Charge.WITHHOLDING:
         return ""
-    if finding is Finding.GUILTY:
+    if finding in (Finding.GUILTY, Finding.NEAR):
         return _NAMES[charge]
     if finding is Finding.UNCOMPUTABLE:
         return "a gradient for a batch that has none"
@@ -221,9 +236,10 @@ def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
     del state.cases[verdict.case]
     if case.charge is Charge.WITHHOLDING:
         return []
-    if verdict.finding is not Finding.INNOCENT:
+    excused = verdict.finding is Finding.NEAR and _excuse(state, case)
+    if verdict.finding is not Finding.INNOCENT and not excused:
         state.juror_debt -= case.sitting
-    grounds = grounds_for_ban(case.charge, verdict.finding, gross=case.gross)
+    grounds = "" if excused else grounds_for_ban(case.charge, verdict.finding, gross=case.gross)
     accusation, finding = accusation_of(case), verdict.finding
     dated = evidence.subject_of(accusation).height
     news: list[LedgerEvent] = []
@@ -248,7 +264,7 @@ def rule(view: View, state: State, verdict: Verdict) -> list[LedgerEvent]:
                 news += _count_offence(state, peer, dated, grounds, case)
             fitness.note_conviction(state, peer)
     # Without a price for overstating, a pair of allies could veto every step with one bad batch.
-    lost = finding is Finding.INNOCENT or (finding is Finding.UNCOMPUTABLE and case.gross)
+    lost = finding is Finding.INNOCENT or (finding is not Finding.GUILTY and case.gross)
     if lost and case.accuser not in state.banned:
         news += _discredit(state, case, "jurors did not find what it charged")
     return news
@@ -301,6 +317,8 @@ def _expire(view: View, state: State, case: Case) -> list[LedgerEvent]:
 def _is_settled(run: Run, state: State, case: Case) -> bool:
     """Another case has brought all that this one asks for."""
     peer = case.accused[0]
+    if not case.gross and _has_missed(state, peer, case.step):
+        return True
     grave = (case.gross or case.refuted) and proves_intent(run, case.charge, Finding.GUILTY)
     if peer in state.banned or grave or peer not in state.judged:
         return state.banned.issuperset(case.accused)

@@ -223,6 +223,8 @@ class State(Struct, kw_only=True):
     cases: dict[bytes, Case] = {}
     judged: dict[PeerId, int] = {}
     """For each peer, the height up to which offences short of a ban can cost it nothing more."""
+    near_misses: dict[PeerId, tuple[int, ...]] = {}
+    """For each peer, the recent steps whose gradients a jury has found `NEAR`."""
     convicted: dict[PeerId, tuple[int, int]] = {}
     """The step of each member's last conviction by a jury, and how many had been admitted by then."""
     unfit: set[PeerId] = set()

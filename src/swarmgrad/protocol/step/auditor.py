@@ -143,8 +143,11 @@ class Auditor:
         choices = sorted(peers if stage.view.audits.allows_self_audit and peers == {me} else peers - {me})
         secret = derive("target", self._secret, len(self._audits))
         newcomers = [peer for peer in choices if peer in stage.view.state.probation]
+        doubted = sorted(self._court.doubted.intersection(choices))
         if newcomers and draws.below(2, derive("newcomer", secret)):
             choices = newcomers
+        elif doubted and draws.below(2, derive("doubt", secret)):
+            choices = doubted
         return choices[draws.below(len(choices), secret)] if choices else None
 
     def _begin(self, target: PeerId, *, wide: bool = False, eager: bool = True) -> Audit:
