@@ -9,7 +9,7 @@ import importlib
 import importlib.util
 import site
 import sysconfig
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
@@ -37,23 +37,31 @@ class Plugins:
         follow the hash, since a peer who installs them among libraries cannot tell them from those.
         """
         outermost = self._locate(name)[0]
-        folder = outermost.parent
+        folder, roots = outermost.parent, self.roots(name)
         files = set(folder.rglob("*.py")) if outermost.name == "__init__.py" else {outermost}
         labels = {path: path.relative_to(folder).as_posix() for path in files}
-        root = folder.parent if outermost.name == "__init__.py" else folder
-        tops = sorted(_helpers(files, root) if helpers is None else helpers)
-        for path in {path for top in tops for path in _sources_of(top, root)} - files:
-            labels[path] = "/" + path.relative_to(root).as_posix()
+        tops = sorted(_helpers(files, roots, name) if helpers is None else helpers)
+        for root in roots:
+            for path in {path for top in tops for path in _sources_of(top, root)} - labels.keys():
+                labels[path] = "/" + path.relative_to(root).as_posix()
         named = sorted((label, path) for path, label in labels.items())
         # A checkout on Windows changes line ends, and not what the code does.
         parts = [(label.encode(), path.read_bytes().replace(b"\r\n", b"\n")) for label, path in named]
         return derive("task code", *(part for pair in parts for part in pair)) + " ".join(tops).encode()
 
-    def marker(self, name: str) -> str:
-        return self._locate(name)[1]
+    def roots(self, name: str) -> list[Path]:
+        """Where its helpers may lie: beside its top package, or in a folder without `__init__.py` below."""
+        outermost, source, _ = self._locate(name)
+        depth = name.partition(":")[0].count(".") + (source.name == "__init__.py")
+        above = source.parents[: depth + 1][::-1]
+        beside = outermost.parents[outermost.name == "__init__.py"]
+        return [folder for folder in above if beside.is_relative_to(folder)] or [beside]
 
-    def _locate(self, name: str) -> tuple[Path, str]:
-        """The first file that importing the function would run, and the function's marker."""
+    def marker(self, name: str) -> str:
+        return self._locate(name)[2]
+
+    def _locate(self, name: str) -> tuple[Path, Path, str]:
+        """The first and the last file that importing the function would run, and its marker."""
         module, _, function = name.partition(":")
         if not all(part.isidentifier() for part in (*module.split("."), function)):
             raise UserError(f"there is no {self.noun.split()[0]} {name!r}: use {self.choices}")
@@ -62,11 +70,10 @@ class Plugins:
             raise UserError(
                 f"{name} is not a {self.noun}: it must be a top-level def marked @{self.markers[0]}"
             )
-        return sources[0], marker
+        return sources[0], sources[-1], marker
 
     def check(self, name: str, expected_digest: bytes) -> None:
-        helpers = expected_digest[HASH_BYTES:].decode(errors="replace").split()
-        if expected_digest != self.digest(name, set(filter(str.isidentifier, helpers))):
+        if expected_digest != self.digest(name, helpers_in(expected_digest)):
             raise UserError(
                 f"the installed code of {name} differs from the run's: install the founder's version"
                 ", with the files that it imports"
@@ -78,39 +85,68 @@ class Plugins:
         return getattr(importlib.import_module(module), function, None)
 
 
-def _helpers(files: set[Path], root: Path) -> set[str]:
-    """The other modules in `root` that these import. In a folder of libraries, none counts."""
-    found, unread = set(files), [] if any(map(root.is_relative_to, LIBRARIES)) else list(files)
-    tops = set()
-    while unread:
-        for top in _imported(unread.pop()) - {"swarmgrad"}:
-            if new := _sources_of(top, root) - found:
-                tops.add(top)
-                unread += new
-                found |= new
+def helpers_in(digest: bytes) -> set[str]:
+    return set(filter(str.isidentifier, digest[HASH_BYTES:].decode(errors="replace").split()))
+
+
+def top_of(name: str) -> str:
+    """The outermost package of `module:function`."""
+    return name.partition(":")[0].partition(".")[0]
+
+
+def _helpers(files: set[Path], roots: list[Path], name: str) -> set[str]:
+    """The other modules in `roots` that these import. In a folder of libraries, none counts."""
+    if any(map(roots[0].is_relative_to, LIBRARIES)):
+        return set()
+    found, tops = set(files), set[str]()
+    wanted = {top for path in files for top in _imported(path, top_of(name))}
+    if roots[0] / top_of(name) / "__init__.py" in files:
+        wanted.add(top_of(name))  # For its linked subpackages.
+    while wanted:
+        wanted.remove(top := min(wanted))
+        if top != "swarmgrad" and (
+            new := {path for root in roots for path in _sources_of(top, root)} - found
+        ):
+            tops.add(top)
+            found |= new
+            wanted |= {other for path in new for other in _imported(path, top)}
     return tops
 
 
 def _sources_of(top: str, root: Path) -> set[Path]:
     """The files of a module or package, if importing it would take it from `root`."""
-    files = {path for path in ((root / f"{top}.py"), *(root / top).rglob("*.py")) if path.is_file()}
+    files = {path for path in ((root / f"{top}.py"), *_sources_in(root / top)) if path.is_file()}
     return files if files and _is_found_in(top, root) else set()
 
 
+def _sources_in(folder: Path, above: Sequence[Path] = ()) -> Iterator[Path]:
+    """A link is followed if it leads to modules, and not to data or in a circle."""
+    above = [*above, folder.resolve()]
+    for path in folder.rglob("*"):
+        if path.suffix == ".py":
+            yield path
+        elif path.is_symlink() and any(path.glob("*.py")):
+            circles = any(place.is_relative_to(path.resolve()) for place in (*above, path.parent.resolve()))
+            yield from () if circles else _sources_in(path, above)
+
+
 def _is_found_in(top: str, root: Path) -> bool:
-    """A folder of data may have a library's name."""
-    spec = _find(top)
-    places = spec.submodule_search_locations or [spec.origin or ""] if spec else ()
-    return any(Path(place).parent == root for place in places)
+    """A folder of data may have a library's name. For one that is not found, a script may extend the path."""
+    if (spec := _find(top)) is None:
+        return True
+    places = spec.submodule_search_locations or [spec.origin or ""]
+    return any(Path(place).parent.resolve() == root.resolve() for place in places)
 
 
-def _imported(source: Path) -> set[str]:
+def _imported(source: Path, package: str) -> set[str]:
+    """`package` is the outermost one around `source`."""
     try:
         nodes = list(ast.walk(ast.parse(source.read_bytes())))
     except SyntaxError:  # Then it imports nothing.
         return set()
     names = [alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names]
-    names += [node.module or "" for node in nodes if isinstance(node, ast.ImportFrom) and not node.level]
+    taken = (node for node in nodes if isinstance(node, ast.ImportFrom))
+    names += [package if node.level else node.module or "" for node in taken]
     return {name.partition(".")[0] for name in names}
 
 

@@ -1,17 +1,21 @@
 """Printing for people. Names, addresses and reasons come from strangers, so they lose their control codes."""
 
+import logging
+import os
+import signal
 import sys
 import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from datetime import timedelta
 from typing import TextIO
 
 from swarmgrad.errors import Invalid, UserError, describe
 
 GLANCE_SECONDS, SILENCE_SECONDS = 2.0, 30.0
+TTY = "/dev/tty"
 
 
 def inert(text: object) -> str:
@@ -61,7 +65,26 @@ def complain(error: Exception, *, verbose: bool) -> int:
 
 def confirm(question: str) -> bool:
     """Ask on a terminal. Anywhere else nobody could answer, and the answer is yes."""
-    if not (sys.stdin and sys.stdin.isatty()):
-        return True
-    print(f"{inert(question)} [y/N] ", end="", file=sys.stderr, flush=True)
-    return sys.stdin.readline().strip().lower() in ("y", "yes")
+    with ExitStack() as opened:
+        keyboard, screen = sys.stdin, sys.stderr
+        if not (keyboard and keyboard.isatty()):
+            if not _is_watched():
+                return True
+            keyboard, screen = opened.enter_context(open(TTY)), opened.enter_context(open(TTY, "w"))
+        print(f"{inert(question)} [y/N] ", end="", file=screen, flush=True)
+        return keyboard.readline().strip().lower() in ("y", "yes")
+
+
+def _is_watched() -> bool:
+    """Whether this runs in a terminal's foreground and writes to it. A script's `&` shows by its signals."""
+    shown = any(stream and stream.isatty() for stream in (sys.stdout, sys.stderr))
+    if shown and signal.getsignal(signal.SIGINT) != signal.SIG_IGN:
+        with suppress(OSError), open(TTY) as terminal:
+            return os.tcgetpgrp(terminal.fileno()) == os.getpgrp()
+    return False
+
+
+def make_inert(record: logging.LogRecord) -> bool:
+    """A filter for the log of a library that quotes strangers' files."""
+    record.msg, record.args = inert(record.getMessage()), ()
+    return True

@@ -2,6 +2,8 @@
 
 import json
 import signal
+import subprocess
+import sys
 from datetime import datetime
 
 import pytest
@@ -143,3 +145,15 @@ def test_a_peer_that_stays_after_the_last_step_still_takes_its_breaks(collective
     cli("resume", peer.home)
     peer.until(lambda: peer.output.count("Serving the model until you press") == 2)
     peer.leave()
+
+
+def test_the_tasks_own_workers_are_not_other_programs(monkeypatch):
+    frozen = breaks.psutil.cpu_times()
+    monkeypatch.setattr(breaks.psutil, "cpu_times", lambda: frozen)
+    before = breaks.others_cpu_seconds()
+    work = "import time\nwhile time.process_time() < 1: pass\nprint(flush=True)\ninput()"
+    with subprocess.Popen([sys.executable, "-c", work], stdin=-1, stdout=-1) as worker:
+        worker.stdout.readline()
+        alive = breaks.others_cpu_seconds()
+        worker.communicate(b"\n")
+    assert max(alive, breaks.others_cpu_seconds()) < before - 0.9

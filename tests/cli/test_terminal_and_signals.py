@@ -2,8 +2,14 @@
 
 import os
 import pty
+import signal
 import subprocess
 import sys
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import pytest
 
 TASK = """
 import multiprocessing
@@ -38,6 +44,12 @@ def make(setup):
     if "BUILDING" in os.environ and not (mark := Path(os.environ["BUILDING"])).exists():
         mark.touch()
         time.sleep(60)
+    if "WORKER" in os.environ:
+        worker = multiprocessing.get_context("fork").Process(target=time.sleep, args=[200])
+        worker.start()
+        Path(os.environ["WORKER"], str(worker.pid)).touch()
+    if "MOVE" in os.environ:
+        os.chdir("/")
     return Bowl()
 """
 
@@ -97,3 +109,67 @@ def test_a_peer_starts_although_its_terminal_has_gone(collective):
     result = subprocess.run(line, stdout=terminal, stderr=terminal, timeout=180)
     os.close(terminal)
     assert result.returncode == 0
+
+
+ASK = '"$0" -c "from swarmgrad.terminal import confirm; exit(3 - confirm(str()))"'
+
+
+@pytest.mark.parametrize(
+    ("line", "asked"),
+    [
+        (f"echo y | {ASK}", True),
+        (f"{ASK} < /dev/null > /dev/null", True),
+        (f"{ASK} < /dev/null > /dev/null 2>&1", False),
+        (f"{ASK} & wait $!", False),
+        (f"set -m; {ASK} < /dev/null & wait $!", False),
+    ],
+    ids=["piped", "as under xargs", "captured", "in a script's background", "in a shell's background"],
+)
+def test_a_person_who_watches_is_asked_whatever_standard_input_is(line, asked):
+    screen, terminal = pty.openpty()
+    os.write(screen, b"n\n")
+    line = f"exec 2<>{os.ttyname(terminal)} >&2; {line}"
+    result = subprocess.run(["bash", "-c", line, sys.executable], start_new_session=True, timeout=180)
+    os.close(screen), os.close(terminal)
+    assert result.returncode == (3 if asked else 2)
+
+
+@pytest.mark.parametrize("end", ["break", "SIGTERM", "SIGKILL"])
+def test_a_tasks_worker_does_not_keep_the_folder_or_the_port(collective, end):
+    found_bowl(collective)
+    (pids := collective.folder / "pids").mkdir()
+    collective.join("organizer").takes_part()
+    words = *collective.invite(), "--address", collective.address()
+    peer = collective.join("volunteer", *words, WORKER=str(pids)).takes_part()
+    peer.advances()
+    workers = [psutil.Process(int(path.name)) for path in pids.iterdir()]
+    try:
+        if end == "break":
+            collective.succeed("pause", "--home", peer.home)
+            peer.until(lambda: "Taking a break" in peer.output)
+        else:
+            peer.process.send_signal(getattr(signal, end))
+            peer.wait()
+            collective.join("volunteer").takes_part()
+        assert workers and any(worker.is_running() for worker in workers) == (end == "SIGKILL")
+    finally:
+        for worker in workers:
+            with suppress(psutil.Error):
+                worker.kill()
+
+
+def test_a_task_may_change_the_working_folder(collective, monkeypatch):
+    monkeypatch.chdir(collective.folder)
+    (code := collective.folder / "code").mkdir()
+    (code / "moving.py").write_text(TASK)
+    collective.environment |= {"PYTHONPATH": f"code:{collective.environment['PYTHONPATH']}", "MOVE": "1"}
+    collective.folder = Path()
+    collective.found(task={"name": "moving:make"})
+    collective.folder = code.parent
+    collective.join("organizer").takes_part()
+    peer = collective.join("volunteer", *collective.invite()).takes_part()
+    peer.advances()
+    collective.succeed("pause", "--home", peer.home)
+    peer.until(lambda: "Taking a break" in peer.output)
+    collective.succeed("resume", "--home", peer.home)
+    peer.advances()

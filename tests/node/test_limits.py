@@ -66,7 +66,6 @@ with contextlib.suppress(ValueError):
 """
 
 
-@known("transformers logs a configuration's values as they are")
 def test_a_models_configuration_writes_no_control_codes():
     pytest.importorskip("transformers")
     config = {"model_type": "gpt2", "n_embd": 16, "n_layer": 1, "n_head": 2}

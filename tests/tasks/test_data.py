@@ -231,6 +231,10 @@ def test_no_copy_of_a_held_out_document_is_trained_on(founder):
         ("tweet_eval-train.txt", "tweet_eval-test.txt", "tweet_eval-validation.txt"),
         ("train.pre-training.txt", "test.pre-training.txt", "dev.pre-training.txt"),
         ("train-eval_set.txt", "test-eval_set.txt"),
+        ("training_data.txt", "training_data_test.txt"),
+        ("train.txt", "val_from_train.txt"),
+        ("train.txt", "val_from_train.txt", "test.txt"),
+        ("train_val.txt", "test.txt"),
     ],
 )
 def test_only_the_training_split_is_read_whatever_it_is_called(tmp_path, names):

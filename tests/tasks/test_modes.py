@@ -7,6 +7,7 @@ import pytest
 
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.protocol.types.run import TaskSpec
+from swarmgrad.tasks.custom import code_digest
 
 torch = pytest.importorskip("torch")
 
@@ -93,3 +94,13 @@ def test_an_evaluation_leaves_exact_bits_in_a_frozen_encoders_cache(install, fou
             model[0].outputs.clear()
     evaluated.loss(point)
     assert evaluated.gradient(point, SEED, 1).tobytes() == fresh.gradient(point, SEED, 1).tobytes()
+
+
+def test_a_helper_that_an_earlier_release_did_not_hash_is_no_new_code(install, founder, tmp_path):
+    install("helper.py", "")
+    install("modes.py", SCRIPT.replace("PART", NORM) + "import helper")
+    (tmp_path / "run.toml").write_text('name = "n"\n[task]\nname = "modes:main"\n')
+    first = (file := RunFile(tmp_path / "run.toml")).charter(founder.folder)
+    task = msgspec.structs.replace(as_released(first.task), code_digest=code_digest("modes:main", ()))
+    earlier = SimpleNamespace(**vars(first) | {"task": task})
+    assert statistics_move(founder.load(file.charter(founder.folder, earlier=earlier).task))

@@ -132,3 +132,17 @@ def test_a_digest_that_names_impossible_helpers_is_refused(install, names):
     install("__main__.py", "")
     with pytest.raises(UserError, match="differs from the run's"):
         check_code("ported:main", bytes(32) + names)
+
+
+def test_a_volunteer_with_another_configuration_file_is_refused(founder, install):
+    reading = 'import json, pathlib\njson.loads(pathlib.Path(__file__).with_name("train.json").read_text())\n'
+    install("helper.py", reading + PLAIN_HELPER)
+    install("ported.py", SCRIPT.replace("OTHER", "False"))
+    install("train.json", '{"limit": 30}\n')
+    charter = Charter("test", 1, 10, founder.prepare("ported:main", arithmetic="plain"), OptimizerSpec())
+    run = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+    install("train.json", '{"limit": 30}\r\n')
+    founder.load(run.task)
+    install("train.json", '{"limit": 5}\n')
+    with pytest.raises(UserError, match=r"train\.json, which differs from the founder's"):
+        founder.load(run.task)

@@ -230,3 +230,90 @@ def test_metrics_that_fail_at_some_steps_leave_the_loss(task_of):
     assert task.metrics(np.ones(13, np.float32)) == {"inverse": 1, "loss": 2}
     with pytest.warns(UserWarning, match="ZeroDivisionError"):
         assert task.metrics(np.zeros(13, np.float32)) == {"loss": 0}
+
+
+def rows_of(task, seeds):
+    return [tuple(np.flatnonzero(task.gradient(task.initial(), b"%32d" % n, 1)[:12])) for n in range(seeds)]
+
+
+def test_a_loader_that_does_not_shuffle_keeps_its_batches_unless_the_run_was_migrated(task_of):
+    task = task_of("loader = DataLoader(rows, 5)")
+    assert set(rows_of(task, 30)) == {(0, 1, 2, 3, 4), (5, 6, 7, 8, 9), (10, 11)}
+    task.keeps_modes = False
+    assert len(set(rows_of(task, 30))) > 20
+
+
+def test_a_subclass_of_the_sequential_sampler_chooses_its_rows(task_of):
+    later = 'type("Later", (SequentialSampler,), {"__iter__": lambda self: iter(self.data_source)})'
+    task = task_of(f"loader = DataLoader(rows, 2, sampler={later}(range(8, 12)))")
+    assert set(rows_of(task, 20)) == {(8, 9), (10, 11)}
+
+
+COIN = """class Coins(list):
+    def __getitem__(self, at):
+        return rows[(at + int(torch.randint(2, ()))) % 2]
+data = Coins(range(8))
+loader = DataLoader(data, 32, sampler=RandomSampler(data, True, 64, torch.Generator()))"""
+
+
+def test_a_samplers_own_generator_does_not_foretell_the_augmentation(task_of):
+    task = task_of(*COIN.splitlines())
+    agreeing = np.mean([task.gradient(task.initial(), b"%32d" % seed, 1)[0] for seed in range(20)])
+    assert agreeing == pytest.approx(0.5, abs=0.1)
+
+
+SELF_SEEDED = """class Endless:
+    def __iter__(self):
+        generator = torch.Generator().manual_seed(0)
+        while True:
+            yield from torch.randint(12, (12,), generator=generator).tolist()
+"""
+
+
+def test_an_endless_sampler_that_seeds_itself_reaches_every_row(task_of):
+    length = "Endless.__len__ = lambda _: 12"
+    task = task_of(*SELF_SEEDED.splitlines(), length, "loader = DataLoader(rows, 2, sampler=Endless())")
+    assert len({row for rows in rows_of(task, 200) for row in rows}) == 12
+
+
+def test_a_sampler_without_a_length_is_refused_by_name(task_of):
+    with pytest.raises(UserError, match="Endless has no __len__"):
+        task_of(*SELF_SEEDED.splitlines(), "loader = DataLoader(rows, 2, sampler=Endless())")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "model[0][1].eval(); model[1].eval().from_pretrained = None",
+        "model[0][1].eval(); model[1].eval()",
+        "model.eval().from_pretrained = None; model[0].requires_grad_(False); model[1].train()",
+    ],
+)
+def test_a_freshly_loaded_part_does_not_wake_the_norms_of_another(task_of, change):
+    task = task_of(LAYERS, change)
+    assert not task.gradient(task.initial(), bytes(32), 1)[-6:].any()
+
+
+def test_a_script_whose_helper_seeds_torch_is_built_alike_each_time(task_of, install):
+    install("config.py", "import torch\ntorch.manual_seed(42)")
+    task = task_of("import config", "model = nn.Linear(12, 1)")
+    torch.manual_seed(42)
+    assert task.initial()[:12].tolist() == torch.nn.Linear(12, 1).weight.flatten().tolist()
+
+
+@pytest.mark.parametrize(
+    "batch",
+    [
+        '__import__("collections").UserDict(x=x)',
+        '__import__("dataclasses").make_dataclass("Batch", ["x"], slots=True)(x)',
+        '__import__("types").SimpleNamespace(x=x)',
+        "x.numpy()",
+        "x.tolist()",
+        "[str(x)]",
+    ],
+)
+def test_examples_are_compared_in_any_wrapping(task_of, batch):
+    collate = f"lambda rows: (lambda x: [{batch}, str(setup.folder)])(torch.stack(rows) * SCALE)"
+    loader = f"loader = DataLoader(rows, 2, collate_fn={collate})"
+    one, twin, other = (task_of(loader.replace("SCALE", n)).examples_digest(bytes(32)) for n in "112")
+    assert one == twin != other

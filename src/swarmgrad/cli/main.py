@@ -6,6 +6,7 @@ import io
 import os
 import sys
 from collections.abc import Sequence
+from pathlib import Path
 from typing import NoReturn
 
 from swarmgrad.errors import UserError
@@ -53,7 +54,11 @@ def _parse(words: Sequence[str]) -> argparse.Namespace:
             module.configure(command)
             command.add_argument("--verbose", action="store_true", help="show the traceback of any error")
             command.set_defaults(run=module.run)
-    return parser.parse_args(words)
+    arguments = parser.parse_args(words)
+    for name, value in vars(arguments).items():
+        if isinstance(value, Path):  # A task may change the working folder.
+            setattr(arguments, name, value.absolute())
+    return arguments
 
 
 def main(words: Sequence[str] | None = None) -> int:

@@ -12,7 +12,7 @@ DEFAULT_HOME = "~/.swarmgrad"
 
 def home_at(name: str) -> Home:
     try:
-        return Home(Path(name).expanduser())
+        return Home(Path(name).expanduser().absolute())
     except RuntimeError:
         raise UserError(f"{name} does not name a folder for this user: give one with --home") from None
 

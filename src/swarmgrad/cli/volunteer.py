@@ -4,7 +4,6 @@ import asyncio
 import os
 import signal
 import sys
-import threading
 import time
 from argparse import Namespace
 from collections.abc import Callable, Iterator
@@ -13,6 +12,7 @@ from typing import NoReturn, TypeVar
 
 from msgspec.structs import replace
 
+from swarmgrad.cli import forks
 from swarmgrad.cli.enrolment import enrol
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.errors import DiskError, UserError, describe
@@ -35,6 +35,9 @@ def take_part(arguments: Namespace) -> NoReturn:
     home: Home = arguments.home
     # A task that is being built has another `sys.argv`.
     command = [*sys.orig_argv[: len(sys.orig_argv) - len(sys.argv) + 1], "join"]
+    began_in = "/"
+    with suppress(OSError):
+        began_in = os.getcwd()
     wanted: str | None = arguments.dashboard
     dashboard = split_address(wanted if ":" in wanted else f"127.0.0.1:{wanted}") if wanted else None
     if arguments.invite == ["-"]:
@@ -44,7 +47,7 @@ def take_part(arguments: Namespace) -> NoReturn:
     if not arguments.returning:
         _once_there_is_room(lambda: enrol(arguments))
     keep_freed_memory()
-    _keep_signals_from_forks()
+    end_workers = forks.keep_apart()
     narrator = Narrator(sys.stdout, home.settings())
     observers: list[Callable[[Event], None]] = [narrator]
     if arguments.tensorboard:
@@ -93,7 +96,8 @@ def take_part(arguments: Namespace) -> NoReturn:
             again = runner(network).run(attend())
         if again:
             narrator.flush()
-            _start_again(command, arguments)
+            end_workers()
+            _start_again(command, arguments, began_in)
     except Exception as error:
         narrator.close()
         code = 2
@@ -101,6 +105,7 @@ def take_part(arguments: Namespace) -> NoReturn:
             code = complain(error, verbose=arguments.verbose)
     else:
         narrator.close()
+    end_workers()
     # Python's own shutdown aborts if a worker is inside PyTorch. The store needs no closing.
     os._exit(code)
 
@@ -109,29 +114,6 @@ def _tell(text: str) -> None:
     """A peer may outlive its terminal."""
     with suppress(OSError):
         say(text)
-
-
-def _keep_signals_from_forks() -> None:
-    """A task's forked worker would survive its own signals, and pass them on to the peer's event loop."""
-    masks = threading.local()
-
-    def block() -> None:
-        masks.before = signal.pthread_sigmask(
-            signal.SIG_BLOCK, [signal.SIGINT, signal.SIGTERM, signal.SIGHUP]
-        )
-
-    def unblock() -> None:
-        signal.pthread_sigmask(signal.SIG_SETMASK, masks.before)
-
-    def detach() -> None:
-        signal.set_wakeup_fd(-1)
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        # A terminal sends these to all, and the worker is needed until the peer has left.
-        for number in signal.SIGINT, signal.SIGHUP:
-            signal.signal(number, signal.SIG_IGN)
-        unblock()
-
-    os.register_at_fork(before=block, after_in_parent=unblock, after_in_child=detach)
 
 
 @contextmanager
@@ -173,10 +155,12 @@ def _sit_out(home: Home, breaks: Breaks) -> None:
                 reason = later
 
 
-def _start_again(command: list[str], arguments: Namespace) -> NoReturn:
+def _start_again(command: list[str], arguments: Namespace, began_in: str) -> NoReturn:
     """A new process gives back all the memory, the GPU's too. The remembered options need no repeating."""
     passing = {"home": arguments.home.path} | {name: getattr(arguments, name) for name in PASSING_OPTIONS}
     words = [f"--{name}" + ("" if value is True else f"={value}") for name, value in passing.items() if value]
+    with suppress(OSError):  # The task may have moved, and PYTHONPATH may be relative.
+        os.chdir(began_in)
     os.execv(sys.executable, [*command, "--returning", *words])
 
 

@@ -130,5 +130,9 @@ def _unprunable(home: Home) -> int:
 
 
 def others_cpu_seconds() -> float:
-    times = psutil.cpu_times()
-    return times.user + times.nice + times.system - time.process_time()
+    """The workers that a task starts are the peer's own, whether they have ended or not."""
+    times, me, own = psutil.cpu_times(), psutil.Process(), 0.0
+    for process in me, *me.children(recursive=True):
+        with suppress(psutil.Error):
+            own += sum(process.cpu_times()[:4])
+    return times.user + times.nice + times.system - own

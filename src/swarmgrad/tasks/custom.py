@@ -1,14 +1,14 @@
 """Loads the factory behind `module:factory`."""
 
 import sys
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from importlib.util import find_spec
 from pathlib import Path
 
 from swarmgrad.errors import UserError
-from swarmgrad.plugins import LIBRARIES, Plugins
+from swarmgrad.plugins import LIBRARIES, Plugins, helpers_in
 from swarmgrad.tasks.base import Task
+from swarmgrad.tasks.configuration import Files, files_read, noting_files
 from swarmgrad.tasks.extras import missing_module
 from swarmgrad.tasks.factory import BUILDING, Setup, TaskFactory, task_factory, training_script
 from swarmgrad.tasks.outside import watched
@@ -23,6 +23,16 @@ _IMPORTED_BEFORE: dict[str, frozenset[str]] = {}
 def is_script(name: str) -> bool:
     """Such a module may need its data just to be imported."""
     return _FACTORIES.marker(name) == training_script.__name__
+
+
+def configuration_of(name: str) -> Files:
+    """What the task has read so far from around its code."""
+    return files_read(name, _FACTORIES.roots(name))
+
+
+def has_code(name: str, digest: bytes) -> bool:
+    """A digest from an earlier release names no helpers."""
+    return digest == code_digest(name, helpers_in(digest))
 
 
 @contextmanager
@@ -40,25 +50,23 @@ def _without_command_line(name: str) -> Iterator[None]:
         sys.argv = own
 
 
-def forget_modules(name: str) -> None:
-    """Have a task's own modules run anew, since they may hold what they read from a damaged file.
+def forget_modules(name: str, own: Collection[str]) -> None:
+    """Have a task's own modules run anew, since they hold what an earlier build made of its files.
 
-    Those are the ones in its package or beside it that were first imported after the first call of this.
+    Those are the ones in the packages `own` or beside it that were imported after the first call of this.
     """
-    top = name.partition(":")[0].partition(".")[0]
     earlier = _IMPORTED_BEFORE.setdefault(name, frozenset(sys.modules))
-    source = Path(getattr(find_spec(top), "origin", None) or "")
-    beside = source.parents[source.name == "__init__.py"] if source.name else None
+    beside = _FACTORIES.roots(name)[0]
     for module in sys.modules.keys() - earlier:
         path = Path(getattr(sys.modules[module], "__dict__", {}).get("__file__") or "")
-        near = beside and path.is_relative_to(beside) and not any(map(path.is_relative_to, LIBRARIES))
+        near = path.is_relative_to(beside) and not any(map(path.is_relative_to, LIBRARIES))
         package = module.partition(".")[0]
-        if path.suffix in (".py", "") and package != "swarmgrad" and (near or package == top):
+        if path.suffix in (".py", "") and package != "swarmgrad" and (near or package in own):
             del sys.modules[module]
 
 
 def run_factory(name: str, expected_digest: bytes, setup: Setup) -> Task:
-    with _without_command_line(name):
+    with _without_command_line(name), noting_files(name):
         return import_factory(name, expected_digest)(setup)
 
 
@@ -74,7 +82,7 @@ def run_script(name: str, expected_digest: bytes, setup: Setup) -> Task:
 
 def import_factory(name: str, expected_digest: bytes) -> TaskFactory:
     try:
-        with watched(None), _without_command_line(name):
+        with watched(None), _without_command_line(name), noting_files(name):
             factory = _FACTORIES.load(name, expected_digest)
     except ModuleNotFoundError as error:
         raise missing_module(str(error.name)) from error

@@ -68,24 +68,24 @@ class _Watch:
             with watched(call):
                 return self._gradient(parameters, seed, *rest)
 
-        package = self._allowed.package
-        before, given = snapshot(self._task, package), _checksum(parameters)
+        packages = self._allowed.packages
+        before, given = snapshot(self._task, packages), _checksum(parameters)
         result = compute(call := self._allowed.afresh(shifted=False))
         if _checksum(parameters) != given:
             raise HiddenState("the task writes to the parameters that it is given: make it work on a copy")
-        after = snapshot(self._task, package, result)
+        after = snapshot(self._task, packages, result)
         changed = [name for name in changes(before, after) if name not in self._caches]
         if not (changed or call.drawn):
             return result
         first = np.array(result)
         result = compute(call.afresh(shifted=True))
-        moving = changes(after, snapshot(self._task, package, result))
-        if not moving and _same(first, result, exactly=self._task.bit_reproducible):
+        moving = changes(after, snapshot(self._task, packages, result))
+        if not moving and same(first, result, exactly=self._task.bit_reproducible):
             self._caches.update(changed)
             return result
         if not moving and call.drawn:
             cause = f"its gradient uses unseeded randomness or a clock, through `{min(call.drawn)}`"
-        elif not moving and not _same(np.array(result), compute(call.afresh(shifted=False))):
+        elif not moving and not same(np.array(result), compute(call.afresh(shifted=False))):
             cause = "its gradient uses unseeded randomness or earlier calls"
         else:
             cause = f"it keeps state between calls in `{(moving or changed)[0]}`"
@@ -115,7 +115,7 @@ def rehearse(task: Task, parameters: Vector) -> None:
 
     task.loss(parameters)
     with on_another_date():
-        repeats = all(_same(first, attempt(seed)) for seed, first in reversed(seen.items()))
+        repeats = all(same(first, attempt(seed)) for seed, first in reversed(seen.items()))
     if not repeats:
         raise HiddenState(
             "auditors could not repeat this task, because some of its batches depend on earlier calls, "
@@ -127,7 +127,7 @@ def _checksum(parameters: Vector) -> int:
     return int(parameters.view(np.uint32).sum(dtype=np.uint32))
 
 
-def _same(one: object, other: object, *, exactly: bool = False) -> bool:
+def same(one: object, other: object, *, exactly: bool = False) -> bool:
     """Two results that are not both finite arrays are for others to refuse."""
     if not (isinstance(one, np.ndarray) and isinstance(other, np.ndarray) and one.shape == other.shape):
         return True

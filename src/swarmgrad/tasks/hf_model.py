@@ -31,6 +31,7 @@ from swarmgrad.tasks.hf import HfOptions, Lora
 from swarmgrad.tasks.hf_files import CONFIG, TOKENIZER, Files, write_files
 from swarmgrad.tasks.language_model import LanguageModelTask, cross_entropy, printable, read_and_predicted
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, decode_shard
+from swarmgrad.terminal import make_inert
 
 SAMPLE_TOKENS = 48
 
@@ -146,6 +147,8 @@ def keep_weights_still(model: PreTrainedModel) -> None:
 def build_model(files: Files, tensor_bytes: dict[str, int]) -> PreTrainedModel:
     """The founder's model, with random weights. Raises ValueError if this transformers builds another."""
     forbid_downloaded_code()
+    for handler in logging.get_logger().handlers:
+        handler.addFilter(make_inert)
     try:
         with tempfile.TemporaryDirectory() as folder:
             write_files({CONFIG: files[CONFIG]}, Path(folder))

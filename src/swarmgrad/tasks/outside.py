@@ -37,7 +37,8 @@ _ZONE_MINUTES = 13 * 60 + 30
 class Call:
     """What one call of a task may read, and what it has drawn on."""
 
-    package: str
+    packages: frozenset[str]
+    """The task's own, with its helpers."""
     folder: Folder | None
     shards: Callable[[Path], bool]
     shift: int = 0
@@ -46,7 +47,7 @@ class Call:
     strays: list[str] = field(default_factory=list)
 
     def afresh(self, *, shifted: bool) -> "Call":
-        return Call(self.package, self.folder, self.shards, 1 + secrets.randbelow(1 << 30) if shifted else 0)
+        return Call(self.packages, self.folder, self.shards, 1 + secrets.randbelow(1 << 30) if shifted else 0)
 
 
 _thread = threading.local()
@@ -95,7 +96,7 @@ def _tripwire(real: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(real)
     def draw(*arguments: Any) -> Any:
         value, call = real(*arguments), getattr(_thread, "call", None)
-        if call is None or next(_callers(_ON_BEHALF), "").partition(".")[0] != call.package:
+        if call is None or next(_callers(_ON_BEHALF), "").partition(".")[0] not in call.packages:
             return value
         call.drawn.add(real.__name__)
         if real.__name__.endswith("_ns"):

@@ -1,8 +1,9 @@
 """From a task's name to the task: the founder prepares a spec, and every peer loads it."""
 
 import dataclasses
+import gc
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext
+from contextlib import chdir, nullcontext
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -16,8 +17,10 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.rates import in_rounds, stretched
 from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.plugins import helpers_in, top_of
 from swarmgrad.protocol.types.run import MAX_LOCAL_STEPS, TaskSpec
 from swarmgrad.tasks.base import Machine, Task
+from swarmgrad.tasks.configuration import check_files
 from swarmgrad.tasks.custom import (
     code_digest,
     forget_modules,
@@ -39,6 +42,7 @@ from swarmgrad.tasks.spreading import processors
 from swarmgrad.tasks.synthetic import SYNTHETIC
 from swarmgrad.tasks.table import adopt_table
 from swarmgrad.tasks.text import TEXT
+from swarmgrad.tasks.traces import Findings, Traces
 
 SHARDS_PER_THREAD = 4
 BUILT_IN = {"synthetic": SYNTHETIC, "text": TEXT, "hf": HF}
@@ -46,6 +50,8 @@ SEED = "seed"
 """The key under which a spec's options carry the run's seed."""
 LOCAL_STEPS, ARITHMETIC = "local_steps", "arithmetic"
 """Options that every task takes."""
+_FINDINGS: dict[Path, Findings] = {}
+"""By the folder of the peer, which can build its task again."""
 
 
 def prepare_task(
@@ -94,15 +100,23 @@ def prepare_task(
     )  # fmt: skip
     if not script:
         return spec
-    task = load_task(replace(spec, local_steps=1), Machine(lambda shard: shard_dir / shard.hex()))
-    return replace(spec, script_optimizer=task.optimizer(), folder_bytes=room_unpacked(source))
+    machine = Machine(partial(_shard_in, shard_dir.absolute()))
+    with chdir("."):  # The script may move into its folder, which is soon gone.
+        optimizer = load_task(replace(spec, local_steps=1), machine).optimizer()
+    return replace(spec, script_optimizer=optimizer, folder_bytes=room_unpacked(source))
+
+
+def _shard_in(folder: Path, name: bytes) -> Path:
+    return folder / name.hex()
 
 
 def load_task(spec: TaskSpec, machine: Machine) -> Task:
     setup = Setup(_own_options(spec), _seed(spec), spec.data_shards, machine, spec.dataset, spec.local_steps)
     custom, folder = spec.name not in BUILT_IN, None
-    if custom and machine.files:  # A peer builds its task again only after damage.
-        forget_modules(spec.name)
+    packages = frozenset({top_of(spec.name), *helpers_in(spec.code_digest)})
+    if custom and (machine.files or is_script(spec.name)):
+        forget_modules(spec.name, packages)
+        gc.collect()  # An earlier build may still hold the device's memory.
     if not custom:
         load = BUILT_IN[spec.name].load
     elif not is_script(spec.name):
@@ -119,6 +133,7 @@ def load_task(spec: TaskSpec, machine: Machine) -> Task:
         task = load(setup)
     if not isinstance(task, Task):
         raise UserError(f"{spec.name} returned a {type(task).__name__}: return a swarmgrad.tasks.Task")
+    check_files(spec.name, spec.configuration)
     task.lenient, task.keeps_modes = spec.lenient, spec.keeps_modes
     if spec.arithmetic == "exact":
         task.set_arithmetic(exact=True)
@@ -127,8 +142,10 @@ def load_task(spec: TaskSpec, machine: Machine) -> Task:
     if spec.has_rounds:
         task = Rounds(task, spec.local_steps, spec.local_optimizer or default_optimizer(spec, 0))
     if custom:
-        package = spec.name.partition(":")[0].partition(".")[0]
-        guard(task, Call(package, folder, partial(_is_shard, spec)))
+        guard(task, Call(packages, folder, partial(_is_shard, spec)))
+    if custom and machine.files and not spec.lenient:
+        findings = _FINDINGS.setdefault(machine.files, Findings())
+        Traces(task, packages, findings, streams=spec.dataset is not None).watch()
     return task
 
 

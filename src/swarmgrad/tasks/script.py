@@ -1,7 +1,7 @@
 """Makes a task of the objects that an ordinary PyTorch training script has already built."""
 
 import warnings
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sized
 from itertools import islice
 from typing import Any, SupportsFloat
 
@@ -11,7 +11,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._python_dispatch import _disable_current_modes
-from torch.utils._pytree import tree_leaves, tree_map
+from torch.utils._pytree import tree_map
 from torch.utils.data import (
     DataLoader,
     IterableDataset,
@@ -26,6 +26,7 @@ from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.device_test import fingerprint
+from swarmgrad.tasks.examples import values_in
 from swarmgrad.tasks.factory import Setup
 from swarmgrad.tasks.script_optimizer import describe
 from swarmgrad.tasks.torch_random import seeded
@@ -34,6 +35,8 @@ from swarmgrad.tasks.torch_task import Batch, TorchTask
 
 MOST_LISTED_BATCHES = 1 << 20
 """A sampler that claims more, and more than it has examples, is taken for an endless one."""
+MOST_LISTED_EPOCHS = 32
+"""Drawn with replacement, so many miss one row in 10^13."""
 
 
 class ScriptTask(TorchTask[nn.Module]):
@@ -57,6 +60,11 @@ class ScriptTask(TorchTask[nn.Module]):
     ) -> None:
         """`loss` gets what a loader yields, on the model's device, and returns the mean loss."""
         for given in loader, validation:
+            sampler = given.sampler if given.batch_size else given.batch_sampler
+            if not isinstance(given.dataset, IterableDataset) and not isinstance(sampler, Sized | None):
+                raise UserError(
+                    f"{type(sampler).__name__} has no __len__: give it the length of one pass over the data"
+                )
             if isinstance(given.dataset, IterableDataset) or given.batch_sampler is None or not len(given):
                 raise UserError("give loaders with a batch size, over map-style datasets that are not empty")
         for given in [validation] if _first_batch_is_fair(loader) else [loader, validation]:
@@ -104,10 +112,7 @@ class ScriptTask(TorchTask[nn.Module]):
             if isinstance(error, UserError) or is_out_of_memory(error):
                 raise
             return b""  # A bad record.
-        leaves = (x for x in tree_leaves(examples) if isinstance(x, Tensor))
-        return fingerprint(
-            x.float() if x.is_floating_point() else x for x in leaves if x.layout == torch.strided
-        ).encode()
+        return fingerprint(values_in(examples)).encode()
 
     def _loss_on_batch(self, model: nn.Module, batch: Batch) -> Tensor:
         return self._loss(self._examples(batch))
@@ -121,14 +126,19 @@ class ScriptTask(TorchTask[nn.Module]):
     def _draw(self, batch: Batch) -> list[int]:
         """Any batch of any epoch on any of the script's devices, each as likely as another."""
         loader, sampler = self._loader, self._loader.sampler
-        if isinstance(sampler, SequentialSampler) and loader.batch_size:
-            return torch.randperm(len(sampler))[: loader.batch_size].tolist()
+        if type(sampler) is SequentialSampler and (size := loader.batch_size):
+            if not self.keeps_modes:  # A migrated run goes on as it began.
+                return torch.randperm(len(sampler))[:size].tolist()
+            return list(range(len(sampler))[size * int(torch.randint(len(loader), ())) :][:size])
         batches: Any = loader.batch_sampler
         for part in batches, getattr(batches, "sampler", None):
             _reshuffle(part)
         if _first_batch_is_fair(loader):
             return list(next(iter(batches)))
         epoch = _epoch(loader)
+        if _always_lacks_rows(loader, epoch):
+            reach = max(len(epoch), min(self._steps, MOST_LISTED_EPOCHS * len(loader)))
+            return list(next(islice(batches, int(torch.randint(reach, ())), None), epoch[-1]))
         return epoch[int(torch.randint(len(epoch), ()))]
 
     def _collate(self, loader: DataLoader[Any], indices: list[int]) -> Any:
@@ -157,6 +167,13 @@ def _epoch(loader: DataLoader[Any]) -> list[list[int]]:
     return [list(indices) for indices in islice(loader.batch_sampler or (), 2 * len(loader))]
 
 
+def _always_lacks_rows(loader: DataLoader[Any], listed: list[list[int]]) -> bool:
+    """An endless sampler that seeds itself begins alike each time, and may reach some rows only later."""
+    if len(listed) < 2 * len(loader) or list(next(iter(loader.batch_sampler or ()), ())) != listed[0]:
+        return False
+    return len({str(row) for rows in listed for row in rows}) < len(loader.dataset)  # type: ignore[arg-type]
+
+
 def _first_batch_is_fair(loader: DataLoader[Any]) -> bool:
     """That spares listing a whole epoch. A subclass may order its examples in any way."""
     sampler = loader.sampler if loader.batch_size else None
@@ -168,7 +185,8 @@ def _first_batch_is_fair(loader: DataLoader[Any]) -> bool:
 def _reshuffle(sampler: Any) -> None:
     """Do what the script's loop and its launcher would, with numbers that follow from the batch's seed."""
     if isinstance(generator := getattr(sampler, "generator", None), torch.Generator):
-        generator.manual_seed(torch.initial_seed())
+        # With the global generator's own seed, the same bits would choose a row and its augmentation.
+        generator.manual_seed(int(torch.randint(1 << 62, ())))
     if hasattr(sampler, "set_epoch"):
         sampler.set_epoch(int(torch.randint(1 << 20, ())))
     if hasattr(sampler, "rank") and getattr(sampler, "num_replicas", 1) > 1:

@@ -1,7 +1,7 @@
 """A summary of the Python state that a task can reach, with a name for each part.
 
 Two snapshots tell what a call has changed. The walk follows attributes, containers and closures, and the
-globals of the task's own package. Inside a library's objects it looks only for random generators, since
+globals of the task's own modules. Inside a library's objects it looks only for random generators, since
 they may keep any books of their own.
 """
 
@@ -10,7 +10,7 @@ import operator
 import random
 import sys
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 from types import FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
@@ -29,14 +29,16 @@ Snapshot = dict[str, list[object]]
 _SCALARS = (int, float, complex, str, bytes, type(None), np.generic)
 _CLOSED = sys.stdlib_module_names | {"swarmgrad"}
 _KEPT_BY_THE_TABLE = {"_parameters", "_buffers", "_flat_weights", "_flat_weight_refs"}
+_FIRST_USE = "._untouched"
+"""Where a `TorchTask` notes that it has dropped its first weights."""
 
 
-def snapshot(task: Task, package: str, result: object = None) -> Snapshot:
+def snapshot(task: Task, packages: Collection[str], result: object = None) -> Snapshot:
     """The buffer that holds `result` is left out."""
-    package = "" if package in _CLOSED else package
-    walk = _Walk(package, result.ctypes.data if isinstance(result, np.ndarray) else -1)
+    packages = set(packages) - _CLOSED
+    walk = _Walk(packages, result.ctypes.data if isinstance(result, np.ndarray) else -1)
     walk.add([("self", task)], own=True)
-    walk.add(((name, sys.modules[name]) for name in list(sys.modules) if _top(name) == package), own=True)
+    walk.add(((name, sys.modules[name]) for name in list(sys.modules) if _top(name) in packages), own=True)
     return walk.finish()
 
 
@@ -47,8 +49,8 @@ def changes(before: Snapshot, after: Snapshot) -> list[str]:
 class _Walk:
     """Breadth first, so that each object gets its shortest name."""
 
-    def __init__(self, package: str, result_address: int) -> None:
-        self._package, self._result_address = package, result_address
+    def __init__(self, packages: set[str], result_address: int) -> None:
+        self._packages, self._result_address = packages, result_address
         self._queue: deque[tuple[str, Any, bool]] = deque()
         self._seen: dict[int, object] = {}
         self._found: Snapshot = defaultdict(list)
@@ -100,10 +102,10 @@ class _Walk:
             if layer:
                 self.add(((f"{name}.{key}", child) for key, child in value._modules.items()), own=True)  # type: ignore[attr-defined]
                 attributes = (pair for pair in attributes if _is_layers_own(*pair))
-            self.add(attributes, own=own)
+            self.add((pair for pair in attributes if not pair[0].endswith(_FIRST_USE)), own=own)
 
     def _is_own(self, module: str | None) -> bool:
-        return module is not None and _top(module) == self._package
+        return module is not None and _top(module) in self._packages
 
     def _generator_state(self, value: object) -> object:
         if isinstance(value, random.SystemRandom):

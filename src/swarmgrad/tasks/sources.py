@@ -192,7 +192,10 @@ def _other_splits(names: set[str]) -> set[str]:
     words = {name: Counter(found) for name in names if (found := _SPLIT.findall(name.lower()))}
     shared = reduce(and_, words.values()) if words else Counter()
     own = {name: found - shared for name, found in words.items()}
-    training = {name for name, found in own.items() if "train" in found}
+    named = {name for name, found in own.items() if "train" in found}
+    # `val_from_train` is no training split beside `train`, but `train_val` is one beside `test`.
+    plain = {name for name, found in own.items() if found.keys() <= {"train"} and "train" in words[name]}
+    training = (plain & named) or named or plain
     return {name for name, found in own.items() if found} - training if training else set()
 
 

@@ -71,21 +71,31 @@ def kept_in_evaluation(model: nn.Module) -> list[nn.Module]:
     """The modules that were put in evaluation mode so that they would train in it.
 
     A whole model in that mode is merely at rest, and so is a trainable part that `from_pretrained` made.
-    Pieces of such a part show by a trainable matrix in that mode. Then only frozen pieces count.
+    Pieces of such a part show by a trainable matrix in that mode, in them or beside them. Only frozen pieces
+    of these count.
     """
-    resting = (module.parameters(recurse=False) for module in model.modules() if not module.training)
-    at_rest = any(weight.requires_grad and weight.ndim > 1 for weights in resting for weight in weights)
 
-    def within(module: nn.Module, frozen: bool = False) -> Iterator[nn.Module]:
+    def is_loaded(module: nn.Module) -> bool:
+        return hasattr(module, "from_pretrained") and any(
+            weight.requires_grad for weight in module.parameters()
+        )
+
+    def is_piece(module: nn.Module) -> bool:
+        if module.training or is_loaded(module):
+            return False
+        own = any(weight.requires_grad and weight.ndim > 1 for weight in module.parameters(recurse=False))
+        return own or any(map(is_piece, module.children()))
+
+    def within(module: nn.Module, frozen: bool = False, at_rest: bool = False) -> Iterator[nn.Module]:
+        at_rest = not module.training and (at_rest or is_loaded(module) or is_piece(module))
         if not module.training:
             trainable = [weight.requires_grad for weight in module.parameters()]
-            if hasattr(module, "from_pretrained") and any(trainable):
-                return
             frozen = not any(trainable) if trainable else frozen
             if frozen or not at_rest:
                 yield module
+        at_rest = at_rest or any(map(is_piece, module.children()))
         for child in module.children():
-            yield from within(child, frozen)
+            yield from within(child, frozen, at_rest)
 
     return list(within(model)) if any(module.training for module in model.modules()) else []
 

@@ -26,6 +26,7 @@ from swarmgrad.protocol.types.run import FORMAT, Calibration, Member, Origin, Ru
 from swarmgrad.tasks.arithmetic import choose_arithmetic
 from swarmgrad.tasks.base import Machine, Vector
 from swarmgrad.tasks.calibrate import calibrate
+from swarmgrad.tasks.custom import configuration_of
 from swarmgrad.tasks.extras import loaded_versions
 from swarmgrad.tasks.flags import find_flags
 from swarmgrad.tasks.guard import rehearse
@@ -116,7 +117,8 @@ def found(
         raise UserError("this task has another model than the run that it is to continue: keep the model")
     with_spans(charter.optimizer, spec.tensors)  # It refuses a group that names no tensor.
     optimizer = with_spans(charter.swarms_optimizer, spec.tensors)
-    custom = spec.name not in BUILT_IN
+    if (custom := spec.name not in BUILT_IN) and not by_each_member:
+        spec = replace(spec, configuration=configuration_of(spec.name))
 
     def measure(settled: TaskSpec) -> Calibration:
         twin = None if settled.name == "synthetic" else Twin(settled, shards)

@@ -22,6 +22,7 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.grid import most_hostile
 from swarmgrad.protocol.rules.rounds import trainer_count
 from swarmgrad.protocol.types.run import Rules, Run, TaskSpec
+from swarmgrad.tasks.custom import has_code
 from swarmgrad.tasks.hf import PLACES, HfOptions
 from swarmgrad.tasks.registry import ARITHMETIC, LOCAL_STEPS, default_optimizer, prepare_task
 from swarmgrad.tasks.rounds import OUTER
@@ -141,7 +142,7 @@ class RunFile:
                 if kept.arithmetic == "exact":
                     options.setdefault(ARITHMETIC, "exact")
             spec = prepare_task(name, options, data, shards, seed, report, validation)
-            if kept and (name, spec.code_digest) == (kept.name, kept.code_digest):
+            if kept and name == kept.name and (not spec.code_digest or has_code(name, kept.code_digest)):
                 spec = structs.replace(spec, keeps_modes=kept.keeps_modes)
         planned = expected.peers or (
             said if (said := max(rules.min_peers, rules.planned_peers)) > 1 else None

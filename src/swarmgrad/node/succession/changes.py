@@ -47,6 +47,8 @@ def changed_settings(old: Run, new: Run) -> Iterator[str]:
         yield "the batches are the same, but another file is new, such as the model's or the held-out text"
     if old.task.code_digest != new.task.code_digest:
         yield "the task's code is new"
+    if not set(old.task.configuration) <= set(new.task.configuration):
+        yield "a configuration file of the task is new"
     for name, words in _LOOSENESS.items():
         was, becomes = getattr(old.calibration, name), getattr(new.calibration, name)
         if not becomes <= REMEASURED * was:

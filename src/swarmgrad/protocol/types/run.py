@@ -113,7 +113,12 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     plain_bytes: Annotated[int, Meta(ge=0)] = 0
     """The part that every peer keeps: all but the dataset's, or in a migrated run the model's."""
     keeps_modes: bool = False
-    """Whether parts in evaluation mode train in it. In runs from formats 3 and 4 they do not."""
+    """Whether parts in evaluation mode train in it, and a loader that does not shuffle keeps its batches.
+
+    Neither holds in runs from formats 3 and 4.
+    """
+    configuration: tuple[tuple[str, bytes], ...] = ()
+    """The names and digests of the configuration files that the founder's task read from around its code."""
 
     @property
     def has_rounds(self) -> bool:

@@ -1,0 +1,11 @@
+# A script that called `os.chdir` ended its peer at the first break
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** With `PYTHONPATH=.`, the peer came back with `the module train is not installed`. With a relative `--home`, `init` failed.
+
+**Cause.** Relative paths were used after the task had moved.
+
+**Fix.** Paths on the command line are made absolute at once. A peer returns to its first folder before it starts again, and so does `init` after its first build.
+
+**Test.** `tests/cli/test_terminal_and_signals.py`, `test_a_task_may_change_the_working_folder`.
