@@ -6,6 +6,8 @@
 
 **Cause.** `Attendance._linger` waits for the neighbours' ledgers and not for their models. It ends 3 s after the last request, even if the answer is still queued.
 
-**Open.** No fix has been tried.
+**Fix.** A status names the step of its sender's model. A finished peer stays while a linked member lacks the last one, until it has been asked for nothing and had nothing to send for two minutes.
 
-**Test.** `test_finished_peers_stay_until_a_slow_download_ends` in `tests/cli/test_stragglers.py` is expected to fail.
+**Cost.** A member that only pretends can keep a finished peer for an hour. Ctrl-C ends that.
+
+**Test.** `test_finished_peers_stay_until_a_slow_download_ends` in `tests/cli/test_stragglers.py`.

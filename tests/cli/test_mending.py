@@ -35,3 +35,13 @@ def test_a_peer_with_a_damaged_block_dials_the_address_in_a_renewed_invitation(c
     damage(member.home, 2)
     renewed = collective.succeed("invite", "--home", organizer.home, "--renew", invitation)
     collective.join("member", renewed.strip(), "--repair").takes_part()
+
+
+def test_a_running_peer_shows_its_status_with_a_damaged_block_and_mends_it_for_a_newcomer(collective):
+    collective.found()
+    organizer = collective.join("organizer").takes_part()
+    collective.join("member", *collective.invite()).takes_part().advances(70)
+    damage(organizer.home, 2)
+    collective.succeed("status", organizer.home)
+    collective.join("newcomer", *collective.invite()).takes_part()
+    assert [event["height"] for event in organizer.events("mended")] == [2]

@@ -98,7 +98,6 @@ def test_a_member_a_little_behind_follows_without_downloading_the_model(collecti
     assert not member.events("downloading")
 
 
-@known("finished peers wait for their neighbours' ledgers, and not for their models")
 def test_finished_peers_stay_until_a_slow_download_ends(collective):
     with setting_up():
         collective.found(steps=40, min_peers=2, task={"name": "synthetic", "floats": 500_000})

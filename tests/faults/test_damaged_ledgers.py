@@ -1,12 +1,17 @@
 """A damaged block is fetched again, and the sound ones after it stay."""
 
-import pytest
+from itertools import islice
 
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.simulator.fakes import _DAMAGED
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Status, read_sent
+from swarmgrad.protocol.types.messages import Commits, Status, read_sent
 from swarmgrad.protocol.types.statements import Vote
 
 
@@ -53,3 +58,35 @@ def test_a_peer_that_waits_for_a_block_keeps_the_rest_and_is_no_witness():
     assert "block 50 of my ledger is damaged" in swarm.noted("paused", last)[-1]["reason"]
     assert {message.blank for message in said if isinstance(message, Status)} == {True}
     assert not any(isinstance(message, Vote) for message in said)
+
+
+def rotten_relay(damaged):
+    swarm = WatchedSwarm(3, hidden=[1, 2])
+    swarm.advance(30, swarm.hosts)
+    relay = swarm.hosts[0]
+    for height in damaged:
+        relay.store._rows[height - 1] = _DAMAGED
+    return swarm, relay
+
+
+@pytest.mark.parametrize("damaged", [[1], [20], [7, 8, 25]])
+def test_a_running_relay_mends_the_blocks_that_a_newcomer_asks_for(damaged):
+    swarm, relay = rotten_relay(damaged)
+    newcomer = swarm.join(Profile(dialable=False))
+    assert swarm.run_until(lambda: swarm.step_of(newcomer) > 30, 20)
+    assert relay.store.sound_heights() >= set(range(1, 30))
+
+
+def test_a_block_with_a_false_certificate_mends_nothing():
+    swarm, relay = rotten_relay([20])
+    _, *others = swarm.hosts
+    (true,) = islice(commits(others[0].store, 20), 1)
+    (other,) = islice(commits(others[0].store, 19), 1)
+    for host in others:
+        swarm.crash(host)
+    swarm.feed(relay, fx.Rot(256))
+    for commit, mended in (replace(true, certificate=other.certificate), False), (true, True):
+        swarm.wait(5)
+        swarm.feed(relay, fx.Received(1, Commits(20, (commit,))))
+        swarm.wait(1)
+        assert (20 in relay.store.sound_heights()) == mended

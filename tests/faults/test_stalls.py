@@ -2,9 +2,12 @@
 
 import pytest
 
+from swarmgrad.errors import UserError
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.farewell import Farewell
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.types.messages import Commits, Status
 
 
@@ -44,7 +47,7 @@ def test_a_peer_catches_up_behind_a_lone_relay_whose_disk_is_full():
     assert swarm.run_until(lambda: swarm.step_of(late) >= goal, 10)
 
 
-@known("the cause is not known")
+@known("the relay passes on no broadcast, and is the only member that may own tiles")
 def test_peers_that_cannot_punch_train_on_behind_a_lone_relay_whose_disk_is_full():
     swarm = training(4, hidden=range(1, 4))
     swarm.hosts[0].store.full = True
@@ -71,3 +74,37 @@ def test_a_page_that_was_never_sent_can_be_asked_for_again():
     ask(5)
     swarm.wait(2)
     assert was_sent(5)
+
+
+@pytest.mark.parametrize("for_good", [False, True])
+@pytest.mark.parametrize("peers", [2, 4])
+def test_leavers_stay_until_their_heir_has_saved_the_block_that_seats_it(peers, for_good):
+    swarm = training(peers)
+    *leavers, heir = swarm.hosts
+
+    def lose_the_block(host, effect):
+        job = getattr(effect, "job", None)
+        if host is heir and isinstance(job, SaveCommits) and job.view.grid.voters == {heir.number}:
+            heir.store.full = heir.life == 1
+
+    swarm.observers.append(lose_the_block)
+    for host in leavers:
+        swarm.feed(host, fx.Leave(for_good))
+    need(swarm.run_until(lambda: heir.store.full, 30), "no handover")
+    swarm.wait(1)
+    swarm.crash(heir)
+    swarm.wait(10)
+    assert not swarm.noted("departed")
+    if for_good:
+        farewell = Farewell(leavers[0].peer.ctx, 0)
+        said = {"abreast": True, "behind": False, "paused": False, "level_voters": 1, "awaits_heirs": True}
+        assert not farewell.is_done(1, **said)
+        with pytest.raises(UserError, match="has not finished leaving"):
+            farewell.is_done(100, **said)
+    heir.store.full = False
+    swarm.start(heir)
+    assert swarm.run_until(lambda: len(swarm.noted("departed")) == len(leavers), 10)
+    for host in leavers:
+        swarm.crash(host)
+    swarm.restart([heir])
+    assert goes_on(swarm, 30)

@@ -31,6 +31,8 @@ _SENTENCES = {
     "awaiting_data": "Waiting for training data. Peers {holders} may hold it, and {online} are in reach.",
     "stocking": "Downloading the task's files: {held} of {shards} are here.",
     "diverged": "This machine's model differs from the swarm's at step {step}. Fetching the swarm's.",
+    "damaged": "Block {height} of this peer's ledger is damaged. Asking others for it.",
+    "mended": "Block {height} has been mended.",
     "disk": "The disk is in trouble: {reason}.",
     "skipped": "Skipped this peer's batch of step {step}: {reason}.",
     "unfit": "This peer only votes from now on: {reason}.",

@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from swarmgrad.errors import UserError
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.events import Event, recent_events
@@ -28,6 +30,9 @@ LEAVE_SECONDS = 60.0
 LAST_STEP_SECONDS = 10.0
 """The longest that it then waits for the aggregates of its last blocks."""
 LINGER_SECONDS = 120.0
+"""A finished peer waits this long for a neighbour that lacks the model and is fetching nothing from it."""
+SERVING_SECONDS = 3600.0
+"""The longest that it serves one, which may only pretend to lack it."""
 REPORT_SECONDS = 5.0
 QUIET_SECONDS = 3.0
 """Longer than a peer that lacks something waits between two requests."""
@@ -39,6 +44,7 @@ class _Listener(Peer):
     def __init__(self, options: Options, memory: RecoveredState) -> None:
         super().__init__(options, memory)
         self.heights: dict[PeerId, int] = {}
+        self.steps: dict[PeerId, int] = {}
         self.asked_at = 0.0
 
     def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
@@ -47,14 +53,33 @@ class _Listener(Peer):
                 self.asked_at = now
             elif isinstance(event.message, Status) and event.sender >= 0:
                 self.heights[event.sender] = event.message.height
+                self.steps[event.sender] = event.message.model_step
         return super().handle(event, now)
+
+    @property
+    def greeting(self) -> Status:
+        return replace(self._status(), mode="hello")
+
+    @property
+    def awaits_heirs(self) -> bool:
+        return bool(self._departures.awaited_heirs)
+
+    @property
+    def cut_off(self) -> bool:
+        """An heir that has crashed may be back in a moment, and need my last block."""
+        return not (self.ctx.links or self.awaits_heirs)
 
     def has_left(self, farewell: Farewell) -> bool:
         near = self._neighbourhood
         abreast, behind = self._is_abreast(), self._sync.is_behind(near.wanted)
         level = self._sync.level_with(near.wanted & self.ctx.view.grid.voters)
         return farewell.is_done(
-            time.monotonic(), abreast=abreast, behind=behind, paused=near.blocked, level_voters=level
+            time.monotonic(),
+            abreast=abreast,
+            behind=behind,
+            paused=near.blocked,
+            level_voters=level,
+            awaits_heirs=bool(self._departures.awaited_heirs),
         )
 
 
@@ -201,13 +226,13 @@ class Attendance:
             self.shell.feed(fx.Leave(self._for_good))
             # Without links no block can come, but a peer that has only just started may get them yet.
             await self._until(lambda: self._departed or bool(ctx.links), QUIET_SECONDS)
-            await self._until(lambda: self._departed or self._finished or not ctx.links, LEAVE_SECONDS)
+            await self._until(lambda: self._departed or self._finished or self._peer.cut_off, LEAVE_SECONDS)
             # The block that released me may have come from me, and others cannot go on without it.
             await self._neighbours_reach(ctx.view.height, QUIET_SECONDS)
         self._peer.wind_down()
         if (replica := self._peer.replica).nearly_current and not self._for_good:
             await self._until(lambda: replica.stocked or not ctx.links, LAST_STEP_SECONDS)
-        released = ctx.me not in ctx.view.grid.voters
+        released = ctx.me not in ctx.view.grid.voters and not self._peer.awaits_heirs
         self.shell.note("stopped", seat_released=released, for_good=self._for_good, reason=self._break_reason)
 
     async def _linger(self) -> None:
@@ -219,20 +244,39 @@ class Attendance:
             return self._interrupted or (quiet and (measured or not self.shell.settings.evaluate))
 
         await self._neighbours_reach(self._ctx.view.height, LINGER_SECONDS, lambda: self._interrupted)
-        await self._until(unwanted, start + LINGER_SECONDS - time.monotonic())
+        served_at = await self._serve_the_model(start)
+        await self._until(unwanted, served_at + LINGER_SECONDS - time.monotonic())
+
+    async def _serve_the_model(self, start: float) -> float:
+        """Until my neighbours have it. Returns when I last served one that had not."""
+        served_at, state, transport = start, self._ctx.view.state, self.shell.transport
+        while not self._interrupted and (peers := self._behind(self._peer.steps, state.step)):
+            now = time.monotonic()
+            sending = any(transport.is_sending(self._key_of(peer)) for peer in peers)
+            served_at = now if sending else max(served_at, self._peer.asked_at)
+            if now > min(served_at + LINGER_SECONDS, start + SERVING_SECONDS):
+                break
+            self._greet(peers)
+            await asyncio.sleep(0.5)
+        return served_at
+
+    def _key_of(self, peer: PeerId) -> bytes:
+        return self._ctx.view.state.members[peer].key
+
+    def _behind(self, said: dict[PeerId, int], goal: int) -> list[PeerId]:
+        members = (peer for peer in self._ctx.links if peer >= 0 and peer not in self._ctx.view.state.banned)
+        return [peer for peer in members if said.get(peer, 0) < goal]
+
+    def _greet(self, peers: list[PeerId]) -> None:
+        for peer in peers:
+            self.shell.transport.send(self._key_of(peer), encode(self._peer.greeting))
 
     async def _neighbours_reach(
         self, height: int, seconds: float, give_up: Callable[[], bool] = lambda: False
     ) -> None:
-        ctx, end = self._ctx, time.monotonic() + seconds
-
-        def behind() -> list[PeerId]:
-            members = (peer for peer in ctx.links if peer >= 0 and peer not in ctx.view.state.banned)
-            return [peer for peer in members if self._peer.heights.get(peer, 0) < height]
-
+        behind, end = partial(self._behind, self._peer.heights, height), time.monotonic() + seconds
         while (peers := behind()) and time.monotonic() < end and not give_up():
-            for peer in peers:
-                self.shell.transport.send(ctx.view.state.members[peer].key, encode(Status("hello", height)))
+            self._greet(peers)
             await self._until(lambda: not behind() or give_up(), 0.5)
 
     @staticmethod

@@ -1,6 +1,7 @@
 """Leaving for good. Its owner will then delete the key, so nothing short of a committed block will do."""
 
 from swarmgrad.errors import UserError
+from swarmgrad.protocol.consensus.heirs import MOST_WITNESSES
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.rules import membership, roll
 
@@ -12,8 +13,6 @@ LAST_BLOCKS_SECONDS = 3.0
 """A ledger that counts as abreast may lack a few blocks, which come within this time."""
 REQUEST_BLOCKS = 4
 """Voters that hold a request to join have put it in a block within so many."""
-MOST_WITNESSES = 7
-"""Of the voters that I have chosen to dial, so many are all but never all hostile."""
 
 
 def not_left(reason: str, advice: str = "run `swarmgrad leave` again while the run is training") -> UserError:
@@ -30,8 +29,18 @@ class Farewell:
         self._current_seconds, self._asked_at = 0.0, now
         self._replaceable_at = now
         """When I last saw no reason why my seat could not go."""
+        self._confirmed_at = now
 
-    def is_done(self, now: float, *, abreast: bool, behind: bool, paused: bool, level_voters: int) -> bool:
+    def is_done(
+        self,
+        now: float,
+        *,
+        abreast: bool,
+        behind: bool,
+        paused: bool,
+        level_voters: int,
+        awaits_heirs: bool = False,
+    ) -> bool:
         """Whether the run no longer needs my key. Raises `UserError` once there is no use in waiting.
 
         `level_voters` counts those of my choice who say that they are not far ahead of me.
@@ -54,10 +63,14 @@ class Farewell:
         # An old ledger may not know that I have joined, or that I have come back.
         if self._current and not doubtful and not (gone and self._request_is_pending()):
             if ctx.me != NOBODY and roll.has_left(state, ctx.me):
-                if membership.can_spare(state, ctx.me):
+                if membership.can_spare(state, ctx.me) and not awaits_heirs:
                     return True
             elif self._current_seconds > LAST_BLOCKS_SECONDS:
                 self._check_that_i_may_leave()
+        if not (gone and awaits_heirs) or moved:
+            self._confirmed_at = now
+        elif now - self._confirmed_at > DOWNLOAD_SECONDS:
+            raise not_left("the voters that take over have not said that they have saved its last block")
         if not (gone and self._is_irreplaceable()):
             self._replaceable_at = now
         elif now - self._replaceable_at > (DOWNLOAD_SECONDS if ctx.links else PAUSE_SECONDS):

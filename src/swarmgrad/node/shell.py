@@ -263,7 +263,8 @@ class Shell:
         match reached.milestone:
             case fx.Milestone.RESUMED:
                 self.marks.resumed(self.peer.recovery.unproven_through)
-                threading.Thread(target=self._scrubber.patrol, args=(self._repaired,), daemon=True).start()
+                patrol = partial(self._scrubber.patrol, self._repaired, self._found_rot)
+                threading.Thread(target=patrol, daemon=True).start()
             case fx.Milestone.APPLIED:
                 self._sample_load()
         if self.settings.evaluate:
@@ -299,6 +300,9 @@ class Shell:
 
     def _repaired(self) -> None:
         self._loop.call_soon_threadsafe(partial(self.note, "repaired", files=1))
+
+    def _found_rot(self, through: int) -> None:
+        self._loop.call_soon_threadsafe(self.feed, fx.Rot(through))
 
     def _request_shard(self, digest: bytes) -> None:
         self._loop.call_soon_threadsafe(self.feed, fx.Need(digest))

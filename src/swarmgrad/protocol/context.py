@@ -94,6 +94,8 @@ class Context:
         """Peers whose link was seen to fail. Nobody waits for them."""
         self.heard: dict[PeerId, int] = {}
         """The height at which each peer last sent me anything."""
+        self.saved: dict[PeerId, int] = {}
+        """The last block on each member's disk, as it has said."""
         self.detector = FailureDetector()
         self.forgers: set[PeerId] = set()
         self.nonce = derive("nonce", options.secret)[:8]

@@ -185,6 +185,13 @@ class Done:
 
 
 @dataclass(slots=True)
+class Rot:
+    """Some stored block up to this height is damaged."""
+
+    through: int
+
+
+@dataclass(slots=True)
 class Need:
     """Training data that the task waits for, or that is damaged. The answer is `Obtained`."""
 
@@ -222,4 +229,4 @@ class Issued:
     void_below: int = 0
 
 
-Event = Start | Received | LinkUp | LinkDown | PortOpen | Done | Need | Tick | Load | Leave | Issued
+Event = Start | Received | LinkUp | LinkDown | PortOpen | Done | Need | Rot | Tick | Load | Leave | Issued

@@ -330,8 +330,20 @@ class FindBans(Job[tuple[View, list[Case]] | None]):
 
 
 @dataclass(frozen=True)
+class MendCommits(Job[View | None]):
+    """Replace the stored blocks after `view`, up to one that the next names. Returns the view after them."""
+
+    queue = Queue.CHORES
+    deferrable = foreign = True
+    view: View
+    commits: tuple[Commit, ...]
+    tip: bytes
+    """The digest of my last block, which no other names."""
+
+
+@dataclass(frozen=True)
 class ReadCommits(Job[list[Commit]]):
-    """As many as fit in one message."""
+    """As many as fit in one message, up to the first that is damaged."""
 
     queue = Queue.SERVE
     start: int

@@ -5,6 +5,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
+
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
@@ -194,6 +196,8 @@ class Peer:
                 self._puncher.on_port(event)
             case fx.Need(digest):
                 self._loader.need(digest)
+            case fx.Rot(through):
+                self._sync.mender.check(min(through, self._sync.saved_height))
             case fx.Load(busy):
                 ctx.busy = busy
             case fx.Leave(for_good):
@@ -276,7 +280,11 @@ class Peer:
                 self._rivals.on_message(sender, message)
             case wire.Status():
                 self._on_status(sender, message)
+            case wire.WantCommits(start) if ctx.serves(sender) and self._may_reply(sender):
+                if start <= self._sync.saved_height and self._may_read(sender, start):
+                    self._sync.send_commits(sender, start)
             case wire.Commits() if message.start <= ctx.view.height and not self._winding_down:
+                self._sync.mender.offer(sender, message)
                 taking_part = height is not None
                 if self._commit(message.commits[ctx.view.height - message.start :]):
                     self._sync.answered(sender)
@@ -369,12 +377,16 @@ class Peer:
         if (height := self._height) and status.height == self.ctx.view.height:
             for proof in status.proofs:
                 height.agreement.on_certified(proof)
+        if peer >= 0:
+            self.ctx.saved[peer] = status.saved_height
         self.recovery.hear(peer, status)
         self._reconsider()
 
     def _status(self) -> wire.Status:
-        if self._height:
-            return self._height.status()
+        status, model = self._height.status() if self._height else self._idle_status(), self.replica.model
+        return replace(status, saved_height=self._sync.saved_height, model_step=model.step if model else 0)
+
+    def _idle_status(self) -> wire.Status:
         record, height = self._record, self.ctx.view.height
         kept = (record.entry, record.lock) if record and record.height == height else ()
         proofs, seconds = tuple(proof for proof in kept if proof), self.ctx.step_seconds
@@ -468,6 +480,8 @@ class Peer:
     def _review_departures(self) -> None:
         near, polling = self._neighbourhood, self._status_poll.searching
         self._departures.review(near.unanswered, polling=polling, paused=near.blocked)
+        if heirs := self._departures.awaited_heirs:
+            self._sync.say("hello", heirs)
 
     def _end_height(self, block: Block) -> dict[str, float]:
         """Returns the height's marks, which are none if I took no part in it."""

@@ -17,7 +17,7 @@ from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.compute.accuracy import AccuracyCheck
 from swarmgrad.node.compute.calculator import Calculator, NoGradient, Unrepeatable
 from swarmgrad.node.compute.figures import to_export
-from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, History, commits
+from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, History, commits, sound_blocks
 from swarmgrad.node.compute.repetition import FaultyMachine, agreed, require_whole
 from swarmgrad.node.compute.upkeep import Keeper
 from swarmgrad.node.compute.versions import Version, Versions
@@ -381,7 +381,7 @@ class Engine:
     def _find_bans(self, job: jobs.FindBans) -> tuple[View, list[Case]] | None:
         view, blocks, lacking = job.view, job.last - job.view.state.height, []
         with suppress(Invalid):
-            for commit in islice(commits(self.store, view.height, blocks), blocks):
+            for commit in islice(commits(self.store, view.height, page=1), blocks):
                 view = ledger.extend(view, commit.block, vouched=True)
                 for case in cases.behind_bans(view.news):
                     wanted = evidence.exhibits(view, cases.accusation_of(case))
@@ -390,10 +390,23 @@ class Engine:
         return (view, lacking) if view is not job.view else None
 
     @perform.register
+    def _mend_commits(self, job: jobs.MendCommits) -> View | None:
+        view = job.view
+        with suppress(Invalid):
+            for length, commit in enumerate(job.commits, 1):
+                view = ledger.accept(view, commit, vouched=True)[1]
+                # Past voters can sign another block for this height, so certificates are not enough.
+                following = sound_blocks(self.store, view.height, view.height)
+                if view.state.tip in (job.tip, *(block.parent for block in following)):
+                    self.store.append_many(job.view.height, map(encode, job.commits[:length]))
+                    return view
+        return None
+
+    @perform.register
     def _read_commits(self, job: jobs.ReadCommits) -> list[Commit]:
         found, size = [], 0
         with suppress(Invalid):
-            for commit in commits(self.store, job.start, MAX_COMMITS):
+            for commit in commits(self.store, job.start, page=1):
                 found.append(commit)
                 size += len(encode(commit))
                 if size > MAX_BLOCK_BYTES or len(found) == MAX_COMMITS:

@@ -126,6 +126,13 @@ def commits(store: Store, start: int = 1, page: int = PAGE) -> Iterator[Commit]:
         start += len(records)
 
 
+def sound_blocks(store: Store, first: int, last: int) -> Iterator[Block]:
+    """Those of these heights that are stored and not damaged."""
+    for height in range(first, last + 1):
+        with suppress(Invalid):
+            yield from (decode_block(decode_commit(record).block) for record in store.records(height, 1))
+
+
 def latest_view(store: Store, first: View) -> View:
     """The view after the last stored block. Blocks since the last snapshot are checked again."""
     view = first

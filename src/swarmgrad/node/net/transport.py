@@ -183,6 +183,10 @@ class Transport:
         link = self._links.get(key)
         return link is not None and not (link.dialled or link.punched)
 
+    def is_sending(self, key: bytes) -> bool:
+        link = self._links.get(key)
+        return link is not None and link.outbox.first_lane() is not None
+
     def send(
         self,
         key: bytes,

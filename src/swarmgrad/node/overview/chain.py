@@ -1,12 +1,14 @@
 """Follows a stored ledger, and describes the swarm that it implies."""
 
 from collections import Counter, deque
+from contextlib import suppress
 from math import hypot
 
 from msgspec import Struct
 
 from swarmgrad.crypto.keys import TrustingVerifier
-from swarmgrad.node.compute.history import commits, latest_view
+from swarmgrad.errors import Invalid
+from swarmgrad.node.compute.history import commits, latest_view, sound_blocks
 from swarmgrad.node.overview.bans import BanFinder
 from swarmgrad.node.overview.credit import Credit
 from swarmgrad.node.overview.log import RECENT_STEPS
@@ -16,7 +18,7 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.juries import votes_needed
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
-from swarmgrad.protocol.types.blocks import Block, Work, decode_block
+from swarmgrad.protocol.types.blocks import Block, Work
 from swarmgrad.protocol.types.run import PeerId, Run
 from swarmgrad.protocol.types.statements import AuditNote, read_as
 
@@ -56,12 +58,18 @@ class Chain:
         if store.height() - before > REPLAY_BLOCKS:
             view = latest_view(store, self.view)
         else:
-            view = self._replay(store)
+            try:
+                view = self._replay(store)
+            except Invalid:
+                # The peer does not need an old block that has gone bad, and fetches it again.
+                view = latest_view(store, self.view)
         start = max(before, view.state.height - RECENT_STEPS) + 1
-        blocks = (decode_block(commit.block) for commit in commits(store, start))
-        self._recent += [_summarize(b, b.work) for b in blocks if b.work and b.height <= view.state.height]
+        self._recent += [
+            _summarize(b, b.work) for b in sound_blocks(store, start, view.state.height) if b.work
+        ]
         self.view = view
-        self.bans.refresh(store, view)
+        with suppress(Invalid):
+            self.bans.refresh(store, view)
         self._credit.refresh(store, view.state.height, len(view.state.members))
 
     def _replay(self, store: Store) -> View:

@@ -4,9 +4,9 @@ from collections import Counter
 
 import numpy as np
 
-from swarmgrad.node.compute.history import commits
+from swarmgrad.node.compute.history import sound_blocks
 from swarmgrad.node.storage.store import Store
-from swarmgrad.protocol.types.blocks import Signed, decode_block
+from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.protocol.types.statements import Effort, read
 
@@ -25,8 +25,7 @@ class Credit:
 
     def refresh(self, store: Store, height: int, members: int) -> None:
         self._batches = np.pad(self._batches, (0, members - len(self._batches)))
-        for _, commit in zip(range(self._height, height), commits(store, self._height + 1), strict=False):
-            block = decode_block(commit.block)
+        for block in sound_blocks(store, self._height + 1, height):
             if block.work:
                 shares = np.zeros(members)
                 for names, count in Counter(result.contributors for result in block.work.slices).items():

@@ -4,6 +4,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from swarmgrad.errors import Invalid
 from swarmgrad.node.storage.store import Store
@@ -31,14 +32,17 @@ class Scrubber:
             damaged += self._unchecked.popleft()[1]()
         return damaged
 
-    def patrol(self, repaired: Callable[[], None]) -> None:
-        """Check the other packs and the ledger, slowly. The next start fetches a damaged block again."""
+    def patrol(self, repaired: Callable[[], None], rotten: Callable[[int], None] = lambda _: None) -> None:
+        """Check the other packs and the ledger, slowly. `rotten` gets the end of a damaged page."""
         with suppress(OSError, Invalid):
             while self._unchecked:
                 if _unhurried(self._unchecked.popleft()[1]):
                     repaired()
             for start in range(1, self._store.height() + 1, PAGE):
-                _unhurried(lambda: self._store.records(start, PAGE))  # noqa: B023
+                try:
+                    _unhurried(partial(self._store.records, start, PAGE))
+                except Invalid:
+                    rotten(start + PAGE - 1)
 
 
 def _unhurried(work: Callable[[], object]) -> object:

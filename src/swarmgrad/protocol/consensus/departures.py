@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Set
 from math import inf
 
 from swarmgrad.errors import Invalid
+from swarmgrad.protocol.consensus.heirs import unconfirmed_heirs
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.net.routing import Router
@@ -51,7 +52,7 @@ class Departures:
         self._first_call = (0, 0)
         """The height and round of my first call for a handover at that height."""
         self._told_at: float | None = None
-        self._departed = False
+        self._departed = self._had_a_vote = False
         self.standing_by = False
         """I stay only for successors that are catching up, and further steps would outrun them."""
 
@@ -71,6 +72,14 @@ class Departures:
     def counting(self) -> bool:
         """Whether to poll the voters, since their loss may make a leaver needed."""
         return self._due_since is not None or self._ctx.now < self.noticed_at + QUICK_SECONDS
+
+    @property
+    def awaited_heirs(self) -> list[PeerId]:
+        """Until they have saved my last block, a crash would leave them in a layout that needs me."""
+        ctx = self._ctx
+        if ctx.membership.for_good:
+            return unconfirmed_heirs(ctx)
+        return unconfirmed_heirs(ctx, {*ctx.view.state.away, *self._notices}) if self._had_a_vote else []
 
     def hear(self, signed: Signed, presence: Presence) -> None:
         if signed.signer not in self._notices:
@@ -183,6 +192,7 @@ class Departures:
         if self._notices or self._due_since is not None or ctx.view.handing_over or stood_by:
             self._on_change()
         if ctx.membership.leaving:
+            self._had_a_vote |= ctx.me in ctx.view.grid.voters
             self._give_notice()
             if not self._departed and self._is_free(polling=polling, paused=paused):
                 self._departed = True
@@ -208,6 +218,8 @@ class Departures:
             return True
         if ctx.me == NOBODY:
             return not ctx.membership.for_good
+        if self.awaited_heirs and (ctx.membership.for_good or ctx.now < ctx.committed_at + SUCCESSOR_SECONDS):
+            return False
         recorded = not membership.changes_standing(view.state, ctx.me, ctx.membership.presence)
         if ctx.membership.for_good and not (recorded and membership.can_spare(view.state, ctx.me)):
             # Voters may lose a notice, and I will not be back to repeat it or to end a pause.

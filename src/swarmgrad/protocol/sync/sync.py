@@ -10,6 +10,7 @@ from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.jobs import ReadCommits
 from swarmgrad.protocol.sync.chain import MAX_UNSAVED_BLOCKS
+from swarmgrad.protocol.sync.mender import Mender
 from swarmgrad.protocol.types.blocks import Commit
 from swarmgrad.protocol.types.messages import Commits, Status
 from swarmgrad.protocol.types.run import PeerId
@@ -23,7 +24,8 @@ NEAR_BLOCKS = 4
 class Sync:
     def __init__(self, ctx: Context, status: Callable[[], Status]) -> None:
         self._ctx, self._status = ctx, status
-        self._saved_height = ctx.view.state.height
+        self.mender = Mender(ctx)
+        self.saved_height = ctx.view.state.height
         self._last_saved: Commit | None = None
         self._ahead: dict[PeerId, int] = {}
         self._callers: set[PeerId] = set()
@@ -41,7 +43,7 @@ class Sync:
     @property
     def _backlogged(self) -> bool:
         """I would have to discard any blocks, and a peer sends the same ones only so often."""
-        return self._ctx.view.state.height >= self._saved_height + MAX_UNSAVED_BLOCKS
+        return self._ctx.view.state.height >= self.saved_height + MAX_UNSAVED_BLOCKS
 
     def say(
         self,
@@ -55,7 +57,7 @@ class Sync:
 
     def saved(self, height: int, commit: Commit) -> None:
         held_back = self._backlogged
-        self._saved_height, self._last_saved = height, commit
+        self.saved_height, self._last_saved = height, commit
         if held_back:
             self._pursue()
         followers, self._followers = self._followers, {}
@@ -168,13 +170,15 @@ class Sync:
 
         def send(commits: list[Commit]) -> None:
             self._reading.discard(peer)
+            if not commits:
+                self.mender.check(start)
             urgency = self._send(peer, start, commits)
-            if start + len(commits) <= self._saved_height:
+            if start + len(commits) <= self.saved_height:
                 self.say("tell", [peer], urgency)
 
-        if start > self._saved_height:
+        if start > self.saved_height:
             self._followers[peer] = start
-        elif start == self._saved_height and self._last_saved:
+        elif start == self.saved_height and self._last_saved:
             send([self._last_saved])
         elif peer not in self._reading:
             self._reading.add(peer)

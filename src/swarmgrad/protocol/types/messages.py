@@ -205,6 +205,9 @@ class Status(Record, tag="status", frozen=True):
     """I will not vote up to this round."""
     step_seconds: Length = 0.0
     """How long steps have lately taken, for a peer that has timed none yet."""
+    saved_height: Count = 0
+    """The last block on my disk."""
+    model_step: Count = 0
 
 
 class Poll(Statement, frozen=True):
@@ -222,6 +225,12 @@ class Locked(Record, tag="locked", frozen=True):
 
     height: Count
     block: BlockBytes
+
+
+class WantCommits(Record, tag="want-commits", frozen=True):
+    """My copy of this block is damaged. Unlike a status, this says nothing of where I stand."""
+
+    start: Count
 
 
 class Commits(Record, tag="commits", frozen=True):
@@ -248,7 +257,7 @@ Message = (
     Signed | Certified | Routed | Abstain | Inspect | Part | Offer | Push | WantTile | Want | Give
     | Lack | WantHeader | WantHeaders | Submit | Deposit | Kept
     | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
-    | Parcel | Returned | Meet | Compare | Rival
+    | Parcel | Returned | Meet | Compare | Rival | WantCommits
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | StatusReply] = msgspec.msgpack.Decoder(

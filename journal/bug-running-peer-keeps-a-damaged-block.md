@@ -1,0 +1,15 @@
+# A running peer never mended a damaged block
+
+**Found by** an independent test of the core.
+
+**How it showed.** One bit of block 20 rotted on the only dialable member. A newcomer got no block in 150 s, nothing was logged, and `status` failed.
+
+**Cause.** A page with a damaged block was withheld whole, and only a start fetched blocks again.
+
+**Fix.** A page now ends before the damage. A read or the patrol that finds it starts `sync/mender`, which replays the ledger to that block and asks neighbours for it. A copy must have sound certificates, and be the one that the next block names. The request is a message of its own, since a status with an old height would mislead a peer that is recovering. `status` reads past the damage.
+
+**Cost.** The replay, in the background. Until the block is back, `status` leaves its step out of the members' credit.
+
+**Limit.** A damaged page of SQLite's own, or a run of damaged blocks that fills more than one message, is still mended only at the next start.
+
+**Test.** `test_a_running_relay_mends_the_blocks_that_a_newcomer_asks_for` and `test_a_block_with_a_false_certificate_mends_nothing` in tests/faults/test_damaged_ledgers.py, and the last test of tests/cli/test_mending.py.
