@@ -10,8 +10,8 @@ A batch that is not finite only in exact arithmetic did the same. The batch stay
 
 No trial at founding can see every batch, and the task has no right answer to give for such a one: PyTorch's own operator would give bytes that an auditor bans, and a write to a fixed tensor has no place in the vector.
 
-**Fix.** The peer skips such a batch and logs the cause, [as its checkers do](bug-hidden-state-stops-a-checker.md). To skip many would [train a wrong model](bug-empty-selection-skipped.md), so a peer stops with the cause once 8 of its last 32 batches were of that kind.
+**What we tried.** For a short while the peer skipped such a batch, and stopped only at 8 in 32. That was undone: a kind of example that is in a tenth of the batches would never be learnt, and every peer would exit with 0. That is [a wrong model](bug-empty-selection-skipped.md), which is worse than a stop.
 
-**Cost.** The model does not learn from the skipped batches. A successor with `arithmetic = "plain"` learns from those that lacked an operator.
+**What stands.** The peer whose batch it is stops, names the operator or the tensor, and says what to change. A successor with `arithmetic = "plain"` learns from the batches that lacked an operator. [Its checkers do not stop](bug-hidden-state-stops-a-checker.md), so a liar gains nothing from such a batch. This is a limit of the design.
 
-**Tests.** `test_a_bad_batch_is_skipped_and_logged` and `test_a_peer_whose_task_refuses_many_batches_stops_and_says_why` in `tests/faults/test_bad_batches.py`, and `test_an_operator_that_one_batch_in_a_million_needs_stops_no_peer` in `tests/tasks/exact/test_founding.py`.
+**Tests.** `test_a_sound_batch_that_the_task_refuses_is_never_skipped` in `tests/faults/test_bad_batches.py`, and `test_an_operator_that_one_batch_in_a_million_needs_is_named_and_stops_no_checker` in `tests/tasks/exact/test_founding.py`.

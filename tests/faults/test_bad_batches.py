@@ -59,7 +59,7 @@ def assert_nobody_is_blamed(swarm):
 
 
 @pytest.mark.parametrize("peers", [1, 2, 3, 8])
-@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("fault", ["ValueError", "OSError", "not finite"])
 def test_a_bad_batch_is_skipped_and_logged(spoil, fault, peers):
     swarm = WatchedSwarm(peers)
     swarm.advance(1, swarm.hosts)
@@ -124,9 +124,9 @@ def test_a_peer_whose_every_batch_fails_stops_and_says_why(spoil, fault, error, 
         swarm.advance(3)
 
 
-@pytest.mark.parametrize("fault", ["ValueError", "a rare operator", "a counter"])
-def test_a_bad_batch_is_no_cover_for_a_lie(spoil, monkeypatch, fault):
-    """The liar's batches are all bad, and it sends what it likes in their place."""
+@pytest.fixture
+def inventions(monkeypatch):
+    """The seeds of the batches in whose place the attacker `plain` has sent what it likes."""
     seeds = set()
 
     def invent(engine, view, spec, parameters):
@@ -135,20 +135,26 @@ def test_a_bad_batch_is_no_cover_for_a_lie(spoil, monkeypatch, fault):
 
     monkeypatch.setitem(BUILT_IN, "plain", Attack)
     monkeypatch.setattr(HostileEngine, "own_gradient", invent)
+    return seeds
+
+
+@pytest.mark.parametrize("fault", ["ValueError", "a rare operator", "a counter"])
+def test_a_bad_batch_is_no_cover_for_a_lie(spoil, inventions, fault):
     swarm = WatchedSwarm(8, hostile=[7], attack="plain")
-    spoil(seeds.__contains__, FAULTS[fault])
+    spoil(inventions.__contains__, FAULTS[fault])
     assert swarm.run_until(lambda: swarm.checker.view.state.banned, 300)
     assert swarm.noted("banned")[0]["reason"] == "a gradient for a batch that has none"
     assert {note["peer"] for note in swarm.noted("suspended")} == {7}
 
 
 @pytest.mark.parametrize("fault", ["a rare operator", "a counter"])
-def test_a_peer_whose_task_refuses_many_batches_stops_and_says_why(spoil, fault):
+def test_a_sound_batch_that_the_task_refuses_is_never_skipped(spoil, fault):
     swarm = WatchedSwarm(3)
     swarm.advance(1, swarm.hosts)
-    spoil(one_in(2, swarm), FAULTS[fault])
+    spoil(one_in(16, swarm), FAULTS[fault])
     with pytest.raises(UserError, match=fault):
         swarm.advance(60, seconds=600)
+    assert not swarm.noted("skipped")
 
 
 def test_hidden_state_on_a_batch_of_the_accused_stops_no_juror():
@@ -165,21 +171,21 @@ def test_hidden_state_on_a_batch_of_the_accused_stops_no_juror():
     swarm.advance(10, swarm.hosts[:7])
 
 
-def test_what_a_rare_batch_has_changed_reaches_no_other(monkeypatch):
-    swarm, sound = WatchedSwarm(8), SyntheticTask.gradient
-    swarm.advance(1, swarm.hosts)
-    rare = one_in(16, swarm)
+def test_what_a_liars_batch_has_changed_reaches_no_other(monkeypatch, inventions):
+    swarm, sound = WatchedSwarm(8, hostile=[7], attack="plain"), SyntheticTask.gradient
+    swarm.advance(1, swarm.hosts[:7])
     for host in swarm.hosts:  # Simulated hosts share one task.
         host.engine._load_task = partial(copy, host.engine.task)
         del host.engine.task
 
     def gradient(task, parameters, seed, share):
-        if rare(seed):
+        if seed in inventions:
             task.counter = getattr(task, "counter", 0) + 1
             raise HiddenState("this batch changed a counter")
         return sound(task, parameters, seed, share) + np.float32(getattr(task, "counter", 0))
 
     monkeypatch.setattr(SyntheticTask, "gradient", gradient)
-    swarm.advance(30, swarm.hosts)
-    assert swarm.noted("skipped")
-    assert_nobody_is_blamed(swarm)
+    assert swarm.run_until(lambda: swarm.checker.view.state.banned, 300)
+    swarm.advance(10, swarm.hosts[:7])
+    assert swarm.checker.view.state.banned == {7} and not swarm.noted("unfit")
+    assert {note["peer"] for note in swarm.noted("suspended")} <= {7}

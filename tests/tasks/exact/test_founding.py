@@ -150,7 +150,9 @@ def test_init_never_chooses_rounds_that_could_only_be_sampled(tmp_path, install,
     assert (run.task.local_steps, run.steps, run.calibration.exact) == (1, 100, False)
 
 
-def test_an_operator_that_one_batch_in_a_million_needs_stops_no_peer(found_run, founder, install):
+def test_an_operator_that_one_batch_in_a_million_needs_is_named_and_stops_no_checker(
+    found_run, founder, install
+):
     rare = TASK.replace("TARGET", "(x.atan() if seldom else x)").replace("[0] < 20", "[:3] == b'odd'")
     install("curve.py", rare)
     run = found_run("curve:make")
@@ -162,7 +164,7 @@ def test_an_operator_that_one_batch_in_a_million_needs_stops_no_peer(found_run, 
     )
     with pytest.raises(NoGradient) as skipped:
         calculator.gradient_to_sign(task.initial(), SimpleNamespace(step=1))
-    assert "atan" in skipped.value.failure.reason
+    assert "atan" in skipped.value.failure.reason and skipped.value.failure.refused
     assert calculator.gradient_to_sign(task.initial(), SimpleNamespace(step=2)).any()
 
 

@@ -33,8 +33,6 @@ WIDEST_JUMP = 0.5
 """As a share of a slice. No kink has moved a gradient by a fifth of this, so wider gaps get no nudges."""
 LEAST_LENGTH = 0.003
 """As a share of the first radius."""
-MOST_REFUSED, RECENT_BATCHES = 8, 32
-"""A peer stops once its task has refused so many of so many batches."""
 
 
 class NoGradient(Exception):
@@ -56,8 +54,6 @@ class Calculator:
     ) -> None:
         """Each calls the task once: `control` on the whole batch of a seed, and `compute` for a step."""
         self._run, self._control, self._compute = run, control, compute
-        self._refused: dict[bytes, bool] = {}
-        """For each of my recent batches."""
 
     def gradient(self, parameters: Vector, spec: GradientSpec) -> Vector:
         """A finite gradient, in the task's own buffer. Raises `NoGradient` if this batch has none."""
@@ -120,14 +116,6 @@ class Calculator:
     def pack(self, gradient: Vector, spec: GradientSpec, codec: Codec) -> list[Blob]:
         """The inputs to sign."""
         return agreed(lambda: [Blob.of(data) for data in codec.encode(gradient, spec.rounding_key)], _names)
-
-    def count_own(self, spec: GradientSpec, failure: Failure | None) -> None:
-        """Call for each batch of my own. If the task refuses many, the model would never learn their kind."""
-        self._refused[spec.draw] = failure is not None and failure.refused
-        if len(self._refused) > RECENT_BATCHES:
-            del self._refused[next(iter(self._refused))]
-        if failure and sum(self._refused.values()) >= MOST_REFUSED:
-            raise UserError(f"{MOST_REFUSED} of the last batches were skipped, because {failure.reason}")
 
     def confirm(self, parameters: Vector, claim: Claim) -> Finding | Unsteady | None:
         """Compute a gradient again whose input has failed `claims.check`, before anybody acts on that."""

@@ -155,11 +155,12 @@ class Engine:
             compute = partial(self.own_gradient, job.view, spec, version.parameters)
             gradient = self._while_wanted(job.wanted, spec, compute)
         except NoGradient as error:
-            self._calculator.count_own(spec, error.failure)
+            if error.failure.refused:
+                # The record is sound. If such batches were skipped, the model would never learn their kind.
+                raise UserError(error.failure.reason) from error
             return error.failure
         if isinstance(gradient, jobs.Unfinished | jobs.Unsteady):
             return gradient
-        self._calculator.count_own(spec, None)
         seconds = time.monotonic() - start
         try:
             inputs = self._calculator.pack(gradient, spec, job.view.codec())
