@@ -6,6 +6,6 @@
 
 **Cause.** Relative paths were used after the task had moved.
 
-**Fix.** Paths on the command line are made absolute at once. A peer returns to its first folder before it starts again, and so does `init` after its first build.
+**Fix.** Paths on the command line are made absolute at once, and so is the default folder of `local`, which the first fix missed. A peer returns to its first folder before it starts again, and so does `init` after its first build.
 
-**Test.** `tests/cli/test_terminal_and_signals.py`, `test_a_task_may_change_the_working_folder`.
+**Test.** `tests/cli/test_terminal_and_signals.py`, `test_a_task_may_change_the_working_folder` and the next.

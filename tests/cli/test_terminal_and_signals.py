@@ -173,3 +173,11 @@ def test_a_task_may_change_the_working_folder(collective, monkeypatch):
     peer.until(lambda: "Taking a break" in peer.output)
     collective.succeed("resume", "--home", peer.home)
     peer.advances()
+
+
+def test_so_may_that_of_a_local_swarm(collective, monkeypatch):
+    monkeypatch.chdir(collective.folder)
+    (collective.folder / "moving.py").write_text(TASK)
+    collective.environment["MOVE"] = "1"
+    collective.succeed("local", "--task", "moving:make", "--peers", 2, "--steps", 2)
+    assert list(collective.folder.glob("runs/*/report.json"))

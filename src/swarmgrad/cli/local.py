@@ -46,7 +46,7 @@ def _inspect_model(home: Home, report: Report) -> str | None:
 
 
 def run(options: argparse.Namespace, site: Site | None = None) -> int:
-    options.dir = options.dir or Path("runs", f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}")
+    options.dir = options.dir or Path.cwd() / "runs" / f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
     with open_swarm(options, site or Loopback()) as swarm:
         plan, path, launcher = swarm.plan, options.dir / "report.json", Launcher(swarm)
         size = f"{swarm.run.calibration.floats:,} floats"
