@@ -6,7 +6,7 @@
 
 **Cause.** A page with a damaged block was withheld whole, and only a start fetched blocks again.
 
-**Fix.** A page now ends before the damage. A read or the patrol that finds it starts `sync/mender`, which replays the ledger to that block and asks neighbours for it. A copy must have sound certificates, and be the one that the next block names. The request is a message of its own, since a status with an old height would mislead a peer that is recovering. `status` reads past the damage.
+**Fix.** A page now ends before the damage. A read or the patrol that finds it starts `sync/mender`, which replays the ledger to that block and asks neighbours for it. A copy must have sound certificates, and be the one that the next block names. Whoever sends another is not heard again for that block, or a liar could always answer first. The request is a message of its own, since a status with an old height would mislead a peer that is recovering. `status` reads past the damage.
 
 **Cost.** The replay, in the background. Until the block is back, `status` leaves its step out of the members' credit.
 

@@ -11,7 +11,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import commits
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.types.blocks import Signed
-from swarmgrad.protocol.types.messages import Commits, Status, read_sent
+from swarmgrad.protocol.types.messages import Commits, Status, WantCommits, read_sent
 from swarmgrad.protocol.types.statements import Vote
 
 
@@ -85,8 +85,22 @@ def test_a_block_with_a_false_certificate_mends_nothing():
     for host in others:
         swarm.crash(host)
     swarm.feed(relay, fx.Rot(256))
-    for commit, mended in (replace(true, certificate=other.certificate), False), (true, True):
+    false = replace(true, certificate=other.certificate)
+    for sender, commit, mended in (1, false, False), (2, true, True):
         swarm.wait(5)
-        swarm.feed(relay, fx.Received(1, Commits(20, (commit,))))
+        swarm.feed(relay, fx.Received(sender, Commits(20, (commit,))))
         swarm.wait(1)
         assert (20 in relay.store.sound_heights()) == mended
+
+
+def test_a_liar_that_always_answers_first_does_not_keep_a_block_damaged():
+    swarm, relay = rotten_relay([20])
+    (other,) = islice(commits(relay.store, 19, page=1), 1)
+
+    def answer(host, effect):
+        if host is relay and isinstance(getattr(effect, "message", None), WantCommits):
+            swarm.at(0, lambda: swarm.feed(relay, fx.Received(1, Commits(20, (other,)))))
+
+    swarm.observers.append(answer)
+    swarm.feed(relay, fx.Rot(256))
+    assert swarm.run_until(lambda: 20 in relay.store.sound_heights(), 10)

@@ -19,6 +19,8 @@ class Mender:
         self._ctx, self._through = ctx, 0
         self._view: View | None = None
         """Before the damaged block that I am asking for."""
+        self._useless: set[PeerId] = set()
+        """Their copies did not mend it. A liar could otherwise always answer first."""
         self._timer = ctx.forever.child()
 
     def check(self, through: int) -> None:
@@ -44,21 +46,24 @@ class Mender:
     def _ask(self, view: View) -> None:
         ctx = self._ctx
         self._view = view
-        ctx.send(ctx.some_links(1), WantCommits(view.height))
+        if sources := sorted(ctx.member_links - self._useless):
+            ctx.send([ctx.random.choice(sources)], WantCommits(view.height))
         self._timer = ctx.forever.child()
         self._timer.after(RETRY_SECONDS, lambda: self._ask(view))
 
     def offer(self, sender: PeerId, page: Commits) -> None:
         ctx, view = self._ctx, self._view
-        if view is None or page.start != view.height or not ctx.serves(sender):
+        if view is None or page.start != view.height or sender < 0 or sender in self._useless:
             return
 
         def mended(after: View | None) -> None:
             if after:
                 ctx.note("mended", height=view.height)
+                self._useless.clear()
                 self._replay(after)
             else:
-                ctx.forever.after(RETRY_SECONDS, lambda: self._ask(view))
+                self._useless.add(sender)
+                self._ask(view)
 
         self._view = None
         self._timer.close()
