@@ -14,8 +14,9 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.rounds import Standard, _needed
+from swarmgrad.protocol.rules.rounds import Standard, _needed, vetted_per_peer
 from swarmgrad.protocol.step.tiles import TileOwner
+from swarmgrad.protocol.step.vetting import Vetting
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import Inspect, Part
@@ -147,12 +148,10 @@ def test_machines_that_round_differently_train_together_and_ban_only_a_liar(atta
 
     with patch.multiple(SyntheticTask, bit_reproducible=False, gradient=rounded):
         swarm = Swarm(8, attack)
-        assert swarm.reach(90) < 90 * 2
+        assert swarm.reach(90) < 90 * 8
     punished = {note.fields["peer"] for *_, note in swarm.notes if note.event in ("suspended", "banned")}
     assert not swarm.run.calibration.exact and punished == swarm.hostile == swarm.checker.view.state.banned
-    # Even one audit for each step finds a liar in seven steps on average, and the third finding bans it.
-    lies = sum(work.share_of(liar) for work in swarm.works[1:] for liar in swarm.hostile)
-    assert lies <= 3 * 7
+    assert not any(work.share_of(liar) for work in swarm.works[1:] for liar in swarm.hostile)
     assert all(any(work.share_of(peer) for work in swarm.works) for peer in {*range(8)} - swarm.hostile)
 
 
@@ -182,4 +181,42 @@ def test_rounds_of_twenty_minutes_lose_no_work_to_timeouts_and_survive_restarts(
 
 @pytest.mark.parametrize("seed", [*range(12), 364, 300592])
 def test_a_schedule_of_faults(seed):
+    RoundsSchedule(seed).run()
+
+
+@pytest.fixture
+def inexact(monkeypatch):
+    monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
+
+
+@pytest.mark.parametrize("peers", [8, 20])
+def test_no_inexact_lie_counts_although_liars_sign_tiles_without_looking(inexact, monkeypatch, peers):
+    swarm, sift = Swarm(peers, "sign-flip"), Vetting.sift
+
+    def blindly(vetting, inputs, column, then):
+        then(inputs) if vetting._stage.ctx.me in swarm.hostile else sift(vetting, inputs, column, then)
+
+    monkeypatch.setattr(Vetting, "sift", blindly)
+    assert swarm.run_until(lambda: swarm.checker.view.state.step >= 8, 240)
+    assert swarm.liars and not any(work.share_of(peer) for work in swarm.works[1:] for peer in swarm.hostile)
+    assert swarm.checker.view.state.suspensions["contributor"].keys() <= swarm.hostile
+
+
+def test_long_inexact_rounds_lose_no_work_and_take_about_as_long_as_foretold(inexact):
+    with patch("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 20):
+        swarm = Swarm(8, seconds=300)
+        assert swarm.reach(2) < 2 * 1.5 * vetted_per_peer(8, swarm.run.rules.trainers, swarm.run.steps)
+    assert all(work.share_of(peer) == 1 for work in swarm.works for peer in range(8))
+
+
+def test_a_slow_machine_soon_contributes_a_shorter_inexact_round(inexact):
+    swarm = Swarm(8, slow={5: 3})
+    swarm.reach(10)
+    view = swarm.checker.view
+    assert view.effort(5) <= 4 and all(view.effort(peer) == 8 for peer in range(8) if peer != 5)
+    assert any(work.share_of(5) for work in swarm.works[6:])
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_schedule_of_faults_in_inexact_rounds(inexact, seed):
     RoundsSchedule(seed).run()

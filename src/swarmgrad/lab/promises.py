@@ -104,7 +104,7 @@ class Checker:
                 _expect(
                     2 * len(signers & set(column)) > len(column), f"step {block.step} has an unaudited slice"
                 )
-            if self._simulation.run.checks_rounds:
+            if self._simulation.run.task.has_rounds:
                 self._check_rounds(block)
             else:
                 _expect(block.work.audits, f"step {block.step} has no audited gradient")

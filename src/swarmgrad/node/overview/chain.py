@@ -93,7 +93,7 @@ class Chain:
 
     def audits(self) -> Audits:
         passed = sum(len(summary.audited) for summary in self._recent)
-        share = 1.0 if self.view.run.checks_rounds else self.view.audits.audit_share(0)
+        share = 1.0 if self.view.lineup else self.view.audits.audit_share(0)
         return Audits(len(self._recent), passed, share, self.view.audits.alert)
 
     def _standing(self, peer: PeerId) -> Standing:

@@ -174,7 +174,7 @@ def recipe_for(view: View, tiles: Sequence[Tile], *, afresh: bool) -> Recipe:
         first.radius,
         digests,
         weights,
-        view.divisor(sum(weights), [given.signer for tile in tiles for given in tile.inputs]),
+        view.divisor(sum(weights)),
         carry,
     )
 

@@ -225,8 +225,9 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
         [read_as(a, AuditNote) for a in audits] if vouched else view.audits.check_audits(audits, block.round)
     )
     targets = {note.target for note in notes}
-    if view.lineup:
+    if view.run.checks_rounds:
         require(confirmations.cover(view, state.rounds, work.slices, state_hash), "an unconfirmed round")
+    if view.lineup:
         targets = set(view.lineup.trainers)
 
     state.radii = radius.follow(view.gauges, calibration, view.sampled, work.slices, state.beacon)

@@ -1,6 +1,6 @@
 """What the ledger implies for one height: the grid, the radii, and what each member owes."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from itertools import compress, count
@@ -190,9 +190,9 @@ class View:
 
     @cached_property
     def lineup(self) -> Lineup | None:
-        """Who trains and who checks, in a run of checked rounds."""
+        """Who trains and who checks, in a run of rounds."""
         run, state = self.run, self.state
-        if not run.checks_rounds:
+        if not run.task.has_rounds:
             return None
         return Lineup(
             state.layout,
@@ -226,12 +226,9 @@ class View:
         most = self.lineup.size if self.lineup else len(self.grid.place)
         return float(min(max(self.state.turnout or most, inputs / MAX_STEP_GAIN), most))
 
-    def divisor(self, inputs: int, senders: Sequence[PeerId] = ()) -> float:
-        """Of a slice's sum. A shorter round is scaled by its share of the tokens, and counts as that.
-
-        Where rounds are not checked, everybody may train, so the share is that of the inputs' `senders`.
-        """
-        trainers = self.lineup.trainers if self.lineup else senders if self.run.task.local_steps > 1 else ()
+    def divisor(self, inputs: int) -> float:
+        """Of a slice's sum. A shorter round is scaled by its share of the tokens, and counts as that."""
+        trainers = self.lineup.trainers if self.lineup else ()
         share = sum(map(self.effort, trainers)) / (FULL_EFFORT * len(trainers)) if trainers else 1
         return self.usual_inputs(inputs) * share
 

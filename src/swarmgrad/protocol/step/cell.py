@@ -19,6 +19,7 @@ from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.gather import HALF_OF_THE_TILES, Gather
 from swarmgrad.protocol.step.slices import Slices
 from swarmgrad.protocol.step.tiles import TileOwner
+from swarmgrad.protocol.step.vetting import Vetting
 from swarmgrad.protocol.types.blocks import Signed, Work
 from swarmgrad.protocol.types.messages import Abstain, Inspect, Part, WantHeader, WantTile
 from swarmgrad.protocol.types.run import PeerId
@@ -51,13 +52,16 @@ class Cell:
             index: Column(stage, index, self._tiles, court, fetcher, server, self.slices.publish, on_change)
             for index in stage.columns
         }
-        self._attester = Attester(stage, court, fetcher)
+        lineup, exact = stage.view.lineup if stage.training else None, stage.view.run.calibration.exact
+        self._vetting = Vetting(stage, lineup, court) if lineup and not exact else None
+        self._attester = Attester(stage, court, fetcher, self._vetting)
         self.complainant = Complainant(stage, self.columns.values())
         tiles = stage.grid.tiles_owned(stage.ctx.me) if stage.training else []
-        lineup = stage.view.lineup
-        self.checker = Checker(stage, lineup, court, on_change) if lineup and stage.training else None
+        self.checker = Checker(stage, lineup, court, on_change) if lineup and exact else None
         refuted = self.checker.refutes if self.checker else court.keeps_out
-        self._owned = {tile: TileOwner(stage, *tile, contributor.deposits, refuted) for tile in tiles}
+        self._owned = {
+            tile: TileOwner(stage, *tile, contributor.deposits, refuted, self._vetting) for tile in tiles
+        }
         self.auditor = Auditor(stage, self.columns, contributor, court, fetcher)
         self._hurried: set[tuple[int, int]] = set()
         self._timed = self._report_timed = self._sampled = self._halfway = False
@@ -107,7 +111,10 @@ class Cell:
         def arm() -> None:
             self._arm_fallback(self._stage.ctx.step_seconds)
 
-        self.checker.begin(self._contributor.last, arm) if self.checker else arm()
+        if self.checker:
+            self.checker.begin(self._contributor.last, arm)
+        else:
+            self._vetting.begin(arm) if self._vetting else arm()
 
     def _arm_fallback(self, guess: float) -> None:
         """Every wait has a denominator. This is the fallback for when even that is never reached.
@@ -206,6 +213,8 @@ class Cell:
     def close(self) -> None:
         self.auditor.end()
         self._attester.close()
+        if self._vetting:
+            self._vetting.close()
         for column in self.columns.values():
             column.close()
         for owner in self._owned.values():

@@ -257,6 +257,10 @@ class Contributor:
         turns = max(2, rounds_per_peer(len(ctx.view.grid.place), run.rules.trainers, run.steps))
         step = ctx.pace.typical("step", 0, fewest_samples=3) or max(ctx.step_seconds, ctx.now - self._began)
         tiles = max(ctx.pace.typical("tiles", 0), step / turns)
+        if not run.calibration.exact:
+            # There an owner repeats its inputs before it makes its tile, and takes no more meanwhile.
+            usual = max(ctx.pace.typical(f"inputs to {column}", 0) for column in range(ctx.view.grid.columns))
+            tiles = TIMELY_FACTOR * usual or tiles
         if self._seconds:
             late = self._seconds > tiles / (HOPEFUL_SHARE if self._misses else TIMELY_SHARE)
             late |= self._misses >= MAX_MISSES

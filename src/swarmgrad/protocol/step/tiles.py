@@ -13,6 +13,7 @@ from swarmgrad.protocol.rules.attesters import Attesters
 from swarmgrad.protocol.rules.cases import CHALLENGE_BLOCKS, oldest_to_show
 from swarmgrad.protocol.step.deposits import Deposits
 from swarmgrad.protocol.step.gather import JITTER_SECONDS, Gather
+from swarmgrad.protocol.step.vetting import Inputs, Vetting
 from swarmgrad.protocol.types.blocks import Outcome, Signed
 from swarmgrad.protocol.types.messages import Abstain, Inspect, Part
 from swarmgrad.protocol.types.run import PeerId
@@ -42,10 +43,11 @@ class TileOwner:
         column: int,
         deposits: Deposits,
         refuted: Callable[[Signed], bool],
+        vetting: Vetting | None,
     ) -> None:
         """`refuted` tells whether an input is known to be wrong."""
         self._stage, self._row, self._column, self._refuted = stage, row, column, refuted
-        ctx, self._deposits = stage.ctx, deposits
+        ctx, self._deposits, self._vetting = stage.ctx, deposits, vetting
         self._promised: set[PeerId] = set()
         self._senders = stage.view.dues.senders(row, column) - stage.view.benched
         # A guest's link is made for the occasion, and may not come up at all.
@@ -134,13 +136,18 @@ class TileOwner:
         )
 
     def _clip(self) -> None:
-        stage, ctx = self._stage, self._stage.ctx
-        stage.mark("inputs")
+        self._stage.mark("inputs")
         if self._barred:
             return
-        carry = self._carry
         inputs = [self._inputs.pop(peer) for peer in sorted(self._inputs)]
         inputs = [(signed, blob) for signed, blob in inputs if not self._refuted(signed)]
+        if self._vetting and inputs:
+            self._vetting.sift(inputs, self._column, self._make)
+        else:
+            self._make(inputs)
+
+    def _make(self, inputs: Inputs) -> None:
+        stage, ctx, carry = self._stage, self._stage.ctx, self._carry
         if not inputs:
             self._abstain()
             return

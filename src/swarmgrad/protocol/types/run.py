@@ -254,7 +254,7 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def checks_rounds(self) -> bool:
-        """Checkers confirm a round by its digests. An inexact one is audited like a single gradient."""
+        """Checkers confirm a round by its digests. An inexact one is left to its tiles' signers."""
         return self.task.has_rounds and self.calibration.exact
 
     @property
