@@ -8,6 +8,8 @@
 
 **Fix.** The narrator hands its text to a thread, which drops the oldest beyond 1,000 pieces. An ending peer waits 5 s at most for it.
 
+**A second try.** An independent test of this fix found that the news of a break was still printed directly, so such a peer never came back from one. It goes the same way now.
+
 **Cost.** A thread. What a task prints itself can still hold up that task's work.
 
 **Test.** `test_a_terminal_that_takes_no_output_holds_up_nothing` in tests/node/test_limits.py.

@@ -8,6 +8,8 @@
 
 **Fix.** A follower reads as far as the first damaged block. The step that must not be lost is the later of the last readable block's and the event log's, for `--undo` as well.
 
-**Cost.** One pass over the ledger. Such a follower is told that it cannot check the model.
+**A second try.** An independent test of this fix found that a follower always stopped at the damage, even where its snapshot lay beyond it. It then advised giving up steps that it held whole. It now stops there only if it needs that block. Making room met the same damage, and a zeroed page kept the database from opening, which a follower now rescues first. `verify` goes on reporting the earlier ledger, which nobody can mend.
+
+**Cost.** A follower that needs a damaged block is told that it cannot check the model.
 
 **Tests.** `test_a_member_with_a_damaged_ledger_follows_only_a_successor_that_keeps_its_steps` and `test_a_successor_that_has_trained_is_not_undone_although_its_ledger_is_gone` in tests/cli/test_successor_chains.py.

@@ -8,7 +8,7 @@
 
 **Cost.** Two more syncs of the folder for each pruned checkpoint. Whoever deletes old steps by hand must run `join --repair` before the folder verifies.
 
-**Without the log.** What a peer has skipped is known only from its event log, and a folder that had lost steps and the log together passed. Such a folder is now held to every step that it has not pruned. A latecomer's folder without its log therefore fails until `join --repair`.
+**Without the log.** What a peer has skipped is known only from its event log, and a folder that had lost steps and the log together passed. Such a folder is now held to every step that it has not pruned. A latecomer's folder without its log therefore fails until `join --repair`. At first this held whenever the log had no entry for the present ledger, which an independent test showed to fail a sound folder after `init --undo`.
 
 **What is left.** Once a peer has begun a new log, older gaps look like skipped steps. `verify` names those steps, and the bans whose exhibits are gone, as resting on certificates alone. A folder holds no gradients of a step, so auditors who signed without computing leave no trace in it. The bans of an earlier format are not tried again, since that would take that release's arithmetic.
 

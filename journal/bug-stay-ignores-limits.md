@@ -8,6 +8,8 @@
 
 **Fix.** The wait after the last step asks about breaks as training does, which also saves the count. The peer then starts again into its break, and serves once more afterwards.
 
+**A second try.** An independent test of this fix found that a run which had ended worse than it began gave that verdict at the first break, and the peer exited. It now waits for the real exit.
+
 **Cost.** None.
 
 **Test.** `test_a_peer_that_stays_after_the_last_step_still_takes_its_breaks` in tests/cli/test_breaks.py.

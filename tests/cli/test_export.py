@@ -149,6 +149,17 @@ def test_a_run_that_ends_with_five_times_its_first_loss_is_no_success(collective
     assert "Wrote step 50" in collective.succeed("export", peer.home, collective.folder / "m.safetensors")
 
 
+def test_a_peer_that_stays_gives_that_verdict_at_its_exit_and_not_at_a_break(collective, cli):
+    (collective.folder / "cliff.py").write_text(CLIFF.replace("1e6", "5"))
+    collective.found(task={"name": "cliff:make", "kind": "huge loss"}, steps=50)
+    peer = collective.join("organizer", "--stay")
+    peer.until(lambda: peer.events("lingering"))
+    peer.until(lambda: any(event["step"] == 50 for event in peer.events("loss")))
+    cli("pause", peer.home)
+    peer.until(lambda: "Taking a break" in peer.output)
+    assert "worse than it began" not in peer.output
+
+
 def test_an_average_that_is_worse_than_the_start_gives_way_to_the_steps_own_parameters(collective):
     lagging = CLIFF.replace("if parameters.mean() > 0.02 else", "if 0 < parameters.mean() < 0.02 else")
     (collective.folder / "cliff.py").write_text(lagging)

@@ -17,6 +17,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import salvage
+from swarmgrad.node.inspect.holdings import repair
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.setup.invitations import Invite
 from swarmgrad.node.storage.store import Store
@@ -140,6 +141,37 @@ def test_a_member_with_a_damaged_ledger_follows_only_a_successor_that_keeps_its_
         follow(pair.member, replace(run, origin=replace(run.origin, step=11)).encode(), print)
     follow(pair.member, run.encode(), print)
     assert pair.member.run() == run
+
+
+def test_damage_before_the_snapshot_hides_no_step_from_a_follower(collective, cli):
+    collective.found(steps=150, min_peers=2)
+    peers = [collective.join("organizer"), collective.join("a", *collective.invite())]
+    assert [peer.wait() for peer in peers] == [0, 0]
+    folders = Folders(collective, cli)
+    run = decode_run(folders.successor(folders.organizer, text="steps = 200"))
+    spoil_ledger(folders.member, "UPDATE ledger SET value = x'00' WHERE height = 3")
+    with pytest.raises(UserError, match="have the others follow this peer"):
+        follow(folders.member, replace(run, origin=replace(run.origin, step=9)).encode(), print, at_step=9)
+    follow(folders.member, run.encode(), (told := []).extend)
+    assert told[0] == "it starts from step 150"
+
+
+@pytest.mark.parametrize("damage", ["a record", "a page"])
+def test_a_member_with_a_full_folder_and_a_damaged_database_follows(pair, damage):
+    successor, file = pair.successor(pair.organizer), pair.member.path / "ledger.sqlite"
+    spoil_ledger(pair.member, "UPDATE ledger SET value = x'00' WHERE height = 6")
+    if damage == "a page":
+        file.write_bytes(file.read_bytes()[:-4096] + bytes(4096))
+    follow(pair.member, successor, print, replace(pair.member.settings(), disk_bytes=1))
+    assert pair.member.run_file.read_bytes() == successor
+
+
+def test_a_folder_that_has_skipped_steps_still_verifies_after_an_undo(pair):
+    next(pair.member.packs.glob("aggregate.5.*")).unlink()
+    repair(pair.member, pair.member.run())
+    follow(pair.member, pair.successor(pair.organizer), print)
+    pair.undo(pair.member)
+    assert "No fault found" in pair.cli("verify", pair.member.path)
 
 
 def test_a_successor_that_has_trained_is_not_undone_although_its_ledger_is_gone(pair):

@@ -16,6 +16,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.format3.records import Commit, decode
 from swarmgrad.node.migration.format4 import ledger
 from swarmgrad.node.migration.format4.folder import Folder
+from swarmgrad.node.migration.format4.successor import Format4
 from swarmgrad.node.migration.procedure import check_old_ledgers, migrate
 from swarmgrad.node.succession.checks import continues
 from swarmgrad.node.succession.swap import CLEARED, READY, earlier
@@ -83,6 +84,16 @@ def test_the_first_invitation_still_names_a_run_that_was_succeeded_and_then_migr
     first = origin_of(home.run_file.read_bytes()).run_id
     migrate(home)
     assert continues(home, first) and first in home.run().origin.lineage
+
+
+def test_invitations_that_a_missed_run_of_this_format_forgot_keep_nobody_from_following(released):
+    home = first_peer(released, "synthetic")
+    with closing(Format4(home, home.shards)) as old:
+        run = old.successor()[0]
+        later = replace(
+            run, origin=replace(run.origin, run_id=b"missed", ancestors=((run.origin.run_id, 21),))
+        )
+        assert (old.knowledge(run).admitted, old.knowledge(later).admitted) == (1, 0)
 
 
 def test_a_swap_that_the_old_release_left_unfinished_is_finished_first(released):

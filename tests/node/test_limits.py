@@ -8,7 +8,9 @@ import threading
 
 import pytest
 
+from swarmgrad.cli import volunteer
 from swarmgrad.cli.narrator import Narrator
+from swarmgrad.cli.outlet import outlet_of
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.compute.engine import Engine
@@ -72,3 +74,19 @@ def test_a_models_configuration_writes_no_control_codes():
     config["rope_parameters"] = {"rope_type": "\x1b[2J"}
     built = subprocess.run([sys.executable, "-c", BUILD, json.dumps(config)], capture_output=True, check=True)
     assert b"\x1b[2J" not in built.stdout + built.stderr
+
+
+def test_the_news_of_a_break_waits_for_no_terminal(monkeypatch):
+    flowing = threading.Event()
+
+    class Stopped(io.StringIO):
+        def write(self, text):
+            flowing.wait(30)
+            return super().write(text)
+
+    monkeypatch.setattr(sys, "stdout", terminal := Stopped())
+    volunteer._tell("Taking a break.")
+    assert not terminal.getvalue()
+    flowing.set()
+    outlet_of(terminal).flush(30)
+    assert terminal.getvalue() == "Taking a break.\n"

@@ -7,7 +7,7 @@ from itertools import pairwise
 from statistics import median
 from typing import TextIO
 
-from swarmgrad.cli.outlet import Outlet
+from swarmgrad.cli.outlet import outlet_of
 from swarmgrad.node.events import Event
 from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import Contribution
@@ -61,7 +61,7 @@ class Narrator:
 
     def __init__(self, output: TextIO, settings: Settings) -> None:
         self._settings, self._work, self._advice = settings, OwnWork(), ""
-        self._outlet, self._live = Outlet(output), output.isatty()
+        self._outlet, self._live = outlet_of(output), output.isatty()
         self._applied: deque[Event] = deque(maxlen=20)
         self._loss: float | None = None
         self._loss_step = 0

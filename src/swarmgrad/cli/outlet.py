@@ -3,6 +3,7 @@
 import threading
 from collections import deque
 from contextlib import suppress
+from functools import cache
 from typing import TextIO
 
 BACKLOG = 1000
@@ -38,3 +39,9 @@ class Outlet:
             with suppress(OSError, ValueError):
                 self._output.write(text)
                 self._output.flush()
+
+
+@cache
+def outlet_of(output: TextIO) -> Outlet:
+    """All that goes to one place goes through one outlet, and so keeps its order."""
+    return Outlet(output)

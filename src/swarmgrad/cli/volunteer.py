@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from swarmgrad.cli import forks
 from swarmgrad.cli.enrolment import enrol
 from swarmgrad.cli.narrator import Narrator
+from swarmgrad.cli.outlet import outlet_of
 from swarmgrad.errors import DiskError, UserError, describe
 from swarmgrad.node.attendance import BREAK_POLL_SECONDS, Attendance
 from swarmgrad.node.breaks import Breaks
@@ -25,7 +26,7 @@ from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.node.net.addresses import run_network, runner, split_address
 from swarmgrad.node.net.gauge import ALLOW_BBR, may_use_bbr
 from swarmgrad.node.setup.capacity import history_needed
-from swarmgrad.terminal import complain, say
+from swarmgrad.terminal import complain, inert
 
 T = TypeVar("T")
 PASSING_OPTIONS = "steps", "stay", "dashboard", "tensorboard", "verbose"
@@ -83,7 +84,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
             asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, attendance.ask_to_leave)
         await attendance.run()
-        if not arguments.for_good:
+        if not (arguments.for_good or attendance.left_for_a_break):
             attendance.shell.evaluator.require_success()
         return attendance.left_for_a_break
 
@@ -111,9 +112,7 @@ def take_part(arguments: Namespace) -> NoReturn:
 
 
 def _tell(text: str) -> None:
-    """A peer may outlive its terminal."""
-    with suppress(OSError):
-        say(text)
+    outlet_of(sys.stdout).write(inert(text) + "\n")
 
 
 @contextmanager

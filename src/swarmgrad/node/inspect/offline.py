@@ -1,9 +1,10 @@
 """Reading a peer's folder without changing it, whether or not the peer is running."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
@@ -21,6 +22,7 @@ from swarmgrad.tasks.base import Task
 
 TRIES = 5
 """How often a running peer may prune what is being read."""
+T = TypeVar("T")
 
 
 class Latest(NamedTuple):
@@ -79,27 +81,25 @@ class Reader:
 
     def latest(self) -> Latest:
         """As far as the folder can be read, even if its peer is adding and pruning steps meanwhile."""
-        logged = last_logged_step(self.home)  # First, so that it is never the newer.
-        view, model, saved_step = self._latest_sound()
-        return Latest(view, model, max(saved_step, logged))
+        known = max(last_logged_step(self.home), self.saved_step())  # First, so that it is never the newer.
 
-    def _latest_sound(self) -> Latest:
+        def before_damage() -> Latest:
+            return Latest(view := self.view(), self.latest_model(view), known)
+
+        view, model, saved_step = self.despite_damage(self._latest_beside_peer, before_damage)
+        return Latest(view, model, max(saved_step, known))
+
+    def despite_damage(self, read: Callable[[], T], again: Callable[[], T] | None = None) -> T:
+        """If `read` meets a damaged block, the ledger ends before the first such from then on."""
         try:
-            return self._latest_beside_peer()
+            return read()
         except Invalid:
-            saved = self.saved_step()
-            if not self.stop_at_damage():
+            sound = self.store.sound_heights()
+            gap = next(height for height in range(1, len(sound) + 2) if height not in sound)
+            if gap > self.store.height():
                 raise
-        view = self.view()
-        return Latest(view, self.latest_model(view), saved)
-
-    def stop_at_damage(self) -> bool:
-        """From now on the ledger ends before its first damaged block. Returns whether it has one."""
-        sound = self.store.sound_heights()
-        gap = next(height for height in range(1, len(sound) + 2) if height not in sound)
-        if damaged := gap <= self.store.height():
-            self.store.gaps = (gap,)
-        return damaged
+        self.store.gaps = (gap,)
+        return (again or read)()
 
     def _latest_beside_peer(self) -> Latest:
         """The packs are listed after the ledger is read, so that the list is never the older of the two."""

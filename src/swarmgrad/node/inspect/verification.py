@@ -127,7 +127,7 @@ class _Verification:
             if entry.event == "finished":
                 require(entry.step <= state.hashed_step, "the ledger has lost the block that ended the run")
         self._duty = holdings.duty_of(self._log, self._step_at.__getitem__)
-        if not self._log:
+        if not self._reader.home.events_file.exists():
             # Nothing shows that the peer ever skipped a step, so it is held to them all.
             self._duty.aggregates.update(range(self._run.start + 1, state.hashed_step + 1))
         for step, published in self._hashes.items():

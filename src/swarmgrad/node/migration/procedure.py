@@ -12,7 +12,8 @@ from swarmgrad.node.migration.format3.successor import Format3
 from swarmgrad.node.migration.format4.successor import Format4
 from swarmgrad.node.migration.old_runs import ModelIsBehind, OldRun
 from swarmgrad.node.storage.files import sync_directory
-from swarmgrad.node.storage.store import EARLIER
+from swarmgrad.node.storage.rescue import rescue_if_damaged
+from swarmgrad.node.storage.store import DATABASE, EARLIER
 from swarmgrad.node.succession.changes import starting_point
 from swarmgrad.node.succession.checks import check_successor, predecessor
 from swarmgrad.node.succession.swap import exclusive, is_pending, swap
@@ -74,6 +75,7 @@ def follow_migration(home: Home, data: bytes, consent: Consent) -> None:
     run = decode_run(data)
     if not needs_migration(folder := predecessor(home, run)):
         raise UserError("that run is not a migration: follow it with `swarmgrad join` and its invitation")
+    rescue_if_damaged(folder.path / DATABASE)
     with _open(folder, home) as old:
         known, changes = old.knowledge(run), list(old.changes(run))
         saved = max(old.damage.saved, last_logged_step(folder)) if old.damage else known.step

@@ -1,7 +1,7 @@
 """Moving a damaged database aside, and copying what is sound in it to a new one. This may be cut short."""
 
 import shutil
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from itertools import count, takewhile
 from pathlib import Path
 
@@ -61,6 +61,14 @@ def _salvage_without_first_page(records: Records, damaged: Path, copy: Path) -> 
 def _delete(database: Path) -> None:
     for suffix in _SUFFIXES:
         Path(f"{database}{suffix}").unlink(missing_ok=True)
+
+
+def rescue_if_damaged(database: Path) -> None:
+    """For a reader that holds the folder, in which no peer of this run will start again."""
+    if not Path(f"{database}.rescuing").exists():
+        with suppress(Invalid):
+            return Records(database, readonly=True).close() if database.exists() else None
+    return open_or_rescue(database).close()
 
 
 def _kept(database: Path) -> list[Path]:

@@ -2,12 +2,12 @@
 
 import dataclasses
 from collections.abc import Callable, Collection
-from contextlib import closing
+from contextlib import closing, suppress
 
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.errors import UserError
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import checkpoints
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
@@ -15,7 +15,9 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import last_good_model, step_to_keep
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.founding import Charter, Inheritance, found, settle
+from swarmgrad.node.storage.rescue import rescue_if_damaged
 from swarmgrad.node.storage.shelf import Shelf, is_right
+from swarmgrad.node.storage.store import DATABASE
 from swarmgrad.node.succession.changes import changed_roll, changed_settings, starting_point
 from swarmgrad.node.succession.checks import Knowledge, check_successor, predecessor
 from swarmgrad.node.succession.room import make_room
@@ -167,14 +169,13 @@ def follow(
     `settings` are those that the peer will have, if they are not saved yet. `at_step` is as for the founder.
     """
     run = decode_run(data)
-    with closing(Reader(predecessor(home, run), home.shards)) as reader:
+    rescue_if_damaged((old := predecessor(home, run)).path / DATABASE)
+    with closing(Reader(old, home.shards)) as reader:
         saved = max(reader.saved_step(), last_logged_step(reader.home))
-        reader.stop_at_damage()
-        view = reader.view()
-        state, kept, why = view.state, saved, "in which the run diverged"
+        kept, why = saved, "in which the run diverged"
         left_at = run.origin.lineage[reader.run_id] if run.origin else 0
         if left_at < kept:
-            latest = reader.latest_model(view)
+            latest = reader.latest().model
             kept = step_to_keep(reader, latest, reader.task, kept)
             if latest.step <= left_at < kept:
                 if at_step != left_at:
@@ -183,7 +184,9 @@ def follow(
                         f"cannot reach: if no member has them, add --at-step {left_at}"
                     )
                 kept, why = left_at, "which this peer cannot reach"
-        model = reader.history.model_at(run.start) if run.start == left_at <= state.step else None
+        state, model = reader.despite_damage(reader.view).state, None
+        with suppress(Invalid):
+            model = reader.history.model_at(run.start) if run.start == left_at <= state.step else None
     held = checkpoints.initial(model.parameters, model.step, model.arrays[1:]) if model else ()
     admitted = reader.run.admitted + len(state.invitations)
     check_successor(run, Knowledge(kept, state.members, state.banned, held, admitted, reader.run_id))

@@ -25,8 +25,10 @@ def make_room(home: Home, successor: Run, settings: Settings) -> None:
             return
         run, history = reader.run, reader.history
         steps = [step for step in history.checkpoint_steps() if run.start < step <= successor.start]
-        whole = [step for step in steps if (held := history.published(step)) and not held.missing()]
-        trained = reader.view().state.step > run.start
+        trained = reader.saved_step() > run.start
+        whole = reader.despite_damage(
+            lambda: [step for step in steps if (held := history.published(step)) and not held.missing()]
+        )
     if trained:
         delete_earlier_history(home.path)
     if whole:

@@ -64,7 +64,9 @@ class Format4(OldRun):
                 kept = step_to_keep(old, latest, old.task, kept)
         model = old.model(successor.start) if successor.start <= self.steps else None
         held = _checkpoint(model) if model and model.step == successor.start else ()
-        return Knowledge(kept, self._members(), old.state.banned, held, len(old.state.invitations))
+        # A later run of format 4 kept no count of this one's invitations.
+        direct = successor.origin is not None and successor.origin.run_id == old.run_id
+        return Knowledge(kept, self._members(), old.state.banned, held, direct * len(old.state.invitations))
 
     def changes(self, successor: Run) -> Iterator[str]:
         run, state = self._old.run, self._old.state
