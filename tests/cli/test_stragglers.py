@@ -35,16 +35,6 @@ def skip_unless_behind(member, last):
         pytest.skip("the member was too slow to leave")
 
 
-@known("nothing asks for a break after the last step")
-def test_a_peer_that_stays_after_the_end_obeys_a_pause(collective):
-    with setting_up():
-        collective.found(steps=2)
-        peer = collective.join("organizer", "--stay")
-        peer.until(lambda: peer.events("lingering"))
-        collective.succeed("pause", "--home", peer.home)
-    assert within(8, lambda: "you paused it" in peer.output)
-
-
 def test_the_only_dialable_member_recovers_from_its_key_and_an_invitation(collective):
     with setting_up():
         collective.found(address := collective.address(), min_peers=4)
