@@ -4,8 +4,19 @@
 
 **How it showed.** The total shift was 2.4 to 2.6 times that of chance, and grew.
 
-**Cause.** Each rule that makes a value fall due has a way out for honest failures.
+**Cause.** There are two. An owner can try subsets of its inputs, and what the rounding of its carry loses is never made up. Under about 40 members a grid has at most four columns, and a carry has 4 or 6 bits. Besides that, each rule that makes a value fall due has a way out for honest failures.
 
-**Open.** It has not been rechecked since, and no fix has been tried.
+**Attempts.** Each is one simulated run of 20 peers with all tactics, over 2,000 steps on d45548a. The errors are 0.002.
 
-**Test.** None yet.
+| Change | Shift | Total after each quarter, as a multiple of chance |
+|---|---|---|
+| none | 0.009 | 1.7, 2.0, 2.0, 2.0 |
+| attackers do not try out roundings | 0.003 | 1.3, 1.0, 0.9, 0.7 |
+| carries of 8 bits | 0.004 | 1.3, 1.2, 1.0, 0.9 |
+| tiles and slices of 8 bits | 0.001 | 0.8, 0.6, 0.3, 0.4 |
+
+**Open.** So carries of 8 bits on every grid bring 20 peers back to chance, for about 8% more upload. That is one line in `Codec`. It is not made yet, because it changes the published bytes of the self-test and of `tests/numeric/test_fixed_hashes.py`, and the tests that bound traffic were not run with it. It does nothing for 100 peers, whose carries have 8 bits already. We did not measure those again.
+
+**What no rule can remove.** A member knows its value before anybody else, and a step must go on without a member that has crashed. So an attacker can always choose between a step with its value and one without. Counting the value later restores the sum but not the path, since the steps in between used other parameters. Only waiting for every member would remove that choice, and then one silent member would stop the run. This argues that some shift remains, and not that today's is the least.
+
+**Test.** `test_an_owner_gains_little_from_what_the_rounding_of_its_carry_loses` in `tests/lab/test_steering.py` is expected to fail on three columns, where an owner gains 20 times as much as on six.
