@@ -15,3 +15,15 @@
 **Limits.** A flag that the first batches leave alone, or that takes other values, is still an average that only nears its value. docs/tasks.md says so.
 
 **Tests.** `test_a_flag_that_a_batch_clears_is_zero_afterwards` in `tests/tasks/test_whole_runs.py`, and `test_flags_reach_zero_or_one_with_any_share_of_their_step_and_in_a_preview` in `tests/numeric/test_model.py`.
+
+## The fix took counters for flags
+
+**Found by** an independent test of models. Counts of 500 classes, in batches of 4, added up to 453 for 1,200, and a successor pulled inherited counts down to 1.
+
+**Cause.** A sparse count is all zeros and ones until an index comes twice, and the rounding took any rising value to 1.
+
+**Fix.** Founding gives each batch twice, and leaves out a buffer whose inherited values lie outside -0.5 to 1.5. The rounding now only completes a move towards 0 or 1, so a buffer that is still mistaken can count on.
+
+**Cost.** Founding takes up to three more gradients for a model with such buffers.
+
+**Tests.** `test_a_table_of_rare_counts_is_no_flag` and `test_a_buffer_that_was_trained_beyond_one_is_no_flag` in `tests/tasks/test_whole_runs.py`, and `test_a_supposed_flag_can_count_on_in_both_directions` in `tests/numeric/test_model.py`.

@@ -106,6 +106,15 @@ def test_flags_reach_zero_or_one_with_any_share_of_their_step_and_in_a_preview(s
     assert model.parameters[:2].tolist() == [0, 1] and 0 < model.parameters[2] < 1
 
 
+@pytest.mark.parametrize("stride", [1, 0.25])
+def test_a_supposed_flag_can_count_on_in_both_directions(stride):
+    codec, step = Codec(2, 1, Precision()), np.array([-stride, stride], np.float32)
+    model = Model(replace(SPECS[0], flags=((0, 2),)), 0, np.array([1, 0], np.float32))
+    for _ in range(8):
+        model.apply(codec, codec.encode(step, b""), RADIUS)
+    assert model.parameters == pytest.approx([1 + 8 * stride, -8 * stride], rel=0.05)
+
+
 def follow(start, target, momentum, steps):
     """Buffers that each batch moves towards `target`, through three roundings at the default precision."""
     codec, model = Codec(len(start), 1, Precision(4, 4, 4)), Model(SPECS[0], 0, start.copy())

@@ -8,6 +8,7 @@ from swarmgrad.node.compute.divergence import has_blown_up
 from swarmgrad.node.compute.evaluation import Evaluator
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.setup.runfile import RunFile
+from swarmgrad.tasks.flags import find_flags
 from swarmgrad.tasks.synthetic import SyntheticTask
 
 SCRIPT = """
@@ -28,6 +29,14 @@ class Flagged(nn.Linear):
     def forward(self, x):
         if self.training and self.fresh:
             self.fresh.zero_()
+        return super().forward(x)
+
+class Counting(nn.Linear):
+    def __init__(self):
+        super().__init__(8, 2)
+        self.register_buffer("seen", torch.zeros(129))
+    def forward(self, x):
+        self.seen[(x[0, 0] * 32).long()] += self.training
         return super().forward(x)
 
 @training_script
@@ -72,6 +81,23 @@ def test_a_flag_that_a_batch_clears_is_zero_afterwards(swarm_of):
     swarm = swarm_of("Flagged")
     swarm.advance(8, swarm.hosts)
     assert swarm.task.tensors(swarm.hosts[0].engine.model.parameters)["fresh"] == 0
+
+
+def test_a_table_of_rare_counts_is_no_flag(swarm_of):
+    swarm = swarm_of("Counting")
+    assert not swarm.run.optimizer.flags
+    swarm.advance(60, swarm.hosts)
+    model = swarm.hosts[0].engine.model
+    seen = swarm.task.tensors(model.parameters)["seen"]
+    assert seen.max() > 1.5 and seen.sum() == pytest.approx(model.step, rel=0.1)  # Steps have four bits here.
+
+
+def test_a_buffer_that_was_trained_beyond_one_is_no_flag(swarm_of):
+    task = swarm_of("Flagged").task
+    trained = task.initial().copy()
+    assert find_flags(task, 0, trained)
+    trained[-1] = 7
+    assert not find_flags(task, 0, trained)
 
 
 def test_only_buffers_of_zeros_and_ones_count_as_flags(swarm_of):

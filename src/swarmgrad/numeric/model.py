@@ -185,9 +185,12 @@ class Model:
 
 
 def _round_flags(before: Floats, after: Floats) -> None:
-    """A step that takes a flag past one half takes it all the way. Smaller steps add up."""
-    after[(after < before) & (after < 0.5)] = 0
-    after[(after > before) & (after > 0.5)] = 1
+    """A step that takes a flag past one half takes it all the way. Smaller steps add up.
+
+    A value that goes on beyond zero or one was no flag after all, and nothing holds it back.
+    """
+    after[(after < before) & (before > 0) & (np.abs(after) < 0.5)] = 0
+    after[(after > before) & (before < 1) & (np.abs(after - 1) < 0.5)] = 1
 
 
 def _hash_of(parameters: Floats) -> bytes:

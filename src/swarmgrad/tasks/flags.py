@@ -8,8 +8,11 @@ from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.calibrate import proven_batches
 
 
-def find_flags(task: Task, seed: int) -> tuple[tuple[int, int], ...]:
-    """The start and stop of each buffer that the first batches change, and leave all zeros and ones."""
+def find_flags(task: Task, seed: int, start: Vector) -> tuple[tuple[int, int], ...]:
+    """The start and stop of each buffer that the first batches change, and leave all zeros and ones.
+
+    Each batch comes twice, which takes a sparse count to two. `start` holds any inherited values.
+    """
     if not task.buffer_floats:
         return ()
     point = task.initial().copy()
@@ -17,7 +20,8 @@ def find_flags(task: Task, seed: int) -> tuple[tuple[int, int], ...]:
     sizes = [tensor.size for tensor in task.table() if tensor.role == "averaged"]
     ends = list(accumulate(sizes, initial=trainable))
     spans, changed = {span for span in pairwise(ends) if _is_binary(point, span)}, set()
-    for batch in proven_batches(seed):
+    spans = {span for span in spans if (np.abs(start[slice(*span)] - 0.5) < 1).all()}
+    for batch in (batch for batch in proven_batches(seed) for _ in range(2)):
         if not spans:
             break
         step = task.gradient(point, batch, 1.0)

@@ -136,7 +136,7 @@ def found(
         spec = replace(spec, arithmetic="plain")
     spec, calibration = choose_arithmetic(spec, task, measure)
     if not by_each_member:
-        optimizer = replace(optimizer, flags=find_flags(task, charter.seed))
+        optimizer = replace(optimizer, flags=find_flags(task, charter.seed, initial))
         tell("measuring the first loss")
         calibration = replace(calibration, initial_loss=float(f"{task.loss(initial):.3g}"))
     tell("saving the data")
