@@ -6,10 +6,12 @@
 
 **Cause.** Each peer counts 32 steps from its own first bad measurement. Once a third have stopped, the others never reach their step.
 
-**Fix.** A peer whose swarm has been paused for 20 s measures the loss again. It gives up with the same message if that has blown up, and it has seen no good loss in the last 16 steps.
+**Fix.** A peer whose swarm has been paused for 20 s measures the loss again. It gives up with the same message if the parameters are not finite, or if all of its own measurements over more than 16 steps have been blown up.
 
 A common step at which to stop was the first idea. But peers measure at different steps and round differently, so any such step has a boundary on whose two sides they can fall.
 
-**Cost.** A peer that is cut off for 20 s during a long spike stops, and must be started again. One that does not evaluate still only waits.
+**The first fix stopped healthy runs,** as an independent test of models found. It asked only that no good loss had been seen in 16 steps, which holds after any restart or gap between measurements. Peers that came up one by one during a short spike each declared the run diverged.
+
+**Cost.** A peer that is cut off for 20 s after more than 16 steps of a spike stops. Started again, it goes on. A peer still only waits if it does not evaluate, or if the parameters are finite and it has measured too little of the blow-up, as after a restart.
 
 **Test.** `tests/node/test_giving_up.py`.

@@ -12,7 +12,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import evaluation
 
 
-def gives_up(losses, pauses):
+def gives_up(losses, pauses, weight=0.0):
     """Whether a peer stops that has measured `losses` by step, and then has its swarm pause or go on."""
     engine = SimpleNamespace(run=WatchedSwarm(1).run, model=SimpleNamespace(parameters=np.zeros(1)))
     jobs = []
@@ -20,6 +20,8 @@ def gives_up(losses, pauses):
     for step, loss in losses.items():
         engine.metrics = lambda step=step, loss=loss: (step, {"loss": loss})
         evaluator.measure()
+
+    engine.model.parameters += weight
 
     async def pause():
         for paused in pauses:
@@ -40,13 +42,21 @@ def no_wait(monkeypatch):
     monkeypatch.setattr(evaluation, "DESERTED_SECONDS", 0)
 
 
-@pytest.mark.parametrize("losses", [{9: 0, 13: nan, 42: nan}, {9: 0, 42: nan}, {42: nan}])
-def test_a_peer_gives_up_on_a_diverged_run_that_the_others_have_left(losses):
+@pytest.mark.parametrize(
+    ("losses", "weight"),
+    [({9: 0, 13: nan, 42: nan}, 0), ({13: 1e9, 42: 1e9}, 0), ({9: 0, 42: nan}, nan), ({42: nan}, nan)],
+)
+def test_a_peer_gives_up_on_a_diverged_run_that_the_others_have_left(losses, weight):
     """They first saw it at step 10. With them went the quorum, so a later step never comes."""
-    assert gives_up(losses, [True])
+    assert gives_up(losses, [True], weight)
 
 
 def test_a_pause_stops_no_peer_of_a_sound_run_or_in_a_short_spike():
     assert not gives_up({9: 0, 42: 0}, [True])
     assert not gives_up({38: 0, 42: nan}, [True])
     assert not gives_up({9: 0, 42: nan}, [True, False])
+
+
+@pytest.mark.parametrize("losses", [{1: 1e9}, {42: 1e9}, {42: nan}, {9: 0, 42: 1e9}])
+def test_one_bad_loss_after_a_restart_or_a_gap_may_be_a_short_spike(losses):
+    assert not gives_up(losses, [True])

@@ -68,6 +68,10 @@ class Watch:
         self._run = run
         self._since: int | None = None
 
+    def bad_steps(self, step: int) -> int:
+        """For how many steps before this one the loss is known to have been blown up."""
+        return 0 if self._since is None else step - self._since
+
     def check(self, step: int, loss: float) -> None:
         """Raise `Diverged` if the loss has stayed blown up, or the run ends that way."""
         if not has_blown_up(self._run, loss):

@@ -5,14 +5,7 @@ import time
 from collections.abc import Callable
 from math import inf, nan
 
-from swarmgrad.node.compute.divergence import (
-    PATIENCE_STEPS,
-    Watch,
-    blown_up,
-    has_blown_up,
-    is_finite,
-    require_success,
-)
+from swarmgrad.node.compute.divergence import PATIENCE_STEPS, Watch, blown_up, is_finite, require_success
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.workers import Workers
 from swarmgrad.protocol.effects import Milestone, Perform, Reached
@@ -46,8 +39,6 @@ class Evaluator:
         """The last that was measured."""
         self._loss: float | None = None
         self._watch = Watch(engine.run)
-        self._good_step = -inf
-        """The last at which the loss had not blown up."""
         self._pause: asyncio.TimerHandle | None = None
         self._deserted = False
 
@@ -82,16 +73,15 @@ class Evaluator:
         start, result = time.monotonic(), self._engine.metrics()
         self._due_at = start + max(MIN_INTERVAL_SECONDS, (time.monotonic() - start) / TIME_SHARE)
         if result and (model := self._engine.model):
-            loss = result[1].get("loss") if is_finite(model.parameters) else nan
-            if loss is not None:
-                self._judge(result[0], loss)
+            lost = not is_finite(model.parameters)
+            if (loss := nan if lost else result[1].get("loss")) is not None:
+                self._judge(result[0], loss, lost=lost)
         return result
 
-    def _judge(self, step: int, loss: float) -> None:
+    def _judge(self, step: int, loss: float, *, lost: bool) -> None:
+        """Parameters that are `lost` never recover. Else only measured steps count, as a spike may be new."""
         self._watch.check(step, loss)
-        if not has_blown_up(self._engine.run, loss):
-            self._good_step = step
-        elif self._deserted and step - self._good_step > PATIENCE_STEPS // 2:
+        if self._deserted and (lost or self._watch.bad_steps(step) > PATIENCE_STEPS // 2):
             raise blown_up(self._engine.run, step, loss)
 
     def _measured(self, result: Measurement | None) -> None:
