@@ -36,3 +36,15 @@ A healthy run's gradient is mostly rounding near an optimum, so a check fails on
 **Limits.** As the last row shows, a run goes on under errors that founding would refuse. A check that runs out of memory is skipped. A fault in what no weight reaches is seen only at founding.
 
 **Tests.** `tests/tasks/exact/test_blind_spots.py`, and `test_founding_notices_a_gradient_of_the_right_length_in_a_wrong_direction` and `test_founding_checks_a_fresh_text_model_too_and_with_its_dropout` in `tests/tasks/exact/test_like_pytorch.py`.
+
+## The check stopped a healthy student with rounded weights
+
+**Found by** an independent test of models. An 8-bit student that had matched its frozen teacher under an L1 loss was stopped as 77% off.
+
+**Cause.** In the reference the teacher's product is exact and the student's is plain, so the residuals were rounding and not zero. The nudge should have shown that rounding turns this gradient, but the quantizer swallowed it.
+
+**Fix.** During a run the nudge and the common scale also apply to the result of each plain product. A wholly plain reference was the other idea, but it could leave other bits in a task's cache, and so get the peer banned.
+
+**Cost.** The allowance is somewhat wider. Pythia-70M still passes, and still fails without the cure for attention. The other trials above were not repeated.
+
+**Test.** `test_a_student_with_rounded_weights_that_matches_its_teacher_is_not_stopped` in `tests/tasks/exact/test_blind_spots.py`.

@@ -14,14 +14,12 @@ from swarmgrad.errors import DiskError, Inexact, UserError, describe, is_out_of_
 from swarmgrad.numeric.specs import TensorSpec
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.exact import ExactMode
-from swarmgrad.tasks.exact.plain import CacheSafeMode, PlainMode
+from swarmgrad.tasks.exact.plain import NUDGE, CacheSafeMode, NudgedMode, PlainMode, ScaledMode
 from swarmgrad.tasks.sketch import WIDTH, Sketch, length, signed_chunks, sketch
 
 FOUNDING_SEEDS = bytes(32), *(derive("accuracy", number) for number in range(3))
 USUAL_ERROR = 0.15
 """A gradient may be this far off in any model. journal/exact-arithmetic.md has the errors of several."""
-NUDGE = 2.0**-12
-"""A change of each weight that is about as large as the rounding of an exact product."""
 MOST_ERROR, MOST_STRETCH = 0.5, 1.25
 """Beyond this error, a gradient whose length is off by this factor is noise."""
 WOBBLES = 3
@@ -85,18 +83,18 @@ class Comparison:
         pairs = (zip(*pair, strict=True) for pair in zip(self._exact, self._plain, strict=True))
         return np.array([sum(length(a - b) > MOST_ERROR * length(b) for a, b in row) > 1 for row in pairs])
 
-    def plain_at(self, point: Vector) -> tuple[Lengths, Lengths]:
+    def plain_at(self, point: Vector, mode: type[ExactMode]) -> tuple[Lengths, Lengths]:
         """The lengths of PyTorch's gradients at another point, and how far they have moved."""
-        batches = [self._sketches(point, seed, self._mode) for seed in self._seeds]
+        batches = [self._sketches(point, seed, mode) for seed in self._seeds]
         there = [list(parts) for parts in zip(*batches, strict=True)]
         return _lengths(there), _gaps(there, self._plain)
 
-    def wobbles(self) -> Lengths:
+    def wobbles(self, mode: type[ExactMode]) -> Lengths:
         """Any rounding turns the gradients of a very deep network, or near an optimum. So does a nudge."""
         point = self._parameters.copy()
         for span, signs in signed_chunks("accuracy", self._ends[-1]):
             point[: self._ends[-1]][span] *= 1 + signs * NUDGE
-        return self.plain_at(point)[1]
+        return self.plain_at(point, mode)[1]
 
     def fault(self, tensor: int | None = None) -> str:
         """Of the whole gradient, or of one tensor's."""
@@ -131,7 +129,7 @@ def require_accurate(probe: Probe, tensors: Sequence[TensorSpec], parameters: Ve
         return
     if error > MOST_ERROR * size and not 1 / MOST_STRETCH < both.own / size < MOST_STRETCH:
         raise Inexact(both.fault())
-    if error > USUAL_ERROR * size + length(wobbles := both.wobbles()):
+    if error > USUAL_ERROR * size + length(wobbles := both.wobbles(PlainMode)):
         raise Inexact(both.fault())
     if (wrong := doubtful & (errors > MOST_ERROR * sizes + WOBBLES * wobbles)).any():
         raise Inexact(both.fault(int(wrong.argmax())))
@@ -159,12 +157,12 @@ def later_fault(
             if not (error > MOST_ERROR * size > 0 or doubtful.any()):
                 return None
         # At an optimum a gradient is little but rounding, which is slight beside the first gradient.
-        first, wobbles = length(both.plain_at(initial())[0]), both.wobbles()
+        first, wobbles = length(both.plain_at(initial(), CacheSafeMode)[0]), both.wobbles(NudgedMode)
         if error > SLIGHT * first:
             if error > MOST_ERROR * size + WOBBLES * length(wobbles):
                 return both.fault()
             # Weights whose terms cancel wobble too, but unlike an optimum they bear being scaled alike.
-            scaled = both.plain_at(parameters * np.float32(1 + 4 * NUDGE))[0]
+            scaled = both.plain_at(parameters * np.float32(ScaledMode.FACTOR), ScaledMode)[0]
             if both.own > LATER_STRETCH * max(size, length(scaled)):
                 return both.fault()
     except Exception as failure:  # A comparison that cannot be made shows nothing.

@@ -109,6 +109,27 @@ def test_a_model_at_its_optimum_is_not_stopped(task_of, expression, distance):
     assert task.inaccuracy(best.astype(np.float32), SEEDS) is None
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    "error",
+    ["x @ w - x @ t", "(x @ w).tanh() - (x @ t).tanh()", "unit(x @ w) - unit(x @ t)", "x @ w - labels"],
+)
+def test_a_student_with_rounded_weights_that_matches_its_teacher_is_not_stopped(task_of, error, seed):
+    """Against `labels` only one residual is left in PyTorch, and the exact product leaves its rounding."""
+    names = {
+        "x": "(x * 32).round() / 32",
+        "w": "model.weight + ((model.weight * 128).round() / 128 - model.weight).detach()",
+        "t": "(torch.arange(256).view(16, 16) ** 2 % 127 - 63) / 128",
+        "unit": "torch.nn.functional.normalize",
+        "labels": "(x[:, :, None] * t).sum(1) + (torch.arange(len(x) * 16).view(-1, 16) == 0)",
+    }
+    steps = "".join(f"{name} := {value}, " for name, value in names.items())
+    task = task_of(f"({steps}({error}).abs().mean())[-1]")
+    best = np.append((np.arange(256) ** 2 % 127 - 63) / 128, np.zeros(16))
+    best += np.random.default_rng(seed).uniform(-1e-3, 1e-3, 272)
+    assert task.inaccuracy(best.astype(np.float32), SEEDS[seed:] + SEEDS[:seed]) is None
+
+
 def test_checks_that_fail_now_and_then_end_no_run(task_of, monkeypatch):
     monkeypatch.setattr(torch_task, "prove", lambda device: None)
     verdicts = iter(["off", "off", None, "off", "off", None])

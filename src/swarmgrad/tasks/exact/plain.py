@@ -10,6 +10,11 @@ from torch.utils._pytree import tree_leaves
 
 from swarmgrad.errors import is_out_of_memory
 from swarmgrad.tasks.exact.mode import ExactMode
+from swarmgrad.tasks.exact.products import LONGEST, signs
+
+NUDGE = 2.0**-12
+"""A change of each value that is about as large as the rounding of an exact product."""
+_PRODUCTS = {"mm", "addmm", "bmm", "baddbmm", "mv", "addmv", "dot", "convolution"}
 
 
 class PlainMode(ExactMode):  # type: ignore[no-untyped-call]
@@ -57,6 +62,29 @@ class CacheSafeMode(PlainMode):  # type: ignore[no-untyped-call]
     def _is_plain(self, x: Tensor) -> bool:
         trained = isinstance(x, nn.Parameter) and x.requires_grad
         return trained or not _is_ordinary(x) or x.untyped_storage() in self._from_weights
+
+
+class NudgedMode(CacheSafeMode):  # type: ignore[no-untyped-call]
+    """Nudges the result of each plain product, since a model that rounds its weights swallows their nudge."""
+
+    def _run(self, op: OpOverload, args: Any, kwargs: Any, *, exactly: bool) -> Any:
+        result = super()._run(op, args, kwargs, exactly=exactly)
+        if not exactly and op.overloadpacket.__name__ in _PRODUCTS and result.is_floating_point():
+            result.mul_(self._factor(result))
+        return result
+
+    def _factor(self, x: Tensor) -> Tensor | float:
+        columns = torch.arange(x.shape[-1], device=x.device) % LONGEST if x.ndim else 0
+        return 1 + signs(x.device)[columns] * NUDGE
+
+
+class ScaledMode(NudgedMode):  # type: ignore[no-untyped-call]
+    """Nudges all alike, so that terms which cancel still do."""
+
+    FACTOR = 1 + 4 * NUDGE
+
+    def _factor(self, x: Tensor) -> float:
+        return self.FACTOR
 
 
 def _is_ordinary(x: Tensor) -> bool:
