@@ -11,3 +11,13 @@
 **Cost.** The forward pass is a float64 product, which is slow on a consumer's GPU.
 
 **Test.** `test_distances_owe_nothing_to_far_points_or_to_the_origin` in `tests/tasks/exact/test_like_pytorch.py`.
+
+## Two more faults
+
+**Found by** an independent test of models.
+
+**Under `torch.func` it failed,** so an exact run of 0.1.0 could not be migrated. The fix had made `cdist` an `autograd.Function`, which those transforms cannot enter. Under them it now takes the differences of all pairs, which costs their memory. `_euclidean_dist` has an exact version again, for `vmap`.
+
+**Gradients were 5 to 30% off** in clusters far from the origin and between near-duplicates, since the two products of the backward pass cancel. They are now float64 products of whole numbers, with two terms for each factor, so a backward pass takes eight: 2 s on one core for 1,024 by 4,096 points of 256 features. A second derivative still takes the usual product.
+
+**Tests.** `test_distances_work_under_transforms_and_have_a_second_derivative` and `test_distances_pull_rightly_in_far_clusters_and_between_near_duplicates`, in the same file.

@@ -236,3 +236,48 @@ def test_a_few_writes_to_a_large_tensor_need_little_more_memory_than_the_result(
         found = write(x, at, values)
     assert found.equal(write(x, at, values))
     assert sum(max(event.self_cpu_memory_usage, 0) for event in profile.events()) < 3 * x.nbytes
+
+
+def true_distances(x, y):
+    return (x.unsqueeze(-2) - y.unsqueeze(-3)).norm(dim=-1)
+
+
+@pytest.mark.parametrize("create_graph", [False, True])
+@pytest.mark.parametrize(("offset", "gap"), [(1000, 1), (0, 1e-4), (30, 1e-2)])
+def test_distances_pull_rightly_in_far_clusters_and_between_near_duplicates(offset, gap, create_graph):
+    x, noise = torch.randn(2, 2, 40, 8, generator=torch.Generator().manual_seed(0))
+    x[:, 20:] += offset
+
+    def slopes(distances, *points):
+        points = [part.clone().requires_grad_() for part in points]
+        return torch.autograd.grad((-distances(*points)).exp().sum(), points, create_graph=create_graph)
+
+    y = x + gap * noise
+    with ExactMode():
+        found = slopes(torch.cdist, x, y)
+    for ours, true in zip(found, slopes(true_distances, x.double(), y.double()), strict=True):
+        assert (ours - true).norm() < 2e-3 * true.norm()
+
+
+@pytest.mark.parametrize(
+    "transform",
+    [
+        lambda f: f,
+        lambda f: lambda x: torch.autograd.grad(f(x), x, create_graph=True)[0],
+        torch.func.grad,
+        torch.func.vmap,
+        lambda f: torch.func.vmap(torch.func.grad(f)),
+    ],
+    ids=["none", "autograd", "grad", "vmap", "both"],
+)
+def test_distances_work_under_transforms_and_have_a_second_derivative(transform):
+    x, y = torch.randn(3, 30, 4, generator=torch.Generator().manual_seed(0)).split(2)
+
+    def slope(distances):
+        points = x.clone().requires_grad_()
+        force = transform(lambda z: (-distances(z, y[0])).exp().sum())(points)
+        return torch.autograd.grad(force.square().sum(), points)[0]
+
+    with ExactMode():
+        found = slope(torch.cdist)
+    assert (found - (true := slope(true_distances))).norm() < 0.01 * true.norm()

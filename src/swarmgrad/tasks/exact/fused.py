@@ -15,9 +15,9 @@ from torch.autograd import Function
 from swarmgrad.errors import Inexact
 from swarmgrad.tasks.exact import functions
 from swarmgrad.tasks.exact.attention import Attention
-from swarmgrad.tasks.exact.compute import kernels_for, product, total
+from swarmgrad.tasks.exact.compute import kernels_for, total
 from swarmgrad.tasks.exact.noise import Dropout
-from swarmgrad.tasks.exact.products import LONGEST_SNAP, distances, evener
+from swarmgrad.tasks.exact.products import LONGEST_SNAP, distances, evener, weighted_differences
 
 NO_REDUCTION, MEAN = 0, 1
 
@@ -227,19 +227,21 @@ class _Distances(_Fused):
 
 
 def _pulled(points: Tensor, pulls: Tensor, others: Tensor) -> Tensor:
-    def finest(a: Tensor, b: Tensor) -> Tensor:
-        if torch.is_grad_enabled():  # For a second derivative.
-            return a @ b
-        with below_mode():
-            return product(a, b, parts=3)
-
-    return points * pulls.sum(-1, keepdim=True) - torch.stack(list(map(finest, pulls, others)))
+    with below_mode(), torch.no_grad():
+        fine = weighted_differences(points, pulls, others)
+    if not torch.is_grad_enabled():
+        return fine
+    coarse = points * pulls.sum(-1, keepdim=True) - torch.stack(list(map(torch.mm, pulls, others)))
+    return fine + (coarse - coarse.detach())  # For a second derivative.
 
 
 def cdist(x: Tensor, y: Tensor, p: float = 2, compute_mode: int | None = None) -> Tensor | None:
     usable = all(z.ndim > 1 and z.numel() and z.dtype == torch.float32 for z in (x, y))
     if not (p == 2 and usable and x.shape[-1] == y.shape[-1]):
         return None
+    if torch._C._are_functorch_transforms_active():  # They cannot enter a `Function` from here.
+        squares = (x.unsqueeze(-2) - y.unsqueeze(-3)).square().sum(-1)
+        return squares.where(squares != 0, 1.0).sqrt() * (squares != 0)
     stack = (x[..., 0, 0] == y[..., 0, 0]).shape  # The stacks broadcast.
     x, y = (z.expand(*stack, -1, -1).reshape(-1, *z.shape[-2:]) for z in (x, y))
     return _Distances.run(x, y).view(*stack, x.shape[1], y.shape[1])

@@ -14,6 +14,7 @@ from torch import Tensor
 from swarmgrad.tasks.exact import functions, layers
 from swarmgrad.tasks.exact.compute import Dims, batched_product, curve, mean, product, reduced_dims, total
 from swarmgrad.tasks.exact.fused import MEAN, NO_REDUCTION
+from swarmgrad.tasks.exact.products import distances
 from swarmgrad.tasks.exact.sampling import SAMPLERS
 
 Operator = Callable[..., Any]
@@ -342,6 +343,7 @@ FLOAT32: dict[str, Operator] = {
     "mv": lambda a, b: product(a, b[:, None])[:, 0],
     "dot": lambda a, b: total(a * b),
     "bmm": batched_product,
+    "_euclidean_dist": distances,  # Under `vmap`, torch takes `cdist` apart by itself.
     "linalg_solve_triangular": _solve_triangular,
     "addmm": _add_product,
     "baddbmm": _add_product,

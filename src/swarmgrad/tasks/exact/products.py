@@ -89,20 +89,41 @@ def batched_product(left: Tensor, right: Tensor) -> Tensor:
     return y
 
 
+def _digits(length: int) -> int:
+    return (53 - length.bit_length()) // 2
+
+
+def _unit(x: Tensor, dim: int) -> Tensor:
+    """For each line along `dim`. Float64 holds any partial sum of the products of two lines' whole units."""
+    top = peak(x, dim)
+    return two_to((bits(top) >> 23 & 255) - 126 - _digits(x.shape[dim])).double() + (top - top)
+
+
 def distances(x: Tensor, y: Tensor) -> Tensor:
     """Between each row of `x` and each of `y`.
 
     Squares cancel here. So each point is rounded to whole numbers in a unit of its own, as finely as lets
     float64 hold every partial sum of their products.
     """
-    digits = (53 - x.shape[-1].bit_length()) // 2
 
     def whole(points: Tensor) -> tuple[Tensor, Tensor, Tensor]:
-        top = peak(points, -1)
-        unit = two_to((bits(top) >> 23 & 255) - 126 - digits).double() + (top - top)
+        unit = _unit(points, -1)
         counts = (points / unit).round()
         return counts, unit, (counts * counts).sum(-1, keepdim=True) * unit * unit
 
     (a, a_unit, a_square), (b, b_unit, b_square) = whole(x), whole(y)
     squares = (a @ b.mT).mul_(a_unit * -2).mul_(b_unit.mT).add_(a_square).add_(b_square.mT)
     return sqrt(squares.clamp_(min=0).float())
+
+
+def weighted_differences(x: Tensor, weights: Tensor, y: Tensor) -> Tensor:
+    """For each row i, the sum of `weights[i, j] * (x[i] - y[j])`. Each factor is split into two terms."""
+
+    def terms(values: Tensor, dim: int) -> tuple[Tensor, Tensor]:
+        unit = _unit(values, dim)
+        high, fine = (values / unit).round_().mul_(unit), unit * 2.0 ** -_digits(values.shape[dim])
+        return high, (values - high).div_(fine).round_().mul_(fine)
+
+    high, low = terms(y, -2)
+    first, second = (x * part.sum(-1, keepdim=True) - part @ high - part @ low for part in terms(weights, -1))
+    return (first + second).float() + 0.0  # Devices choose differently between zeros of two signs.
