@@ -225,6 +225,12 @@ def _check_repeats(
         else:
             cause = "its gradient uses unseeded randomness: derive it from the batch's seed"
     elif afresh.digest != first.digest or others != examples:
+        at_home, others = twin.repeat(initial, batch, examples[0], abroad=False) if twin else (afresh, others)
+        if at_home.digest == first.digest and others == examples:
+            raise Inexact(
+                "it reads the local date or time zone, which differ between peers",
+                "name a zone in its code, as in datetime.fromtimestamp(stamp, timezone.utc)",
+            )
         raise Inexact(
             "another processor gets other bytes, as from data that is computed outside ExactMode",
             "do not declare it exact or bit_reproducible",

@@ -34,10 +34,12 @@ class Twin:
     spec: TaskSpec
     shard_dir: Path
 
-    def repeat(self, parameters: Vector, batch: bytes, surveyed: int) -> tuple[Summary, Survey]:
-        """A gradient, and a survey of so many batches."""
+    def repeat(
+        self, parameters: Vector, batch: bytes, surveyed: int, *, abroad: bool = True
+    ) -> tuple[Summary, Survey]:
+        """A gradient, and a survey of so many batches. `abroad` is in another time zone."""
         request = msgspec.msgpack.encode((self.spec, os.fsencode(self.shard_dir), batch, surveyed))
-        elsewhere = {} if self.spec.lenient else {"TZ": zone_with_another_date()}
+        elsewhere = {"TZ": zone_with_another_date()} if abroad and not self.spec.lenient else {}
         done = subprocess.run(
             # Unbuffered, or what the task printed would follow its error and pass for the reason.
             [sys.executable, "-P", "-u", "-m", __name__],

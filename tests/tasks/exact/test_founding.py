@@ -207,3 +207,10 @@ def test_a_task_that_reads_the_local_date_is_refused(found_run, install):
     install("dated.py", WIDE.replace("SCALE", "(1 + datetime.datetime.now().weekday())"))
     with pytest.raises(UserError, match="local date"):
         found_run("dated:make")
+
+
+def test_an_exact_task_that_reads_the_local_hour_is_told_to_name_a_zone(found_run, install):
+    code = WIDE.replace("(Task):", "(Task):\n    bit_reproducible = True")
+    install("hourly.py", code.replace("SCALE", "(1 + datetime.datetime.fromtimestamp(1e9).hour)"))
+    with pytest.raises(UserError, match=r"time zone.*timezone\.utc"):
+        found_run("hourly:make")
