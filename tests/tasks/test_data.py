@@ -265,6 +265,15 @@ def test_the_held_out_text_comes_from_all_of_a_large_corpus(monkeypatch):
     assert 0.25 < np.mean(np.frombuffer(held_out, np.uint8) >= 100) < 0.75
 
 
+@pytest.mark.parametrize("name", ["a.py", "a.jsonl"])
+@pytest.mark.parametrize("before", ["", "\n \n"])
+def test_the_first_line_keeps_its_indentation(tmp_path, name, before):
+    code = "    def one(self):\n        return 1"
+    saved = f"{before}{code}\n"
+    (path := tmp_path / name).write_text(saved if name == "a.py" else json.dumps({"text": saved}))
+    assert "".join(passage.content for passage in read_passages(Source([path]), "text")) == code
+
+
 def test_a_long_run_of_blanks_is_read_in_pieces(tmp_path):
     (path := tmp_path / "a.txt").write_text("a" + " " * 3_000_000 + "b")
     assert max(len(passage.content) for passage in read_passages(Source([path]), "text")) < 1_000_000

@@ -372,6 +372,23 @@ def test_the_tools_beside_a_conversation_reach_its_prompt(base, tmp_path, form):
     assert read.startswith(json.dumps(tools)) and learned == "one<end>\n"
 
 
+@pytest.mark.parametrize("tools", [["calculator"], "a calculator", 3])
+def test_tools_need_a_form_only_for_a_template_that_reads_them(base, tmp_path, tools):
+    (path := tmp_path / "a.jsonl").write_text(json.dumps({"messages": TURNS[:2], "tools": tools}))
+    ((chat, _),) = read_passages(Source([path]), "messages")
+    assert read_and_learned(base, "No tools." + TEMPLATE, chat.messages, chat.tools)[1] == "one<end>\n"
+    with pytest.raises(UserError, match="line 1"):
+        read_and_learned(base, "{{ tools|tojson }}" + TEMPLATE, chat.messages, chat.tools)
+
+
+@pytest.mark.parametrize("empty", ["[]", " [ ]\n", "null"])
+def test_an_empty_first_conversation_does_not_turn_the_others_into_text(tmp_path, empty):
+    lines = (json.dumps({"messages": value}) for value in (empty, json.dumps(TURNS)))
+    (path := tmp_path / "a.jsonl").write_text("\n".join(lines))
+    ((chat, _),) = read_passages(Source([path]), "messages")
+    assert chat.messages == TURNS
+
+
 def test_a_conversation_in_a_string_that_is_not_json_is_refused(tmp_path):
     (path := tmp_path / "a.jsonl").write_text(json.dumps({"messages": repr(TURNS)}))
     with pytest.raises(UserError, match=r"'messages' in line 1 .* is not a list in JSON"):

@@ -2,16 +2,17 @@
 
 from collections.abc import Collection, Iterable, Iterator
 from datetime import datetime
+from functools import cache
 from typing import Any
 
 import numpy as np
-from jinja2 import TemplateError
+from jinja2 import Environment, TemplateError
 from numpy.typing import NDArray
 from transformers.utils import chat_template_utils
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.corpus import CONVERSATIONS
-from swarmgrad.tasks.documents import Chat, Passage, check_tokens
+from swarmgrad.tasks.documents import TOOLS, Chat, Passage, check_tokens, listed
 from swarmgrad.tasks.sources import Source
 from swarmgrad.tasks.spreading import spread
 from swarmgrad.tasks.tokenizing import MIXED
@@ -59,7 +60,7 @@ class ChatEncoder:
         if not isinstance(chat, Chat):
             raise UserError(MIXED)
         try:
-            tokens = self._encode(chat)
+            tokens = self._encode(chat._replace(tools=self._tools_of(chat)))
         except (TemplateError, TypeError, ValueError) as error:
             raise UserError(f"the chat template refuses {chat.place} ({error}): fix it") from error
         kept = tokens[: self._window]
@@ -67,6 +68,11 @@ class ChatEncoder:
             return b"", False
         padded = np.pad(kept, (0, self._window - len(kept)), constant_values=PADDING)
         return padded.astype(CONVERSATIONS).tobytes(), bool((tokens[self._window :] >= 0).any())
+
+    def _tools_of(self, chat: Chat) -> list[Any] | None:
+        if not (chat.tools and _reads_tools(self._tokenizer.get_chat_template(tools=[]))):
+            return None
+        return listed(chat.tools, TOOLS, chat.place) or None
 
     def _encode(self, chat: Chat) -> NDArray[np.int64]:
         """An answer is what the model would write: from the template's prompt for it, up to a stop token."""
@@ -113,6 +119,11 @@ class ChatEncoder:
             given, chat.tools, tokenize=False, add_generation_prompt=prompt
         )
         return str(text)
+
+
+@cache
+def _reads_tools(template: str) -> bool:
+    return any((kind, word) == ("name", TOOLS) for _, kind, word in Environment().lex(template))
 
 
 def _counts(message: dict[str, Any], chat: Chat) -> bool:

@@ -25,6 +25,8 @@ TOOLS = "tools"
 """The field beside a conversation that lists the functions that its assistant may call."""
 
 _WORD_START = re.compile(r"(?<=\S)\s")
+_BLANK_LINES = re.compile(r"\A\s*[\r\n]")
+_NO_MESSAGES = re.compile(r"\s*(\[\s*\]|null)")
 _MESSAGES = re.compile(r"""(?=\s*\[\s*\{\s*['"]).*?['"](role|from)['"]\s*:""", re.DOTALL)
 
 
@@ -34,7 +36,8 @@ class Chat(NamedTuple):
     messages: list[dict[str, Any]]
     place: str
     """Where it was read, for an error."""
-    tools: list[Any] | None = None
+    tools: object = None
+    """As the record has them. They need be a list only for a template that reads them."""
 
 
 class _Record(NamedTuple):
@@ -115,10 +118,10 @@ def _reading(path: Path) -> Iterator[None]:
 
 
 def _plain_text(file: IO[str], path: Path) -> Iterator[Passage]:
-    """Blank space around the text is dropped. Inside it, it is part of what the model learns."""
+    """Blanks are dropped before the first line and at the end. The rest, such as indentation, is learnt."""
     held, blanks = "", list[str]()
     while not held and (line := file.readline(PASSAGE_CHARACTERS)):
-        held = line.lstrip()
+        held = "" if line.isspace() else line
     if "\0" in held:  # UTF-16 and many binary formats happen to be valid UTF-8.
         raise _not_text(path)
     # Reading on to the line's end keeps words whole for a tokenizer.
@@ -148,13 +151,14 @@ def _token_file(path: Path) -> Iterator[Passage]:
 
 
 def _records(records: Iterable[_Record], path: Path, field: str, source: Source) -> Iterator[Passage]:
-    """Strings hold conversations if the first does. Any other may be a document that happens to be JSON."""
+    """Strings hold conversations if the first with content does. A later one may just happen to be JSON."""
     quoted = False if field == "text" else None
     for number, value, tools in records:
         place = f"{number} of {str(path)!r}"
-        if isinstance(value, str) and (value := value.strip()):
-            quoted = bool(_MESSAGES.match(value)) if quoted is None else quoted
-            value = _listed(value, field, place) if quoted else value
+        if isinstance(value, str) and (value := _BLANK_LINES.sub("", value.rstrip())):
+            if quoted is None and not _NO_MESSAGES.fullmatch(value):
+                quoted = bool(_MESSAGES.match(value))
+            value = value if quoted is False else listed(value.strip(), field, place)
         if value in (None, [], ""):
             source.empty_records += 1
         elif isinstance(value, str):
@@ -162,7 +166,7 @@ def _records(records: Iterable[_Record], path: Path, field: str, source: Source)
         elif isinstance(value, list) and all(type(token) is int and 0 <= token < 1 << 32 for token in value):
             yield Passage(np.array(value), ends_document=True)
         elif isinstance(value, list) and all(map(_is_message, value)):
-            yield Passage(Chat(value, place, _listed(tools or [], TOOLS, place) or None), ends_document=True)
+            yield Passage(Chat(value, place, tools), ends_document=True)
         else:
             raise UserError(
                 f"{field!r} in {place} is not text or tokens, nor messages with a `role` and a `content`: "
@@ -170,7 +174,7 @@ def _records(records: Iterable[_Record], path: Path, field: str, source: Source)
             )
 
 
-def _listed(value: object, field: str, place: str) -> list[Any]:
+def listed(value: object, field: str, place: str) -> list[Any]:
     """Tables often keep a list of unlike things as a string of JSON."""
     try:
         given = msgspec.json.decode(value) if isinstance(value, str) else value
