@@ -10,8 +10,13 @@
 and begins again when the owner is back. Meanwhile the owner has no tiles, and the challenger may challenge others. Silence gains a liar nothing: it owns no tile until it answers or is suspended.
 Examiners now accept only a bundle that gives the tile, since a liar could otherwise stay away until its tile was too old to accuse.
 
+**Two faults of that fix,** both found by an independent test with lying members. An adjourned challenge stopped all pruning on every peer, since history was kept from the step of each open case.
+A challenge needs no parameters, so it now keeps none. The case itself stays even when its owner leaves the roll, or a liar could leave and come back clean.
+And each new beginning drew new examiners, so a liar could skip its votes again and again until two of its allies sat and dismissed the case. The same panels now sit again, and only those who no longer vote are replaced.
+A liar can still put off its suspension without end, but owns no tile meanwhile.
+
 **Cost.** An adjourned case stays in the state until its owner is back or the run ends.
 
 **Left.** An owner that comes back without its disk is still suspended, if nobody else has the bundle. It signs, votes and answers exactly as one that hides a lie, so no rule can treat them differently. The threat model says so.
 
-**Test.** `test_an_owner_that_lost_its_inputs_in_a_crash_is_not_suspended` and `test_a_challenge_waits_for_an_owner_that_is_down` in `tests/faults/test_fair_trials.py`, and the tests of an absent owner in `tests/protocol/test_cases.py`.
+**Test.** `test_an_owner_that_lost_its_inputs_in_a_crash_is_not_suspended`, `test_a_challenge_waits_for_an_owner_that_is_down` and `test_a_challenge_that_waits_for_its_owner_holds_up_no_pruning` in `tests/faults/test_fair_trials.py`, and the tests of an absent owner and its examiners in `tests/protocol/test_cases.py`.

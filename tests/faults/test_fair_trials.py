@@ -4,7 +4,7 @@ import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import ClipSlice
+from swarmgrad.protocol.jobs import ClipSlice, Tidy
 from swarmgrad.protocol.rules import cases
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types.blocks import Lapse, Verdict
@@ -79,6 +79,25 @@ def test_a_challenge_waits_for_an_owner_that_is_down(blocks):
     swarm.start(owner)
     swarm.advance(2 * CHALLENGE_LIFE, swarm.hosts)
     assert is_dismissed(swarm, made) and not swarm.noted("suspended")
+
+
+def test_a_challenge_that_waits_for_its_owner_holds_up_no_pruning():
+    swarm, kept = WatchedSwarm(7), {}
+    signed = last_tile(swarm)
+    swarm.restart(swarm.hosts)
+    swarm.crash(swarm.hosts[signed.signer])
+    running = [host for host in swarm.hosts if host.peer]
+    swarm.advance(1, running)
+    made = challenge(swarm, signed)
+
+    def observe(host, effect):
+        if isinstance(effect, fx.Perform) and isinstance(effect.job, Tidy):
+            kept[host.number] = effect.job.keep_from
+
+    swarm.observers.append(observe)
+    swarm.advance(3 * cases.LIMITATION_BLOCKS, running)
+    case = swarm.checker.view.state.cases[made.digest]
+    assert len(kept) == len(running) and min(kept.values()) > case.step
 
 
 def test_a_true_accusation_that_jurors_cannot_try_suspends_no_accuser():

@@ -505,6 +505,34 @@ def test_an_absent_owner_has_no_tiles_and_is_suspended_once_it_is_back_without_a
     assert court.wait(3) == [("suspended", owner)]
 
 
+def test_an_owner_gets_no_other_examiners_by_staying_away_again_and_again(court):
+    court.commit(made := challenge(court))
+    examiners = set()
+    for _ in range(6):
+        court.asleep = {1}
+        court.wait((cases.TERMS - 1) * cases.CHALLENGE_TERM_BLOCKS - 1)
+        examiners.add(court.state.cases[made.digest].panels)
+        court.wait(2)
+        assert not court.state.cases[made.digest].panels
+        court.asleep = set()
+        while not court.state.cases[made.digest].panels:
+            court.commit()
+    (panels,) = examiners
+    assert len(set(panels)) == cases.TERMS - 1
+
+
+def test_examiners_that_went_while_a_challenge_was_adjourned_are_replaced(court):
+    court.commit(made := challenge(court))
+    gone, *others = court.state.cases[made.digest].panels[0]
+    court.asleep = {1}
+    court.wait(cases.TERMS * cases.CHALLENGE_TERM_BLOCKS)
+    court.commit(equivocation(court, gone))
+    court.asleep = set()
+    court.wait(2)
+    (panel,) = court.state.cases[made.digest].panels
+    assert set(others) < set(panel) and gone not in panel and len(set(panel)) == len(panel) == 3
+
+
 def test_a_run_ends_without_waiting_for_a_challenged_owner(court):
     court.commit(challenge(court))
     court.asleep = {1}

@@ -353,9 +353,7 @@ def summon(view: View, state: State, *, redraw: bool, idle: bool) -> list[Ledger
                 widened = replace(aged, sitting=len(case.panels[-1]))
                 state.cases[key] = widened if juries.is_hung(state, aged) else aged
             elif _owner_is_absent(state, case) and not idle:
-                state.cases[key] = replace(
-                    case, panels=(), thresholds=(), sitting=0, age=0, adjourned=case.adjourned or state.height
-                )
+                state.cases[key] = juries.adjourn(state, case)
             elif len(case.panels) < TERMS:
                 state.cases[key] = juries.with_new_panel(state, case, voters)
             else:

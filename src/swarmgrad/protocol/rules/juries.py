@@ -115,9 +115,21 @@ def _examiners(state: State, case: Case, voters: list[PeerId]) -> tuple[PeerId, 
     return _draw(state, case, others or voters, EXAMINERS, "examiners")
 
 
+def _challenge_panel(state: State, case: Case, voters: list[PeerId]) -> tuple[PeerId, ...]:
+    """After an adjournment, only the places of those who no longer vote are drawn anew."""
+    term = len(case.panels)
+    staying = [peer for peer in case.recalled[term] if peer in voters] if term < len(case.recalled) else []
+    return tuple(dict.fromkeys([*staying, *_examiners(state, case, voters)]))[:EXAMINERS]
+
+
+def adjourn(state: State, case: Case) -> Case:
+    recalled, since = case.panels + case.recalled[len(case.panels) :], case.adjourned or state.height
+    return replace(case, panels=(), thresholds=(), sitting=0, age=0, adjourned=since, recalled=recalled)
+
+
 def with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
     if case.charge is Charge.WITHHOLDING:
-        panel = _examiners(state, case, voters)
+        panel = _challenge_panel(state, case, voters)
         needs = Threshold((len(panel) + 1) // 2, len(panel) + 1, frozenset())
     else:
         faulty = tolerated(state.layout.hostile)

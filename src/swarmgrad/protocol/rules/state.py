@@ -56,6 +56,8 @@ class Case(Struct, frozen=True):
     """It acts in full before its trial: it vetoes, and was made while accusers were trusted."""
     adjourned: int = 0
     """The block at which a challenge was first put off until its owner is back."""
+    recalled: tuple[tuple[PeerId, ...], ...] = ()
+    """Its panels from before that. They sit again, or an owner could stay away until it drew its allies."""
     refuted: bool = False
     """The accused input contradicts a confirmed round."""
 

@@ -16,6 +16,7 @@ from swarmgrad.protocol.sync.backfill import Backfill
 from swarmgrad.protocol.sync.download import Download
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Work
+from swarmgrad.protocol.types.statements import Charge
 
 STALLED_SECONDS = 5
 
@@ -237,7 +238,8 @@ class Replica:
             self._tidying = False
             self.advance()
 
-        disputed = [case.step - 1 for case in self._saved.cases.values()]
+        # A challenge needs no parameters, and may wait for its owner until the run ends.
+        disputed = [c.step - 1 for c in self._saved.cases.values() if c.charge is not Charge.WITHHOLDING]
         self._tidying = True
         self._ctx.forever.run(
             Tidy(min([step - LIMITATION_BLOCKS, self._saved.checkpoint[0], *disputed])), done
