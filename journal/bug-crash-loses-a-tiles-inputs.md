@@ -11,6 +11,6 @@ The first attempt wrote before it sent anything, which put the disk's time into 
 
 **Cost.** One synced write for each tile, and about 3 bytes of disk for each float, which the least disk now counts.
 
-**Left.** A hostile attester can publish its attestation itself. If the owner then crashes before its write ends, that tile's inputs are lost.
+**Left.** A hostile attester can publish its attestation itself. If the owner then crashes before its write ends, that tile's inputs are lost. A crash during that write can also [get the owner suspended](bug-crashed-owner-suspended.md).
 
 **Test.** `test_the_inputs_of_every_tile_are_on_its_owners_disk_before_it_counts_and_do_not_pile_up` in `tests/faults/test_fair_trials.py`.

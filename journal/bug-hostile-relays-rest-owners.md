@@ -12,5 +12,7 @@ With 60 peers, 45 of them behind NAT and 9 that `lurk` from step 4, four seeds g
 **Cost.** Hostile owners can leave out two-thirds of a row in place of half. What they leave out stays due.
 
 **Left.** A column that has too little for a step must still replace its owners, and cannot know whether they or their relays failed. A lapse costs a chore, and no vote, gradient or record.
+An owner with no more than a third of its row waits for the fallback, unless half of its column's tiles have come. If its column reports before that, it draws a complaint.
+The test's rows of six get just a third, so it depends on its seed: one of four seeds gave lapses, and three of four once tiles waited for the disk.
 
 **Test.** `test_owners_keep_their_tiles_while_relays_lose_just_over_half_of_their_inputs` in `tests/faults/test_fair_trials.py`.

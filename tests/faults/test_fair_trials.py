@@ -8,6 +8,7 @@ from swarmgrad.protocol.jobs import ClipSlice, Tidy
 from swarmgrad.protocol.rules import cases
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types.blocks import Lapse, Verdict
+from swarmgrad.protocol.types.messages import Inspect
 from swarmgrad.protocol.types.statements import Accusation, Charge, EntryBatch, Tile
 
 CHALLENGE_LIFE = cases.TERMS * cases.CHALLENGE_TERM_BLOCKS
@@ -63,6 +64,30 @@ def test_an_owner_that_lost_its_inputs_in_a_crash_is_not_suspended():
     made = challenge(swarm, signed)
     swarm.advance(30, swarm.hosts)
     assert is_dismissed(swarm, made) and not swarm.noted("suspended")
+
+
+@pytest.mark.xfail(strict=True, reason="a signed tile leaves while its inputs are still being saved")
+def test_an_owner_that_is_killed_as_its_tile_leaves_is_not_suspended():
+    """A tile can be challenged once anybody has seen it, whether or not it has counted."""
+    swarm, shown = WatchedSwarm(7), []
+    swarm.advance(2, swarm.hosts)
+    owner, *others = swarm.hosts
+    owner.profile.disk_seconds = 0.1
+
+    def observe(host, effect):
+        if host is owner and isinstance(effect, fx.Send) and isinstance(effect.message, Inspect):
+            shown.append(effect.message.tile)
+
+    swarm.observers.append(observe)
+    while not shown and swarm.now < 60:
+        swarm.wait(0.001)
+    owner.working.clear()  # A write under way is lost.
+    swarm.restart(swarm.hosts)
+    owner.profile.disk_seconds = others[0].profile.disk_seconds
+    swarm.advance(1, swarm.hosts)
+    made = challenge(swarm, shown[0])
+    swarm.advance(2 * CHALLENGE_LIFE, swarm.hosts)
+    assert not swarm.noted("suspended") and is_dismissed(swarm, made)
 
 
 @pytest.mark.parametrize("blocks", [6, 10, 13, 16, 45, 90])
