@@ -158,6 +158,27 @@ def test_a_peer_that_stays_gives_that_verdict_at_its_exit_and_not_at_a_break(col
     cli("pause", peer.home)
     peer.until(lambda: "Taking a break" in peer.output)
     assert "worse than it began" not in peer.output
+    measured = len(peer.events("loss"))
+    cli("resume", peer.home)
+    peer.until(lambda: len(peer.events("loss")) > measured and len(peer.events("lingering")) == 2)
+    peer.process.terminate()
+    assert peer.wait() == 2 and "worse than it began" in peer.output
+
+
+def test_a_peer_gives_up_on_a_diverged_run_that_the_other_has_left(collective):
+    """The second sees the loss blow up eight steps later, so its own patience cannot run out."""
+    cliff = CLIFF.replace("beyond if parameters.mean() > 0.02", "beyond if parameters.mean() > EDGE")
+    (collective.folder / "cliff.py").write_text(f"{cliff}import os\nEDGE = float(os.getenv('EDGE', 0.02))")
+    settings = '[task]\nname = "cliff:make"\nkind = "huge loss"\n[rules]\nmin_peers = 2\n'
+    (run := collective.folder / "run.toml").write_text(
+        f'name = "n"\nsteps = 100_000\nvalidation_steps = 1\n{settings}'
+        "[optimizer]\nlearning_rate = 0.001\nwarmup_steps = 0\naverage_decay = 0"
+    )
+    collective.succeed(
+        "init", run, "--home", collective.folder / "organizer", "--address", collective.address()
+    )
+    peers = collective.join("organizer"), collective.join("a", *collective.invite(), EDGE="0.028")
+    assert all(peer.wait() == 2 and "has diverged" in peer.output for peer in peers)
 
 
 def test_an_average_that_is_worse_than_the_start_gives_way_to_the_steps_own_parameters(collective):

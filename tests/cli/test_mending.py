@@ -44,4 +44,5 @@ def test_a_running_peer_shows_its_status_with_a_damaged_block_and_mends_it_for_a
     damage(organizer.home, 2)
     collective.succeed("status", organizer.home)
     collective.join("newcomer", *collective.invite()).takes_part()
+    organizer.until(lambda: organizer.events("mended"))
     assert [event["height"] for event in organizer.events("mended")] == [2]

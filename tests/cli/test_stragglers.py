@@ -104,4 +104,5 @@ def test_finished_peers_stay_until_a_slow_download_ends(collective):
     gone = within(60, lambda: organizer.process.poll() is not None)
     if not member.events("committed"):
         pytest.skip("the organizer was gone before the two were linked")
-    assert member.events("finished") or not gone
+    # Nobody else can serve it, but it may still be loading what it has got.
+    member.until(lambda: member.events("finished") or not gone)

@@ -28,7 +28,7 @@ def noisy(seed, chosen=lambda spec: True):
 
 
 def halted(swarm):
-    return shortage.is_short(swarm.checker.view)
+    return shortage.too_many_unfit(swarm.checker.view)
 
 
 def started(peers, **options):

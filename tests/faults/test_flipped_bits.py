@@ -59,8 +59,11 @@ def assert_no_harm(swarm, steps=30):
     assert not any(swarm.noted(event) for event in ("suspect", "accused", "suspended", "banned"))
 
 
+@pytest.mark.parametrize("rules", [{}, {"audit_rate": 1.0}], ids=["usual audits", "full audits"])
 @pytest.mark.parametrize(("job", "function"), [(jobs.ClipTile, "clip"), (jobs.ClipSlice, "combine_tiles")])
-def test_a_machine_that_spoils_one_sum_is_not_banned(monkeypatch, swarm, job, function):
+def test_a_machine_that_spoils_one_sum_is_not_banned(monkeypatch, rules, job, function):
+    swarm = WatchedSwarm(8, rules=rules)
+    swarm.advance(2, swarm.hosts)
     spoiled = spoil(monkeypatch, swarm, job, evidence, function, in_sum)
     assert_no_harm(swarm)
     assert spoiled

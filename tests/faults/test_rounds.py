@@ -148,7 +148,7 @@ def test_machines_that_round_differently_train_together_and_ban_only_a_liar(atta
 
     with patch.multiple(SyntheticTask, bit_reproducible=False, gradient=rounded):
         swarm = Swarm(8, attack)
-        assert swarm.reach(90) < 90 * 8
+        assert swarm.reach(90) < 90 * 7
     punished = {note.fields["peer"] for *_, note in swarm.notes if note.event in ("suspended", "banned")}
     assert not swarm.run.calibration.exact and punished == swarm.hostile == swarm.checker.view.state.banned
     assert not any(work.share_of(liar) for work in swarm.works[1:] for liar in swarm.hostile)

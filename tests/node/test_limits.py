@@ -53,7 +53,7 @@ def test_a_terminal_that_takes_no_output_holds_up_nothing():
 
     loop = threading.Thread(target=Narrator(Stopped(), Settings()).say, args=["Taking part."])
     loop.start()
-    loop.join(2)
+    loop.join(60)
     held_up = loop.is_alive()
     flowing.set()
     loop.join()

@@ -50,6 +50,7 @@ def test_a_bundle_goes_in_parts_only_where_links_are_slow():
         # A second attester, which is asked if the first is late, always gets the whole bundle.
         first = {send.message.tile: send for send in reversed(last) if isinstance(send.message, Inspect)}
         assert {send.blob is None for send in first.values()} == {streamed}
+        assert sum(isinstance(send.message, Inspect) for send in last) <= len(first) + 1
         assert any(isinstance(send.message, Part) for send in last) == streamed
 
 
