@@ -246,6 +246,7 @@ class Attendance:
         await self._neighbours_reach(self._ctx.view.height, LINGER_SECONDS, lambda: self._interrupted)
         served_at = await self._serve_the_model(start)
         await self._until(unwanted, served_at + LINGER_SECONDS - time.monotonic())
+        await self._serve_the_model(start)  # To neighbours that have linked meanwhile.
 
     async def _serve_the_model(self, start: float) -> float:
         """Until my neighbours have it. Returns when I last served one that had not."""
