@@ -45,8 +45,34 @@ loses its tile at block 48.
 
 The test now also demands a challenge in the ledger for each hider whose inputs were asked for, and the loss of the tile
 wherever the challenge has time to run out. A new test beside it keeps the old assertion, seed and steps, with attesters
-that keep nothing, so that all four attackers are challenged. The old assertion on the old workload does not hold.
+that keep nothing, so that all four attackers are challenged. The old assertion on the old workload did not hold. Since then, `test_every_liar_that_hides_its_inputs_is_suspended_and_never_hides_a_counted_tile_again` demands the suspension of every hider in a longer run.
 
 Without running ahead, an honest step of this swarm takes 0.15 s, against 0.115 s.
 
-One later change has had no second reader: the test of kinks in `tests/tasks/test_wobble.py` now shows [an open bug](bug-rounding-suspends-honest-peers.md) on its own seed, and passes on the next.
+## Changes since 2043965
+
+Another reader, who wrote none of these either, compared the tests, checkers and attackers with their form in 2043965.
+
+| Test | Change | Verdict | How checked |
+|---|---|---|---|
+| `test_wobble.py`, kinks (since dad6e3a) | Also starts at seed 1 | Stricter. Seed 0 is as written, and no longer expected to fail | Read |
+| `checker/gradients.py`, inexact rounds | `round-audit` replaced two verdicts | Was weaker, now mended: an honest trainer alone satisfies it. All three verdicts apply | Eight real peers with a liar and faults kept them for 40 steps. The large `inexact` design was not run |
+| `lab/promises.py` | Inexact rounds must be repeated; a life is told by the process's nonce | Stricter, and as strict | Read |
+| `test_rounds.py`, machines that round differently | No lie may count; 8 rounds a step, not 2 | Stricter on lies, **weaker on time**, which is the fix's cost. The limit is now 7 | Measured 6.5 and 6.2 |
+| `test_speeds.py`, bundles in parts | Ignored second requests | **Slightly weaker**, though tightened: one second request is allowed, where none was | One occurs in 45 tiles on slow links |
+| `test_small_machines.py` | 43.5 GB, not 39.5 | **Weaker**. It is a real cost, which the README gives | Read |
+| `test_flaky.py`, `halted` | Any shortage counted | Was weaker, now mended: only too many unfit count | Run |
+| `test_flaky.py`, `test_halts.py`, `test_leaving.py` | The halt is gone | Rightly changed. Triggers and numbers of bans stay, and the swarm must go on | Read |
+| `test_flipped_bits.py`, one spoiled sum | Full audits, and no suspicion | Stricter, but had dropped the usual rate of audits. It is back | Run |
+| `test_giving_up.py` | A deserted peer gives up, and no common step is needed | Rightly changed, but no real peer was tested. `test_export.py` now has two. One bad loss with finite weights is [no longer enough](bug-diverged-peers-wait.md) | Broken (a pause not passed on) |
+| `test_export.py`, five times the first loss | Real commands, not the watch | Stricter. The test of a peer that stays now checks its exit too | Run |
+| `test_breaks.py`, a pause after the last step | No limit of 8 s | Looser on time, which needed an idle machine. It also checks the resume | Run |
+| `test_cases.py`, expiry and vetoes | An inexact court; vetoes go on | Rightly changed. New tests cover the exact court and the limit on second vetoes | Read |
+| `test_containment.py`, `test_bad_batches.py` | A batch that cannot be exact gives a finding | Rightly changed. Its own peer stops, no checker does, and a liar is banned | Read |
+| `test_honest_losers.py`, a start without the founders | Removed | Rightly: it asked for [a start below the floor](bug-founders-leave-before-the-start.md). The schedule stays | Read |
+| The rest of `test_honest_losers.py`, and nine of `test_stalls.py` | Moved | As strict or stricter, with the same workloads | Read |
+| `test_hf_recipes.py` | A local base is exported too; `qwen2` with another tokenizer is refused | Rightly changed. The dropped assertions hold for a model on the hub | Read |
+| `test_invited_network.py`, `test_store.py`, `test_verify.py`, `test_data.py`, `test_successors.py`, `test_migrate.py` | More is demanded | Stricter | Read |
+| `test_dashboard.py`, `test_like_pytorch.py`, `test_batches.py`, `coalition.py`, `harness.py` | Inert names, helpers and signatures | As strict | Read |
+
+Three tests depended on an idle machine, and now wait for what they assert: the stopped terminal in `test_limits.py`, the running peer in `test_mending.py`, and the slow download in `test_stragglers.py`. The last also failed for [a real bug](bug-finishers-strand-a-peer.md), which is fixed.
