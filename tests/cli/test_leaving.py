@@ -1,6 +1,7 @@
 """Real peers leave during gradients that do not end until the test says so."""
 
 import signal
+import sys
 import time
 
 from swarmgrad.protocol.consensus.departures import NOTICE_SECONDS, QUICK_SECONDS
@@ -154,3 +155,40 @@ def test_a_leave_fails_while_the_run_is_paused_and_works_afterwards(collective):
     assert "has left the run" in collective.succeed("leave", "--home", a.home)
     organizer.advances()
     assert left_for_good(organizer)
+
+
+SLOW_HEIR = """
+import sys
+
+from swarmgrad.cli.main import main
+from swarmgrad.node.shell import Shell
+from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.types.messages import Want
+
+carry_out = Shell._carry_out
+
+
+def slowly(shell, effect):
+    ctx = shell.peer.ctx
+    if isinstance(effect, Send) and isinstance(effect.message, Want) and ctx.me not in ctx.view.state.away:
+        shell._loop.call_later(0.7, carry_out, shell, effect)
+    else:
+        carry_out(shell, effect)
+
+
+Shell._carry_out = slowly
+main(sys.argv[4:])
+"""
+
+
+def test_the_last_voter_stays_until_its_heir_has_the_last_step(collective):
+    collective.found(min_peers=2, task={"name": "synthetic", "floats": 400_000})
+    voter, heir = collective.join("organizer"), collective.join("heir", *collective.invite())
+    heir.takes_part().advances()
+    heir.leave()
+    heir = collective.join("heir", prefix=[sys.executable, "-c", SLOW_HEIR])
+    heir.until(lambda: heir.events("committed"))
+    voter.leave()
+    if not voter.events("stopped")[-1]["seat_released"]:
+        collective.join("organizer")
+    heir.until(lambda: heir.step > voter.step + 1)

@@ -9,8 +9,9 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.rules import fitness, ledger, membership, roll
+from swarmgrad.protocol.rules import admission, fitness, ledger, membership, roll
 from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.statements import Invitations
 
 
 def training(peers, **options):
@@ -282,3 +283,31 @@ def test_convictions_of_waiting_members_cast_no_doubt_on_the_juries():
     for peer in state.waiting:
         fitness.note_conviction(state, peer)
     assert not fitness.too_many_convicted(view.run.rules, state)
+
+
+def test_a_slow_newcomer_without_a_vote_does_not_hold_up_the_only_voter():
+    swarm = training(1)
+    swarm.feed(swarm.hosts[0], fx.Issued(8))
+
+    def steps_in(seconds):
+        first = swarm.step
+        swarm.wait(seconds)
+        return swarm.step - first
+
+    alone = steps_in(10)
+    swarm.join(Profile(gradient_seconds=10))
+    swarm.wait(20)
+    assert swarm.checker.view.state.waiting == {1}
+    assert steps_in(10) > alone / 2
+
+
+def test_withdrawn_invitations_do_not_count_again_once_others_are_issued():
+    swarm = training(3)
+    view = swarm.checker.view
+    state, organizer = view.state.draft(), swarm.hosts[0].peer.ctx
+    state.issued_invitations = state.unused_invitations = state.counted_invitations = 4
+    assert roll.hostile(view.run.rules, state) == 1
+    keys = tuple(bytes([number]) * 32 for number in range(4))
+    for news in Invitations(view.height, 4, keys), Invitations(view.height, 8, ()):
+        admission.declare(view, state, organizer.sign(news), news)
+    assert state.unused_invitations == 4 and roll.hostile(view.run.rules, state) == 0

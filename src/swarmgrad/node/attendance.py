@@ -229,11 +229,25 @@ class Attendance:
             await self._until(lambda: self._departed or self._finished or self._peer.cut_off, LEAVE_SECONDS)
             # The block that released me may have come from me, and others cannot go on without it.
             await self._neighbours_reach(ctx.view.height, QUIET_SECONDS)
+            await self._pass_on_the_last_step()
         self._peer.wind_down()
         if (replica := self._peer.replica).nearly_current and not self._for_good:
             await self._until(lambda: replica.stocked or not ctx.links, LAST_STEP_SECONDS)
         released = ctx.me not in ctx.view.grid.voters and not self._peer.awaits_heirs
         self.shell.note("stopped", seat_released=released, for_good=self._for_good, reason=self._break_reason)
+
+    async def _pass_on_the_last_step(self) -> None:
+        """A voter that has only just got its seat did not vote on that step, and has still to fetch it."""
+        ctx, step, start = self._ctx, self._ctx.view.state.step, time.monotonic()
+        while heirs := sorted(ctx.view.grid.voters & ctx.links):
+            now = time.monotonic()
+            sending = any(self.shell.transport.is_sending(self._key_of(peer)) for peer in heirs)
+            wanted = sending or now < max(start, self._peer.asked_at) + QUIET_SECONDS
+            held = any(self._peer.steps.get(peer, 0) >= step for peer in heirs)
+            if held or not wanted or now > start + LEAVE_SECONDS:
+                return
+            self._greet(heirs)
+            await asyncio.sleep(4 * POLL_SECONDS)
 
     async def _linger(self) -> None:
         start = time.monotonic()

@@ -89,8 +89,10 @@ def declare(view: View, state: State, signed: Signed, invitations: Invitations) 
 
     if voids:
         state.void_below, state.unused_invitations = invitations.void_below, 0
+        state.counted_invitations = 0
         state.issued_invitations = max(state.issued_invitations, state.void_below)
     _count_issued(view, state, invitations.issued)
     state.withdrawn |= withdrawn
     state.unused_invitations = max(0, state.unused_invitations - len(withdrawn))
+    state.counted_invitations = min(state.counted_invitations, state.unused_invitations)
     return []

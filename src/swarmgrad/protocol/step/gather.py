@@ -86,6 +86,10 @@ class Gather:
         absent = stage.view.state.speeds.laggards | {ctx.me}
         self._others = {part for part in self.outstanding if part.peer not in absent}
         """Those whose arrival tells the time."""
+        self._alone = stage.grid.voters == {ctx.me}
+        """The only voter needs none of the others, who may all be slow."""
+        if self._alone:
+            self._others &= self.awaited
         stage.scope.after(0, self._review)
 
     def _is_suspect(self, part: Duty) -> bool:
@@ -125,10 +129,17 @@ class Gather:
             self._ctx.detector.record(part, self._stage.height, lateness, failed=failed)
         if head_start:
             self._others.discard(part)
+        if self._alone and not self._arrived:
+            patience = JITTER_SECONDS + SLOW_FACTOR * (self._ctx.now - self._start)
+            self._stage.scope.after(patience, self._go_by_myself)
         self._arrived.add(part)
         self._latest = self._ctx.now
         self.outstanding.discard(part)
         self.awaited.discard(part)
+        self._review()
+
+    def _go_by_myself(self) -> None:
+        self._others.clear()
         self._review()
 
     def excuse(self, part: Duty) -> None:
