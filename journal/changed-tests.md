@@ -75,4 +75,4 @@ Another reader, who wrote none of these either, compared the tests, checkers and
 | `test_invited_network.py`, `test_store.py`, `test_verify.py`, `test_data.py`, `test_successors.py`, `test_migrate.py` | More is demanded | Stricter | Read |
 | `test_dashboard.py`, `test_like_pytorch.py`, `test_batches.py`, `coalition.py`, `harness.py` | Inert names, helpers and signatures | As strict | Read |
 
-Three tests depended on an idle machine, and now wait for what they assert: the stopped terminal in `test_limits.py`, the running peer in `test_mending.py`, and the slow download in `test_stragglers.py`. The last also failed for [a real bug](bug-finishers-strand-a-peer.md), which is fixed.
+Four tests depended on luck or on an idle machine, and now wait for what they assert: the stopped terminal in `test_limits.py`, the running peer in `test_mending.py`, the last voter in `tests/cli/test_leaving.py`, and the slow download in `test_stragglers.py`. The last also failed for [a real bug](bug-finishers-strand-a-peer.md), which is fixed.

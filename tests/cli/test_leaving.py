@@ -189,6 +189,7 @@ def test_the_last_voter_stays_until_its_heir_has_the_last_step(collective):
     heir = collective.join("heir", prefix=[sys.executable, "-c", SLOW_HEIR])
     heir.until(lambda: heir.events("committed"))
     voter.leave()
+    last = voter.step  # A second life would add to it.
     if not voter.events("stopped")[-1]["seat_released"]:
         collective.join("organizer")
-    heir.until(lambda: heir.step > voter.step + 1)
+    heir.until(lambda: heir.step > last + 1)
