@@ -6,6 +6,15 @@
 
 **Cause.** A newcomer checks the ledger from its first block.
 
-**Open.** It has not been rechecked since, and no fix has been tried.
+**Open.** It still shows. With one voter that never changed, the simulated ledger held 28 kB after 50 steps and 228 kB after 400.
+A peer whose ledger and evidence outgrow its disk limit leaves and says so. The growth of the exhibits was not measured again.
 
-**Test.** None yet.
+Some growth is a limit of the design, since a newcomer that trusts only the run file needs every change of voters, and a ban needs its evidence.
+The other blocks could go, as [ledger-growth.md](ledger-growth.md) describes. That has not been tried, and it changes the ledger's rules:
+blocks would have to commit to the coming voters and to the whole state.
+
+An archive also goes on asking for a step that nobody has. Five minutes after it had caught up, it asked its four neighbours for one slice
+236 times in two minutes. The likely fix is a pause that doubles in `Backfill`, as the search for lost exhibits has. That changes no rule, and has not been tried.
+
+**Test.** `test_the_ledger_levels_off_while_the_voters_stay_the_same` and `test_an_archive_asks_ever_less_for_a_step_that_nobody_has`
+in `tests/faults/test_budgets.py`, both expected to fail.

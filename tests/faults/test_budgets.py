@@ -1,0 +1,116 @@
+"""Bounds on what a peer serves, keeps and asks for, and on what a flood can take from others."""
+
+import pytest
+
+from swarmgrad.crypto.hashing import Blob
+from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.effects import Disconnect, Received
+from swarmgrad.protocol.jobs import CHUNK_BYTES
+from swarmgrad.protocol.net.routing import RELAY_QUOTA
+from swarmgrad.protocol.peer import HEARTBEAT_SECONDS
+from swarmgrad.protocol.types.messages import Give, Poll, Routed, StatusReply, Want
+
+
+class Exceeded(Exception):
+    """Only this counts as a known bug, so a failed assertion about the set-up fails the test."""
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=Exceeded, reason=reason)
+
+
+def at_most(limit, found):
+    if found > limit:
+        raise Exceeded(f"{found} is over {limit}")
+
+
+def slow_down(swarm, seconds):
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = seconds
+
+
+@pytest.mark.parametrize("redials", [False, pytest.param(True, marks=known("a new link is not rationed"))])
+def test_a_voter_gets_no_more_than_its_ration(redials):
+    swarm, steps = WatchedSwarm(7), 12
+    slow_down(swarm, 2)
+    swarm.advance(8, swarm.hosts)
+    server, greedy = swarm.hosts[:2]
+    blobs = [Blob.of(bytes([number]) * CHUNK_BYTES) for number in range(32)]
+    server.store.write_pack("bait", 0, blobs)
+    gifts = swarm.sent(Give)
+    for step in range(steps):
+        if redials and step % 2 == 0:
+            swarm._carry_out(greedy, Disconnect(0, "to dial again"))
+        swarm.wait(1)
+        assert 1 in server.peer.ctx.links and swarm.contributed(greedy)
+        for blob in blobs[step % 4 :: 4]:
+            swarm.feed(server, Received(1, Want(blob.digest)))
+        swarm.advance(1, swarm.hosts)
+    served = sum(host is server and send.blob.size == CHUNK_BYTES for host, send, _ in gifts)
+    assert served
+    at_most(2 * steps, served)
+
+
+@pytest.mark.parametrize(
+    "lead", [0.1, pytest.param(0.002, marks=known("a refill forgets that the polls have paid for answers"))]
+)
+def test_polls_that_lead_a_relays_heartbeat_cost_no_other_poller_its_answers(lead):
+    swarm, beats = WatchedSwarm(14), 10
+    swarm.advance(2, swarm.hosts)
+    for host in swarm.hosts[2:]:
+        swarm.pause(host)
+    swarm.wait(1)
+    relay, answers = swarm.hosts[0], swarm.sent(StatusReply)
+
+    def poll(poller, count):
+        routed = Routed(1, swarm.hosts[poller].peer.ctx.sign(Poll(1)))
+        for _ in range(count):
+            swarm.feed(relay, Received(poller, routed))
+
+    def answered(poller):
+        return sum(host is relay and send.to == [poller] for host, send, _ in answers)
+
+    def after(seconds):
+        swarm.at(seconds, lambda: None)
+        swarm.wait(seconds)
+
+    first = next(when for when, _, _, action in relay.peer.ctx.timers if action == relay.peer._heartbeat)
+    for beat in range(1, beats + 1):
+        after(first + beat * HEARTBEAT_SECONDS - lead - swarm.now)
+        poll(5, RELAY_QUOTA)
+        poll(6, RELAY_QUOTA)
+        after(lead + HEARTBEAT_SECONDS / 2)
+        poll(7, 1)
+        after(0.05)
+    assert answered(5), "the relay passes answers on"
+    at_most(1, beats - answered(7))
+
+
+@known("no block is ever dropped")
+def test_the_ledger_levels_off_while_the_voters_stay_the_same():
+    swarm, sizes = WatchedSwarm(1, rules={"checkpoint_steps": 8}), []
+    (host,) = swarm.hosts
+    for steps in 50, 350:
+        swarm.advance(steps, [host], seconds=1000)
+        sizes.append(sum(map(len, host.store.records(1, 10_000))))
+    assert sizes[0]
+    at_most(2 * sizes[0], sizes[1])
+
+
+@known("its pause between requests never grows")
+def test_an_archive_asks_ever_less_for_a_step_that_nobody_has():
+    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8})
+    swarm.advance(80)
+    swarm.archive = True
+    archive = swarm.join(Profile())
+    swarm.advance(60, [archive])
+    digests = {digest for block in swarm.checker.blocks if block.work for digest in block.work.digests}
+    lost = {digest for digest in digests if not any(host.store.has(digest) for host in swarm.hosts)}
+    assert lost
+    slow_down(swarm, 10)
+    swarm.wait(300)
+    wants = swarm.sent(Want)
+    swarm.wait(120)
+    asked = [want.digest for host, _, want in wants if host is archive and want.digest in lost]
+    at_most(2 * len(swarm.hosts), max(map(asked.count, lost)))
