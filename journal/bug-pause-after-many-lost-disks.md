@@ -6,6 +6,15 @@
 
 **Cause.** The silent voter may be honest and cut off, and alone hold a saved step. So no peer can safely go on.
 
-**Open.** It has not been rechecked since, and no fix has been tried.
+**The pause cannot be fixed.** A step counts as saved once a majority of the honest voters hold it. Suppose that its honest holders are those who have since lost their disks, and the silent voter.
+Those who answer then say just what they would say if the step had never been made, since the hostile can deny it. A peer that went on in the one case would go on in the other, and give that step a second hash.
+No timeout tells a dead voter from one that is cut off. So the peers wait for `fewest_witnesses`, and only a person can give up the silent voter, by founding a successor.
 
-**Test.** None yet.
+It takes fewer losses than the threat model said, which was about half of the disks. The witnesses must be 2 of 4, 5 of 7, 6 of 10, 12 of 20 or 59 of 100, since a voter with an old disk is allowed for too.
+In the simulator, two lost disks and one dead voter of seven made no step in 90 s, with each of three seeds. The threat model now says so.
+
+**Open.** The peer does not say what its owner can do. One that has lost its disk says "my ledger was lost, and too few peers that kept theirs have answered to vote safely. Training then resumes by itself."
+That names neither the silent voter nor a successor. Those who kept their disks reported no pause in 40 s. No fix has been tried. The likely one is for `Recovery.complaint` to name those who have not answered, and to point to a successor.
+The volunteer's guide now does the latter.
+
+**Test.** `test_a_pause_after_lost_disks_ends_when_the_silent_voter_returns` in `tests/faults/test_delays.py` passes. `test_a_pause_after_lost_disks_names_the_voter_that_can_end_it` is expected to fail.
