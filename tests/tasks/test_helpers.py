@@ -69,3 +69,14 @@ def test_a_helpers_counter_or_clock_is_named(founder, install, helper, name):
     task = founder.task("bowl:make")
     with pytest.raises(HiddenState, match=name):
         task.gradient(task.initial(), bytes(32), 1)
+
+
+@pytest.mark.parametrize(
+    "tensor", ["empty(3, device='meta')", "inference_mode()(lambda: torch.ones(2, 3).T)()"]
+)
+def test_a_helper_may_hold_a_tensor_without_values_or_a_version(founder, install, tensor):
+    pytest.importorskip("torch")
+    install("losses.py", f"import torch\nKEPT = torch.{tensor}\nscale = lambda: 2")
+    install("bowl.py", TASK.replace("IMPORT", "from losses import scale"))
+    task = founder.task("bowl:make")
+    assert task.gradient(task.initial(), bytes(32), 1).tolist() == [2] * 5

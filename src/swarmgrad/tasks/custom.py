@@ -4,6 +4,7 @@ import sys
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from types import ModuleType
 
 from swarmgrad.errors import UserError
 from swarmgrad.plugins import LIBRARIES, Plugins, helpers_in
@@ -17,7 +18,8 @@ _FACTORIES = Plugins(
     "task factory", "synthetic, text, hf or module:factory", (task_factory.__name__, training_script.__name__)
 )
 code_digest, check_code = _FACTORIES.digest, _FACTORIES.check
-_IMPORTED_BEFORE: dict[str, frozenset[str]] = {}
+_BEFORE_BUILD: dict[str, frozenset[str]] = {}
+_BEFORE_IMPORT: dict[str, frozenset[str]] = {}
 
 
 def is_script(name: str) -> bool:
@@ -50,19 +52,23 @@ def _without_command_line(name: str) -> Iterator[None]:
         sys.argv = own
 
 
-def forget_modules(name: str, own: Collection[str]) -> None:
+def forget_modules(name: str, own: Collection[str], *, wholly: bool) -> dict[str, ModuleType]:
     """Have a task's own modules run anew, since they hold what an earlier build made of its files.
 
-    Those are the ones in the packages `own` or beside it that were imported after the first call of this.
+    Those are the ones in the packages `own` or beside it that were imported after the first call of this,
+    or `wholly` also those that came with the factory before it. Returns them.
     """
-    earlier = _IMPORTED_BEFORE.setdefault(name, frozenset(sys.modules))
-    beside = _FACTORIES.roots(name)[0]
+    earlier = _BEFORE_BUILD.setdefault(name, frozenset(sys.modules))
+    if wholly:
+        earlier &= _BEFORE_IMPORT.get(name, earlier)
+    beside, forgotten = _FACTORIES.roots(name)[0], {}
     for module in sys.modules.keys() - earlier:
         path = Path(getattr(sys.modules[module], "__dict__", {}).get("__file__") or "")
         near = path.is_relative_to(beside) and not any(map(path.is_relative_to, LIBRARIES))
         package = module.partition(".")[0]
         if path.suffix in (".py", "") and package != "swarmgrad" and (near or package in own):
-            del sys.modules[module]
+            forgotten[module] = sys.modules.pop(module)
+    return forgotten
 
 
 def run_factory(name: str, expected_digest: bytes, setup: Setup) -> Task:
@@ -81,6 +87,7 @@ def run_script(name: str, expected_digest: bytes, setup: Setup) -> Task:
 
 
 def import_factory(name: str, expected_digest: bytes) -> TaskFactory:
+    _BEFORE_IMPORT.setdefault(name, frozenset(sys.modules))
     try:
         with watched(None), _without_command_line(name), noting_files(name):
             factory = _FACTORIES.load(name, expected_digest)

@@ -2,8 +2,10 @@
 
 import dataclasses
 import gc
+import os
+import sys
 from collections.abc import Callable, Sequence
-from contextlib import chdir, nullcontext
+from contextlib import chdir, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -19,8 +21,8 @@ from swarmgrad.numeric.rates import in_rounds, stretched
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.plugins import helpers_in, top_of
 from swarmgrad.protocol.types.run import MAX_LOCAL_STEPS, TaskSpec
-from swarmgrad.tasks.base import Machine, Task
-from swarmgrad.tasks.configuration import check_files
+from swarmgrad.tasks.base import DamagedData, Machine, Task
+from swarmgrad.tasks.configuration import check_files, noting_writes
 from swarmgrad.tasks.custom import (
     code_digest,
     forget_modules,
@@ -52,6 +54,8 @@ LOCAL_STEPS, ARITHMETIC = "local_steps", "arithmetic"
 """Options that every task takes."""
 _FINDINGS: dict[Path, Findings] = {}
 """By the folder of the peer, which can build its task again."""
+_STARTS: dict[Path, Path] = {}
+"""Likewise, the working folder in which its first build began."""
 
 
 def prepare_task(
@@ -111,12 +115,49 @@ def _shard_in(folder: Path, name: bytes) -> Path:
 
 
 def load_task(spec: TaskSpec, machine: Machine) -> Task:
-    setup = Setup(_own_options(spec), _seed(spec), spec.data_shards, machine, spec.dataset, spec.local_steps)
-    custom, folder = spec.name not in BUILT_IN, None
-    packages = frozenset({top_of(spec.name), *helpers_in(spec.code_digest)})
-    if custom and (machine.files or is_script(spec.name)):
-        forget_modules(spec.name, packages)
+    if spec.name in BUILT_IN or not (machine.files or is_script(spec.name)):
+        return _build(spec, machine)
+    findings = _FINDINGS.setdefault(machine.files, Findings()) if machine.files else Findings()
+    # A script's earlier build loses its folder, and `init` has seen that a script can be built twice.
+    spare, findings.spare = None if is_script(spec.name) else findings.spare, None
+    judging, here = bool(findings.suspects), None
+    with suppress(OSError):
+        here = Path.cwd()
+        if machine.files:
+            _STARTS.setdefault(machine.files, here)
+
+    def build() -> Task:
         gc.collect()  # An earlier build may still hold the device's memory.
+        if start := _STARTS.get(machine.files) if machine.files else here:
+            with suppress(OSError):
+                os.chdir(start)
+        return _build(spec, machine)
+
+    forgotten = forget_modules(spec.name, _packages(spec), wholly=spare is not None)
+    try:
+        return build()
+    except DamagedData:
+        raise
+    except Exception as error:
+        # After damage, the earlier modules may hold what they made of it.
+        if spare is None and not (forgotten and (judging or not machine.files)):
+            raise
+        sys.modules.update(forgotten)  # Some cannot run twice in one process.
+        if spare is not None:
+            findings.trust(error)
+            with suppress(OSError):
+                os.chdir(here or ".")
+            return spare
+    return build()
+
+
+def _packages(spec: TaskSpec) -> frozenset[str]:
+    return frozenset({top_of(spec.name), *helpers_in(spec.code_digest)})
+
+
+def _build(spec: TaskSpec, machine: Machine) -> Task:
+    setup = Setup(_own_options(spec), _seed(spec), spec.data_shards, machine, spec.dataset, spec.local_steps)
+    custom, folder, packages = spec.name not in BUILT_IN, None, _packages(spec)
     if not custom:
         load = BUILT_IN[spec.name].load
     elif not is_script(spec.name):
@@ -143,9 +184,10 @@ def load_task(spec: TaskSpec, machine: Machine) -> Task:
         task = Rounds(task, spec.local_steps, spec.local_optimizer or default_optimizer(spec, 0))
     if custom:
         guard(task, Call(packages, folder, partial(_is_shard, spec)))
+        noting = noting_writes(spec.name, spec.configuration)
+        vars(task).update(loss=noting(task.loss), metrics=noting(task.metrics))
     if custom and machine.files and not spec.lenient:
-        findings = _FINDINGS.setdefault(machine.files, Findings())
-        Traces(task, packages, findings, streams=spec.dataset is not None).watch()
+        Traces(task, packages, _FINDINGS[machine.files], streams=spec.dataset is not None).watch()
     return task
 
 

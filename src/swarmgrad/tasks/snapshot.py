@@ -124,8 +124,8 @@ class _Walk:
         if isinstance(value, np.ndarray) and value.ctypes.data != self._result_address:
             return value.shape, value.flat[:: 1 + value.size // ARRAY_SAMPLE].tobytes()
         if self._torch and isinstance(value, self._torch.Tensor):
-            if value.layout != self._torch.strided or not value.is_contiguous():
-                return value._version
+            if value.is_meta or value.layout != self._torch.strided or not value.is_contiguous():
+                return value.shape if value.is_inference() else value._version
             if value.data_ptr() != self._result_address:
                 return repr(value.detach().view(-1)[:: 1 + value.numel() // SAMPLE].tolist())
         if isinstance(value, itertools.count):

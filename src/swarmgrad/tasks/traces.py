@@ -37,6 +37,18 @@ class Findings:
     """The one at which the suspects were noticed."""
     probes: dict[bytes, Sketch | None] = field(default_factory=dict)
     """The gradients that the task gave with them."""
+    spare: Task | None = None
+    """The build that has them, until the next one exists."""
+
+    def trust(self, error: Exception) -> None:
+        """For a task that cannot be built twice, so that nothing can judge the suspects."""
+        warnings.warn(
+            f"an evaluation changed `{min(self.suspects)}`, and the task could not be built anew ({error}): "
+            "this peer goes on, and could be banned if that change affects gradients",
+            stacklevel=1,
+        )
+        self.harmless |= self.suspects
+        self.suspects = set()
 
 
 class Traces:
@@ -73,6 +85,7 @@ class Traces:
             if suspects:
                 self._findings.suspects, self._findings.call = suspects, (seed, rest)
                 self._findings.probes = self._probes(parameters, seed)
+                self._findings.spare = self._task
                 raise Disturbed("its state")
 
     def _probes(self, parameters: Vector, seed: bytes) -> dict[bytes, Sketch | None]:

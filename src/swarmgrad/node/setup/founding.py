@@ -117,8 +117,7 @@ def found(
         raise UserError("this task has another model than the run that it is to continue: keep the model")
     with_spans(charter.optimizer, spec.tensors)  # It refuses a group that names no tensor.
     optimizer = with_spans(charter.swarms_optimizer, spec.tensors)
-    if (custom := spec.name not in BUILT_IN) and not by_each_member:
-        spec = replace(spec, configuration=configuration_of(spec.name))
+    custom = spec.name not in BUILT_IN
 
     def measure(settled: TaskSpec) -> Calibration:
         twin = None if settled.name == "synthetic" else Twin(settled, shards)
@@ -139,6 +138,8 @@ def found(
         optimizer = replace(optimizer, flags=find_flags(task, charter.seed, initial))
         tell("measuring the first loss")
         calibration = replace(calibration, initial_loss=float(f"{task.loss(initial):.3g}"))
+        if custom:  # Only now is it known which files an evaluation writes.
+            spec = replace(spec, configuration=configuration_of(spec.name))
     tell("saving the data")
     if files := {shards / name.hex() for name in (() if by_each_member else spec.shard_names)}:
         # Until others have fetched them these are the only copies, and the run can never take other ones.
