@@ -168,7 +168,7 @@ def _describe(founded: Run, home: Home, settings: Settings, expected: Expectatio
 def _foretell(founded: Run, forecast: Forecast) -> None:
     steps, gradient = founded.steps - founded.start, forecast.gradient_seconds
     step = forecast.step_seconds(founded.task.local_steps, founded.steps, founded.precision)
-    upload = capacity.amount(forecast.upload_bytes(founded.task.local_steps, founded.precision))
+    upload = capacity.amount(forecast.upload_bytes(founded.precision))
     computing = f"{duration(gradient)} for a gradient" if gradient else "without the time for gradients"
     say(f"Expected for {forecast.peers:,} peers with {forecast.mbit:g} Mbit/s up, and {computing}:")
     say(f"a step takes {duration(step)} and up to {upload} of upload, and the run {duration(steps * step)}.")

@@ -38,7 +38,7 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
         yield "GPU", f"at least {amount(held)}, beside frozen weights and activations"
     if run.step_seconds:
         seconds = min(3600 * hours_per_day(settings), steps * run.step_seconds)
-        rate = step_upload_bytes(run.calibration.floats, run.precision, task.local_steps) / run.step_seconds
+        rate = step_upload_bytes(run.calibration.floats, run.precision) / run.step_seconds
         daily = min(rate, 125_000 * (settings.upload_mbit or rate)) * seconds
         limit = settings.monthly_upload_bytes
         period = "a day" if seconds < steps * run.step_seconds else "all"

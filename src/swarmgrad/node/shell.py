@@ -41,7 +41,6 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.jobs import CHUNK_BYTES, Job, Queue, SaveRecord
 from swarmgrad.protocol.peer import Peer, RecoveredState
-from swarmgrad.protocol.rules.evidence import largest_bundle
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import MAX_MESSAGE_BYTES, decode_message
 from swarmgrad.protocol.types.run import PeerId
@@ -127,7 +126,7 @@ class Shell:
         self.evaluator = Evaluator(self.engine, self._workers, partial(self.note, "loss"))
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         whole = Codec(run.calibration.floats, 1, run.precision)
-        sizes = largest_bundle(whole), whole.size("tile"), whole.size("slice"), run.task.batch_bytes
+        sizes = 3 * whole.size("input"), whole.size("tile"), whole.size("slice"), run.task.batch_bytes
         self._max_blob = CHUNK_BYTES + max(sizes)
         self._keys: dict[PeerId, bytes] = {}
         self._ids: dict[bytes, PeerId] = {}

@@ -14,7 +14,6 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import file_bytes
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import moment_bytes
-from swarmgrad.numeric.specs import FITTED_BITS
 from swarmgrad.protocol.rules.batches import hand_bytes
 from swarmgrad.protocol.rules.cases import LIMITATION_BLOCKS
 from swarmgrad.protocol.types.run import Run
@@ -27,8 +26,8 @@ GRADIENT_BYTES = 4.3
 """A gradient or a round's distance, and its packed form. A small GPU leaves less than that on the host."""
 ROUND_BYTES = 12
 """A round's own point, gradient and moments."""
-BUNDLE_BYTES, FITTED_BUNDLE_BYTES = 6, 3
-"""The inputs and carries of tiles, which wait some steps for a challenge."""
+BUNDLE_BYTES = 3
+"""The inputs of tiles, which wait some steps for a challenge."""
 EXCHANGE_BYTES, ROUND_EXCHANGE_BYTES = 6, 4
 """The other inputs, and tiles, slices and residues. Only some members send a round, and in fewer bits."""
 BUSIEST = 1.15
@@ -50,21 +49,16 @@ def _state_bytes(run: Run) -> int:
     return 4 * run.calibration.floats + moment_bytes(run.optimizer) * run.calibration.trainable
 
 
-def _bundle_bytes(run: Run) -> int:
-    fitted = run.precision.input_bits == FITTED_BITS
-    return (FITTED_BUNDLE_BYTES if fitted else BUNDLE_BYTES) * run.calibration.floats
-
-
 def mapped_bytes(run: Run, settings: Settings) -> tuple[int, int]:
     """The files of a peer that is short of memory: for the state with a trial's version, and for bundles."""
     floats = run.calibration.floats
-    return (_state_bytes(run) + 4 * floats, _bundle_bytes(run)) if settings.mapped else (0, 0)
+    return (_state_bytes(run) + 4 * floats, BUNDLE_BYTES * floats) if settings.mapped else (0, 0)
 
 
 def memory_needed(run: Run, settings: Settings) -> int:
     floats = run.calibration.floats
     computing = ROUND_BYTES if run.task.has_rounds and settings.device == "cpu" else GRADIENT_BYTES
-    unmapped = 0 if settings.mapped else _state_bytes(run) + VERSIONS_BYTES * floats + _bundle_bytes(run)
+    unmapped = 0 if settings.mapped else _state_bytes(run) + (VERSIONS_BYTES + BUNDLE_BYTES) * floats
     exchanging = ROUND_EXCHANGE_BYTES if run.task.has_rounds else EXCHANGE_BYTES
     return unmapped + ceil((computing + exchanging) * floats)
 
@@ -84,7 +78,7 @@ def history_needed(run: Run, settings: Settings, *, whole: bool = False) -> int:
     checkpoints = min(length // interval + 2 * run.start_is_prunable, ceil(reach / interval) + 2)
     aggregates = min(length, reach + 2 * interval + 1) * Codec(floats, 1, run.precision).size("slice")
     initial = 0 if run.task.portable_initial else _state_bytes(run) if run.start else 4 * floats
-    unprunable = initial + sum(mapped_bytes(run, settings)) + _bundle_bytes(run)
+    unprunable = initial + sum(mapped_bytes(run, settings)) + BUNDLE_BYTES * floats
     return unprunable + checkpoints * _state_bytes(run) + aggregates
 
 

@@ -25,8 +25,6 @@ UPLINK_MBIT: dict[Network, float] = {"internet": 20, "private": 1000, "machine":
 ROUND_TRIP_SECONDS: dict[Network, float] = {"internet": 0.15, "private": 0.002, "machine": 0.002}
 ROUND_TRIPS = 6
 """In a step."""
-SMALL_GRID_COLUMNS = 3
-"""Usual from 9 to 35 members."""
 OPERATIONS_PER_SECOND = {"cpu": 1.5e11, "gpu": 2e13}
 """In exact arithmetic: measured for the one thread that `join` uses, and guessed for a gaming PC."""
 SHORTEST_GRADIENT_SECONDS = 0.02
@@ -54,14 +52,10 @@ class Expectation(Struct, frozen=True, forbid_unknown_fields=True):
     """It replaces the estimate from `device`, which only `text` and `hf` have."""
 
 
-def step_upload_bytes(floats: int, precision: Precision, length: int) -> int:
-    """A peer sends its input, passes as much on for checking, and sends tiles and slices of that size.
-
-    It also passes on a carry, which is that of a small swarm here. With rounds the attesters have it already.
-    """
+def step_upload_bytes(floats: int, precision: Precision) -> int:
+    """A peer sends its input, passes as much on for checking, and sends tiles and slices of that size."""
     size = Codec(floats, 1, precision).size
-    carry = size("carry") // SMALL_GRID_COLUMNS if length == 1 else 0
-    return 2 * size("input") + size("tile") + size("slice") + carry
+    return 2 * size("input") + size("tile") + size("slice")
 
 
 @dataclass(frozen=True)
@@ -135,17 +129,17 @@ class Forecast:
         passes = 1 if self.task.arithmetic == "plain" else 2
         return passes * length * ((self.gradient_seconds or 0) + own)
 
-    def upload_bytes(self, length: int, precision: Precision) -> int:
+    def upload_bytes(self, precision: Precision) -> int:
         sent = (tensor.size for tensor in self.tensors if tensor.role in ("trained", "averaged"))
-        return step_upload_bytes(sum(sent), precision, length)
+        return step_upload_bytes(sum(sent), precision)
 
-    def sending_seconds(self, length: int, precision: Precision) -> float:
-        return self.upload_bytes(length, precision) * 8e-6 / self.mbit
+    def sending_seconds(self, precision: Precision) -> float:
+        return self.upload_bytes(precision) * 8e-6 / self.mbit
 
     def step_seconds(self, length: int, steps: int, precision: Precision) -> float:
         """With rounds of this `length`. Others' rounds are recomputed during the exchange."""
         computing = self.computing_seconds(length)
-        exchange = self.sending_seconds(length, precision) + ROUND_TRIPS * ROUND_TRIP_SECONDS[self.network]
+        exchange = self.sending_seconds(precision) + ROUND_TRIPS * ROUND_TRIP_SECONDS[self.network]
         if length > 1 and self.task.arithmetic == "plain":
             # A tile waits for its rounds to be repeated, so the exchange hides behind nothing.
             return vetted_per_peer(self.peers, self.rules.trainers, steps) * computing + exchange
@@ -164,7 +158,7 @@ class Forecast:
             longest < 2
             or not self.gradient_seconds
             or (self.joined > 1 and rounds.trainers < FEWEST_TRAINERS)
-            or self.sending_seconds(1, Precision()) < LEAST_SENDING_SECONDS
+            or self.sending_seconds(Precision()) < LEAST_SENDING_SECONDS
         ):
             return 1
         fitted = Precision(FITTED_BITS, FITTED_BITS, FITTED_BITS)

@@ -28,7 +28,7 @@ MOST_SKEW = 2
 TILE_GRADIENTS = 2
 """A tile costs its owner about so many times the upload of its own gradient."""
 BUNDLE_GRADIENTS = 3
-"""Links have room for a tile's carry, and for its inputs up to the size of this many whole gradients."""
+"""Links and trials have room for a tile's inputs and carry up to the size of this many whole gradients."""
 
 
 def majority(count: int) -> int:
