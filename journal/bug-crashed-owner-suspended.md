@@ -21,7 +21,7 @@ A liar can still put off its suspension without end, but owns no tile meanwhile.
 
 **Open,** as an independent test with lying members found. The signed tile leaves while its inputs are being written, and whoever has seen it can challenge it. An owner that is killed during that one write is suspended, although it has its whole disk.
 Sending the tile only after the write, as an archive does, cures it: in `step/tiles.py`, run `_send` when `SaveBundle` ends, and drop `_saving`. That was tried, and the test below then passes. But it adds the disk's time to every step,
-and the test of [hostile relays](bug-hostile-relays-rest-owners.md) then fails, over a fault that could not be mended in time. A rule that only a counted tile may be challenged was not tried. It would leave the window open to a hostile attester.
+and the test of [hostile relays](bug-hostile-relays-rest-owners.md) then fails, over a fault that is still open. So does one case of `test_a_slow_machine_soon_contributes_a_shorter_round_that_counts_by_its_tokens`, which was not diagnosed. A rule that only a counted tile may be challenged was not tried. It would leave the window open to a hostile attester.
 `test_an_owner_that_is_killed_as_its_tile_leaves_is_not_suspended` shows the bug, and is expected to fail.
 
 **Test.** `test_an_owner_that_lost_its_inputs_in_a_crash_is_not_suspended`, `test_a_challenge_waits_for_an_owner_that_is_down` and `test_a_challenge_that_waits_for_its_owner_holds_up_no_pruning` in `tests/faults/test_fair_trials.py`, and the tests of an absent owner and its examiners in `tests/protocol/test_cases.py`.

@@ -1,5 +1,6 @@
 """A batch without a gradient, or a lack of memory, costs one contribution and never a signature."""
 
+import weakref
 from copy import copy
 from functools import partial
 
@@ -155,6 +156,18 @@ def test_a_sound_batch_that_the_task_refuses_is_never_skipped(spoil, fault):
     with pytest.raises(UserError, match=fault):
         swarm.advance(60, seconds=600)
     assert not swarm.noted("skipped")
+
+
+def test_the_first_gradient_is_let_go_before_it_is_computed_again():
+    results, held = [], []
+
+    def compute(*_):
+        held.append(sum(result() is not None for result in results))
+        results.append(weakref.ref(gradient := np.ones(8, np.float32)))
+        return gradient
+
+    calculator.Calculator(WatchedSwarm(1).run, compute, compute).gradient_to_sign(None, None)
+    assert held == [0, 0]
 
 
 def test_hidden_state_on_a_batch_of_the_accused_stops_no_juror():

@@ -72,6 +72,7 @@ class Calculator:
         gradient = self.gradient(parameters, spec)
         if self._run.calibration.exact:
             first = _bits(gradient)
+            del gradient  # A round returns an array of its own, and memory is planned for one.
             try:
                 gradient = self.gradient(parameters, spec)
             except NoGradient as error:
