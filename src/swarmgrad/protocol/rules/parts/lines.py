@@ -1,0 +1,166 @@
+"""Who must repeat each piece of work before it counts, and who trains in a step.
+
+One wrong gradient or tile can plant a backdoor, so none is taken on trust. Each has a *line* of checkers, in
+a random order. It counts once, in some front part of that line, those who got the same result outnumber all
+the others by the *lead*. journal/lines.md has the arithmetic.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from fractions import Fraction
+from functools import cache
+from itertools import chain, islice
+from math import ceil, prod
+from typing import NamedTuple
+
+from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.rules.parts.grid import most_hostile
+from swarmgrad.protocol.types.run import PeerId
+
+RUN_ODDS = Fraction(2, 10_000)
+"""The chance that a wrong gradient ever counts in a whole run. Tiles and slices each have as much again."""
+SMALL_SWARM, TRAINING_ONE_IN = 10, 4
+"""In a run of rounds everybody trains up to this size, and a share of a large swarm."""
+ROW_SHARE = 0.75
+"""At least so many of the rows get a trainer, since a slice needs tiles from about half of them."""
+NEWCOMER_SHARE = 4
+"""Members on probation train out of turn, in up to one place of so many, since they need rounds to pass."""
+
+
+def step_odds(planned: int, step: int = 1) -> Fraction:
+    """One step's part of `RUN_ODDS`. The planned steps get half, and each doubling under half of the rest."""
+    doublings = ((step - 1) // max(planned, 1)).bit_length()
+    return RUN_ODDS / (2 * max(planned, 1) << 2 * doublings)
+
+
+def capture(seats: int, allies: int, lead: int) -> Fraction:
+    """The chance that the allies in a line of so many seats ever have this lead: the ballot theorem."""
+    honest = seats - allies
+    return prod((Fraction(max(allies - i, 0), honest + 1 + i) for i in range(lead)), start=Fraction(1))
+
+
+class Standard(NamedTuple):
+    """What it takes for a line to decide."""
+
+    lead: int
+    certain: int
+    """So many signers also do, wherever they stand, since they cannot all be hostile."""
+
+    def is_met(self, line: Iterable[PeerId], signers: Collection[PeerId]) -> bool:
+        """`signers` are of the line."""
+        lead, left = 0, len(signers)
+        if left >= self.certain:
+            return True
+        for peer in line:
+            if lead >= self.lead or lead + left < self.lead:
+                break
+            lead, left = (lead + 1, left - 1) if peer in signers else (lead - 1, left)
+        return lead >= self.lead
+
+    def front(self, line: Iterable[PeerId], will_sign: Callable[[PeerId], bool]) -> list[PeerId]:
+        """The first of those who will sign, as many as it takes, or else all of them."""
+        lead, chosen = 0, list[PeerId]()
+        for peer in line:
+            if lead >= self.lead or len(chosen) >= self.certain:
+                break
+            if will_sign(peer):
+                chosen.append(peer)
+                lead += 2
+            lead -= 1
+        return chosen
+
+
+@cache
+def standard(seats: int, allies: int, odds: Fraction, fewest: int = 1) -> Standard:
+    """For a line of so many seats, which a lie may win at these odds. The `fewest` catch a faulty machine."""
+    certain = max(allies + 1, min(fewest, seats))
+    leads = (lead for lead in range(fewest, certain) if allies < seats)
+    return Standard(next((lead for lead in leads if capture(seats, allies, lead) <= odds), certain), certain)
+
+
+def standards(checkers: int, hostile: int, authors: int, odds: Fraction) -> tuple[Standard, Standard]:
+    """What confirms a checker's own result, and what decides without its word. `odds` are a whole step's."""
+    return (
+        standard(checkers - 1, hostile - 1, odds / max(min(hostile, authors), 1)),
+        standard(max(checkers - 1, 1), hostile, odds / max(authors, 1), fewest=2),
+    )
+
+
+class Lines:
+    """All stand in one ring, and an author's line is those who follow it, which spreads the work evenly."""
+
+    def __init__(
+        self,
+        ring: Sequence[PeerId],
+        checkers: frozenset[PeerId],
+        confirming: Standard,
+        overruling: Standard,
+        reserves: Collection[PeerId] = (),
+    ) -> None:
+        """The ring holds the authors too. Checkers who are `reserves` stand at the end of every line."""
+        self.ring, self.checkers, self.confirming, self.overruling = ring, checkers, confirming, overruling
+        self.place = {peer: place for place, peer in enumerate(ring)}
+        self._regulars = checkers.difference(reserves)
+        self._reserves = [peer for peer in ring if peer in checkers and peer not in self._regulars]
+
+    def line(self, author: PeerId) -> Iterator[PeerId]:
+        place, size = self.place[author], len(self.ring)
+        others = map(self.ring.__getitem__, range(place + 1 - size, place))
+        return chain(filter(self._regulars.__contains__, others), filter(author.__ne__, self._reserves))
+
+    def before(self, peer: PeerId) -> Iterator[PeerId]:
+        """The others, beginning with those in whose lines this peer stands earliest."""
+        place = self.place[peer]
+        return map(self.ring.__getitem__, range(place - 1, place - len(self.ring), -1))
+
+    def standard(self, author: PeerId) -> Standard:
+        """For a result that its author has signed. One without a vote may have all the hostile for allies."""
+        return self.confirming if author in self.checkers else self.overruling
+
+    def confirms(self, author: PeerId, signers: Collection[PeerId]) -> bool:
+        """Whether a result is true that all of these have signed."""
+        needed = self.standard(author) if author in signers else self.overruling
+        return needed.is_met(self.line(author), self.checkers.intersection(signers) - {author})
+
+    def committee(self, author: PeerId, committees: int) -> int:
+        """The one that answers for an author. Each has an arc of the ring, whose lines share most members."""
+        return self.place[author] * committees // len(self.ring)
+
+
+def draw_ring(peers: Iterable[PeerId], draw: bytes) -> list[PeerId]:
+    """Each has a lot of its own, so whoever comes or goes leaves all the others in the same order."""
+    return sorted(peers, key=lambda peer: derive("ring", draw, peer))
+
+
+def trainer_count(seats: int, limit: int, rows: int = 0) -> int:
+    """How many train in a step of a run of rounds."""
+    return max(ceil(ROW_SHARE * rows), min(limit, seats, max(seats // TRAINING_ONE_IN, SMALL_SWARM)))
+
+
+def draw_trainers(willing: Sequence[PeerId], count: int, rows: Mapping[PeerId, int]) -> list[PeerId]:
+    """One from each of equal arcs of the ring: the first, unless too few rows would then have a trainer."""
+    count = min(count, len(willing))
+    arcs = [willing[arc * len(willing) // count : (arc + 1) * len(willing) // count] for arc in range(count)]
+    chosen, taken = [arc[0] for arc in arcs], Counter[int]()
+    if len({rows[peer] for peer in chosen}) < ROW_SHARE * len(set(rows.values())):
+        for number, arc in enumerate(arcs):
+            chosen[number] = min(arc, key=lambda peer: taken[rows[peer]])
+            taken[rows[chosen[number]]] += 1
+    return chosen
+
+
+def choose_trainers(
+    lines: Lines, able: Collection[PeerId], away: Collection[PeerId], count: int, rows: Mapping[PeerId, int]
+) -> frozenset[PeerId]:
+    """Those who are `away` train if too few others can, since they may be running to keep up a quorum."""
+    present = [peer for peer in lines.ring if peer in able and peer not in away]
+    chosen = [peer for peer in present if peer not in lines.checkers][: count // NEWCOMER_SHARE]
+    chosen += draw_trainers([peer for peer in present if peer not in chosen], count - len(chosen), rows)
+    reserves = (peer for peer in lines.ring if peer in able and peer in away)
+    return frozenset(islice(chain(chosen, reserves), count))
+
+
+def turns(peers: int, authors: int, steps: int) -> int:
+    """How many gradients or rounds the busiest member of a calm swarm computes in a step."""
+    confirming, _ = standards(peers, most_hostile(peers), authors, step_odds(steps))
+    return ceil(authors * (1 + confirming.lead) / peers)
