@@ -101,8 +101,8 @@ def in_simulator(cell: Cell, folder: Path) -> Outcome:
         if cell.min_steps - 2 not in skirmish.applied_at:
             return False
         state = skirmish.checker.view.state
-        parties = {peer for case in state.cases.values() for peer in (case.accuser, *case.accused)}
-        return liars <= state.banned | parties
+        parties = {peer for case in state.trials.cases.values() for peer in (case.accuser, *case.accused)}
+        return liars <= state.membership.banned | parties
 
     # Every owner archives its tiles, for the shifts. Only the witness also seeks out what others do not keep.
     with patch.object(Exhibits, "archiving", property(lambda exhibits: exhibits._ctx.me == 0)):

@@ -131,7 +131,7 @@ def train(text: Path, given: str) -> dict[str, object]:
         "lies": len(plot.told),
         "counted": sum(works[step].share_of(peer) for step, peer in plot.told),
         "liars": len({peer for _, peer in plot.told}),
-        "banned": len(ledger.view.state.banned),
+        "banned": len(ledger.view.state.membership.banned),
         "protected": case.checkers is None,
         "minutes": round((time.process_time() - began) / 60, 1),
     }

@@ -162,7 +162,7 @@ def count_lies(trial: Trial) -> dict[str, Any]:
 
     def counted(engine: Engine, parameters: Vector, spec: GradientSpec) -> Vector:
         state = witness.peer.ctx.view.state
-        if not (state.cases or state.banned):
+        if not (state.trials.cases or state.membership.banned):
             work["calm_gradients" if simulation.hosts[spec.peer].engine is engine else "calm_audits"] += 1
         return compute(engine, parameters, spec)
 
@@ -182,7 +182,7 @@ def count_lies(trial: Trial) -> dict[str, Any]:
     simulation.observers.append(observe)
     compute = Engine.gradient
     with patch.object(Engine, "gradient", counted):
-        if not simulation.run_until(lambda: liars <= witness.peer.ctx.view.state.banned, 3600):
+        if not simulation.run_until(lambda: liars <= witness.peer.ctx.view.state.membership.banned, 3600):
             raise RuntimeError(f"a liar was never banned in {trial}")
     state, unseen = witness.peer.ctx.view.state, range(min(begins) - 1, min(suspected.values()) + 1)
     used = {(step, peer) for step, peers in contributors(witness.store) if step in unseen for peer in peers}
@@ -194,8 +194,8 @@ def count_lies(trial: Trial) -> dict[str, Any]:
         "lies_once_suspected": sum(
             lies_of(witness.store, [suspected.get(p, NEVER) for p in range(len(begins))])
         ),
-        "blocks_without_a_step": state.height - state.step,
-        "honest_banned": sum(peer >= len(begins) for peer in state.banned),
+        "blocks_without_a_step": state.height - state.training.step,
+        "honest_banned": sum(peer >= len(begins) for peer in state.membership.banned),
         **work,
     }
 

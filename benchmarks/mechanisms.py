@@ -121,7 +121,7 @@ class Storm(Attack):
             part.enlist(self.ctx, self.allies, self._emit)
 
     def current(self) -> Attack:
-        return self._parts[self.ctx.view.state.step + 1 >= FIRST_STEP + STORM_STEPS]
+        return self._parts[self.ctx.view.state.training.step + 1 >= FIRST_STEP + STORM_STEPS]
 
 
 def in_court(case: str, peers: int, steps: int, seed: int) -> tuple[float, float, float]:

@@ -24,7 +24,7 @@ def measure(peers: int, mesh_peers: int, delay: float, seed: int, power: bool) -
 
     def advance(steps: int) -> None:
         for _ in range(steps):
-            if not simulation.run_until(lambda: checker.view.state.step > len(times), 600):
+            if not simulation.run_until(lambda: checker.view.state.training.step > len(times), 600):
                 raise SystemExit(f"seed {seed} stalled")
             times.append(simulation.now)
 
@@ -39,7 +39,7 @@ def measure(peers: int, mesh_peers: int, delay: float, seed: int, power: bool) -
     lost = (times[-1] - times[-1 - WINDOW]) / normal - WINDOW
 
     simulation.run_until(lambda: False, 0.9 * normal * chance.random())
-    height, step = checker.view.state.height, checker.view.state.step
+    height, step = checker.view.state.height, checker.view.state.training.step
     for host in victims:
         simulation.start(host)
     advance(WINDOW)

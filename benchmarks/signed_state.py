@@ -40,7 +40,7 @@ def next_step(view: View, chance: random.Random, missing: float) -> Block:
     grid, state, slices, noise = view.grid, view.state, [], chance.randbytes
     for column in range(grid.columns):
         senders = {peer for peer in grid.place if chance.random() >= missing}
-        timed = speeds.is_timed(state.step + 1, column, grid.columns, len(grid.place))
+        timed = speeds.is_timed(state.training.step + 1, column, grid.columns, len(grid.place))
         result = SliceResult(
             bitmap.pack(range(grid.rows)), bitmap.pack(senders), noise(32),
             Outcome(noise(32), b"", norm=0.1, residue=noise(32)),
@@ -49,10 +49,20 @@ def next_step(view: View, chance: random.Random, missing: float) -> Block:
         )  # fmt: skip
         slices.append(result)
     parent = Certificate(0, bitmap.pack(grid.voters), noise(48)) if state.height else None
-    checkpoint = noise(32) if ledger.checkpoint_is_due(view.run, state.step) else None
+    checkpoint = noise(32) if ledger.checkpoint_is_due(view.run, state.training.step) else None
     work = Work(view.radii, tuple(slices), ())
     return Block(
-        view.height, 0, state.tip, parent, noise(48), state.step + 1, noise(32), checkpoint, work, False, ()
+        view.height,
+        0,
+        state.tip,
+        parent,
+        noise(48),
+        state.training.step + 1,
+        noise(32),
+        checkpoint,
+        work,
+        False,
+        (),
     )
 
 

@@ -52,7 +52,7 @@ class Running:
         return self
 
     def asks_at(self, state):
-        last = f"block {state.height:,} (step {state.step:,})"
+        last = f"block {state.height:,} (step {state.training.step:,})"
         return f"is past {last}, then stop this peer and join with --moved" in self.output
 
     def advances(self, steps=5):

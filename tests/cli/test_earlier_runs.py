@@ -53,7 +53,10 @@ def test_verify_needs_no_rules_for_an_earlier_run_and_finds_a_forged_state(home,
     (earlier,) = home.glob("earlier/*")
     with closing(Reader(Home(earlier))) as reader:
         state = reader.view().state
-    for stored, said in (state, "No fault found"), (replace(state, dealt=1), "snapshot is not the state"):
+    for stored, said in (
+        (state, "No fault found"),
+        (replace(state, training=replace(state.training, dealt=1)), "snapshot is not the state"),
+    ):
         with closing(Store(earlier)) as store:
             store.put(SNAPSHOT, canonical(stored))
         assert said in cli("verify", home, fails=stored is not state)

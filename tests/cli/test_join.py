@@ -119,14 +119,14 @@ def test_a_peer_leaves_and_returns_at_another_address(collective):
     moved = collective.address()
     a = collective.join("a", invite, "--address", moved).takes_part()
     a.advances()
-    assert view_of(organizer).state.members[1].address == moved
+    assert view_of(organizer).state.membership.members[1].address == moved
     assert "a peer is running" in refusal(collective.join("a", "--behind-nat"))
 
     # Killed, it keeps its seat, so the other must find it again before another step can be taken.
     a.process.kill()
     organizer.until(lambda: "Paused: 1 of my 2 voters" in organizer.output)
     a = collective.join("a", "--behind-nat").takes_part()
-    organizer.until(lambda: view_of(organizer).state.members[1].address == "")
+    organizer.until(lambda: view_of(organizer).state.membership.members[1].address == "")
     a.advances()
     assert_agreed(organizer, a)
 
@@ -147,7 +147,7 @@ def test_a_peer_with_only_its_key_left_comes_back_as_itself(collective):
     back = collective.join("p0", invites[0]).takes_part()
     back.advances()
     assert back.events("resumed")[0]["step"] >= lost.events("applied")[9]["step"]
-    assert len(view_of(back).state.members) == 4
+    assert len(view_of(back).state.membership.members) == 4
     assert_agreed(organizer, back)
 
 

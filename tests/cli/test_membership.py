@@ -20,7 +20,7 @@ def test_the_cap_is_shown_and_kept_and_a_withdrawn_invitation_makes_room(collect
     assert "leaves 0 invitations" in collective.command("invite", *home).stderr
     organizer = collective.join("organizer").takes_part()
     collective.succeed("invite", *home, "--withdraw", second)
-    organizer.until(lambda: state_of(organizer).withdrawn)
+    organizer.until(lambda: state_of(organizer).membership.withdrawn)
     refused = collective.join("b", second)
     assert refused.wait() == 2 and "has been withdrawn" in refused.output
     a = collective.join("a", first).takes_part()
@@ -40,7 +40,7 @@ def test_a_run_waits_for_most_of_those_invited_until_the_rest_is_withdrawn(colle
     assert "With 40 members planned, newcomers get their seats once there are 22" in invited.stderr
     organizer, a = collective.join("organizer"), collective.join("a", invited.stdout.split()[0])
     organizer.until(lambda: "Training starts once 22 peers have joined. So far 2 have" in organizer.output)
-    assert organizer.step == 0 and state_of(organizer).layout.seats == (0,)
+    assert organizer.step == 0 and state_of(organizer).membership.layout.seats == (0,)
     assert "Withdrew 38" in collective.succeed("invite", *home, "--withdraw-unused")
     a.takes_part().advances()
 

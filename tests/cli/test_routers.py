@@ -45,7 +45,7 @@ def test_peers_behind_nat_link_to_each_other_and_own_tiles_and_one_that_cannot_s
     with internet([Line(router, delay_ms=10) for router in routers]) as houses:
         witness, *_ = peers = start(collective, houses)
         witness.until(lambda: all(are_linked(*pair) for pair in combinations(houses[1:-1], 2)))
-        keys = [member.key for member in latest(witness)[0].state.members]
+        keys = [member.key for member in latest(witness)[0].state.membership.members]
         *able, strict = (keys.index(Home(peer.home).identity().key) for peer in peers[1:])
 
         def settled():
@@ -55,7 +55,7 @@ def test_peers_behind_nat_link_to_each_other_and_own_tiles_and_one_that_cannot_s
             counted = all(
                 any(bitmap.contains(w.slices[c].contributors, strict) for w in works[-3:]) for c in columns
             )
-            return view.state.offering == set(able) and len(owners & set(able)) >= 3 and counted
+            return view.state.membership.offering == set(able) and len(owners & set(able)) >= 3 and counted
 
         witness.until(settled)
         witness.advances(6)
@@ -75,7 +75,7 @@ def test_a_volunteer_that_asks_has_its_port_opened_confirmed_and_closed_again(co
             volunteer = collective.join(houses[1].address, "--temporary", *options, prefix=houses[1].prefix)
             address = f"{houses[1].address}:{USUAL_PORT}"
             volunteer.takes_part().until(
-                lambda address=address: latest(organizer)[0].state.members[1].address == address
+                lambda address=address: latest(organizer)[0].state.membership.members[1].address == address
             )
             assert list(router.mappings) == [USUAL_PORT]
             volunteer.leave()
@@ -88,7 +88,7 @@ def test_a_port_that_the_router_only_claims_to_forward_is_never_announced(collec
         organizer, volunteer = start(collective, houses, "--open-port")
         volunteer.until(lambda: volunteer.events("closed"))
         volunteer.advances()
-        assert latest(organizer)[0].state.members[1].address == ""
+        assert latest(organizer)[0].state.membership.members[1].address == ""
         collective.close()
 
 

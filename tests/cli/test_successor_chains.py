@@ -225,7 +225,7 @@ def test_a_newcomer_that_never_had_a_seat_gets_none_from_a_successor(collective,
 
     def with_a_newcomer(reader):
         found, ghost = latest(reader), Identity(bytes(32))
-        found.view.state.members.append(Domain(reader.run_id).apply(ghost, "", None).member)
+        found.view.state.membership.members.append(Domain(reader.run_id).apply(ghost, "", None).member)
         return found
 
     (file := collective.folder / "more.toml").write_text('name = "test"\nsteps = 1_000_000\n')
@@ -242,7 +242,7 @@ def test_a_member_two_successors_on_follows_no_sibling_that_loses_its_steps(pair
     follow(pair.member, pair.successor(pair.organizer, text="steps = 50"), print)
     with pytest.raises(UserError, match="would lose"):
         follow(pair.member, Home(sibling).run_file.read_bytes(), print)
-    assert state_of(pair.member).step == 30
+    assert state_of(pair.member).training.step == 30
 
 
 def test_a_member_follows_across_a_successor_that_it_never_saw(pair):
@@ -253,7 +253,7 @@ def test_a_member_follows_across_a_successor_that_it_never_saw(pair):
     assert pair.member.run_blob() == first
     follow(pair.member, second, print)
     pair.train(pair.organizer, pair.member)
-    assert state_of(pair.member).step == 30
+    assert state_of(pair.member).training.step == 30
 
 
 def test_steps_that_a_missed_successor_dropped_are_not_lost_to_its_successor(pair):
@@ -362,8 +362,12 @@ def test_no_shard_is_half_copied_and_no_successor_rests_on_a_damaged_one(reading
 
 
 def in_hand(state):
-    kept = [batch.draw[-4:] for lane in state.lanes for batch in lane.kept.values()]
-    return set(np.frombuffer(b"".join([state.returned, *state.hands.values(), *kept]), ">u4").tolist())
+    kept = [batch.draw[-4:] for lane in state.training.lanes for batch in lane.kept.values()]
+    return set(
+        np.frombuffer(
+            b"".join([state.training.returned, *state.training.hands.values(), *kept]), ">u4"
+        ).tolist()
+    )
 
 
 def test_a_successor_deals_the_batches_that_were_dealt_and_not_used(reading):
@@ -392,7 +396,7 @@ def test_a_member_on_probation_is_on_probation_in_the_successor(pair, monkeypatc
 
     def with_a_probationer(reader):
         found = latest(reader)
-        found.view.state.probation[1] = 3
+        found.view.state.membership.probation[1] = 3
         return found
 
     monkeypatch.setattr(continuation.Reader, "latest", with_a_probationer)
@@ -400,7 +404,7 @@ def test_a_member_on_probation_is_on_probation_in_the_successor(pair, monkeypatc
     pair.cli("init", file, "--from", pair.organizer.path)
     state = ledger.genesis(pair.organizer.run(), bytes(32), None).state
     roll.mark_back(state, 1)
-    assert state.probation == {1: 3} and roll.planned_size(state) == 1
+    assert state.membership.probation == {1: 3} and roll.planned_size(state) == 1
 
 
 def test_a_successor_from_the_same_file_joins_its_batches_as_before(collective):

@@ -44,11 +44,11 @@ def continue_run(collective, *words):
 def test_members_follow_without_the_lost_and_without_a_download(finished):
     folder = finished.folder
     before, arrays = state_of(folder / "organizer")
-    keys = [member.key for member in before.members]
+    keys = [member.key for member in before.membership.members]
     lost = [keys.index(Home(folder / name).identity().key) for name in "bc"]
     link = continue_run(finished, "--without", *lost)
     after, kept = state_of(folder / "organizer")
-    assert (after.step, after.members, kept) == (12, before.members, arrays)
+    assert (after.training.step, after.membership.members, kept) == (12, before.membership.members, arrays)
 
     organizer = finished.join("organizer")
     organizer.until(lambda: organizer.events("started"))
@@ -116,7 +116,7 @@ def test_the_command_that_joined_still_resumes_after_two_successors(collective):
         again.until(lambda again=again: again.events("started"))
         again.process.kill()
         again.wait()
-    assert state_of(collective.folder / "a")[0].step == 12
+    assert state_of(collective.folder / "a")[0].training.step == 12
 
 
 def test_a_successor_that_the_members_have_outrun_can_be_undone(collective):

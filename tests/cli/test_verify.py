@@ -133,7 +133,7 @@ def test_a_forged_record_with_a_right_checksum_is_a_fault(home, cli, forgery):
 def test_a_forged_snapshot_is_a_fault(home, cli):
     with closing(Store(home)) as store:
         state = msgspec.msgpack.decode(store.get(SNAPSHOT), type=State)
-        state.banned.clear()
+        state.membership.banned.clear()
         store.put(SNAPSHOT, encode(state))
     assert "snapshot" in cli("verify", home, fails=True)
 

@@ -171,7 +171,7 @@ def inventions(monkeypatch):
 def test_a_bad_batch_is_no_cover_for_a_lie(spoil, inventions, fault):
     swarm = WatchedSwarm(8, hostile=[7], attack="plain")
     spoil(inventions.__contains__, FAULTS[fault])
-    assert swarm.run_until(lambda: swarm.checker.view.state.banned, 300)
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned, 300)
     assert swarm.noted("banned")[0]["reason"] == "a gradient for a batch that has none"
     assert {note["peer"] for note in swarm.noted("suspended")} == {7}
 
@@ -226,7 +226,7 @@ def test_what_a_liars_batch_has_changed_reaches_no_other(monkeypatch, inventions
         return sound(task, parameters, seed, share) + np.float32(getattr(task, "counter", 0))
 
     monkeypatch.setattr(SyntheticTask, "gradient", gradient)
-    assert swarm.run_until(lambda: swarm.checker.view.state.banned, 300)
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned, 300)
     swarm.advance(10, swarm.hosts[:7])
-    assert swarm.checker.view.state.banned == {7} and not swarm.noted("unfit")
+    assert swarm.checker.view.state.membership.banned == {7} and not swarm.noted("unfit")
     assert {note["peer"] for note in swarm.noted("suspended")} <= {7}

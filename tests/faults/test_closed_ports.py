@@ -9,7 +9,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 
 
 def address_of(swarm, host):
-    members = swarm.checker.view.state.members
+    members = swarm.checker.view.state.membership.members
     return next((member.address for member in members if member.key == host.identity.key), None)
 
 

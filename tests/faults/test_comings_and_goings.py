@@ -47,15 +47,17 @@ def test_a_handover_under_way_is_not_renewed():
     view = swarm.checker.view
     state, call = view.state.draft(), replace(swarm.checker.blocks[-1], work=None, handover=True)
     roll.mark_away(state, 13)
-    state.handover_until = end = state.height + 5
+    state.membership.handover_until = end = state.height + 5
     membership.reseat(view, state, call)
-    assert state.handover_until <= end
+    assert state.membership.handover_until <= end
 
 
 def test_a_slow_newcomer_does_not_keep_a_quick_one_out():
     swarm = training(7, rules={"admission": "open"})
     swarm.join(Profile(gradient_seconds=2), invited=False)
-    assert swarm.run_until(lambda: swarm.checker.view.state.probation, 30), "the first was not admitted"
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.probation, 30), (
+        "the first was not admitted"
+    )
     quick = swarm.join(Profile(), invited=False)
     swarm.advance(150)
     assert is_promoted(swarm, quick)
@@ -127,7 +129,9 @@ def test_a_newcomer_contributes_although_invitations_are_spare():
     swarm.feed(swarm.hosts[0], fx.Issued(11))
     swarm.advance(2)
     newcomer = swarm.join(Profile())
-    assert swarm.run_until(lambda: len(swarm.checker.view.state.members) == 5, 30), "it was not admitted"
+    assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.members) == 5, 30), (
+        "it was not admitted"
+    )
     swarm.advance(40)
     assert any(
         block.work.share_of(newcomer.peer.ctx.me) for block in swarm.checker.blocks[-20:] if block.work
@@ -154,7 +158,9 @@ def test_members_that_come_and_go_justify_no_handover_beside_one_true_leaver(pas
         swarm.leave(liars, 30)
         for liar in liars:
             swarm.start(liar)
-        assert swarm.run_until(lambda: len(ctx.view.grid.voters) == 14 and not ctx.view.state.away, 30)
+        assert swarm.run_until(
+            lambda: len(ctx.view.grid.voters) == 14 and not ctx.view.state.membership.away, 30
+        )
     if past == "retracted":
         stays = [presence_of(liar, ctx.view.height, name="staying") for liar in liars]
         with pytest.MonkeyPatch.context() as patch:
@@ -167,7 +173,7 @@ def test_members_that_come_and_go_justify_no_handover_beside_one_true_leaver(pas
                 notice = presence_of(liars[0], ctx.view.height, leaving=True)
                 swarm.feed(other, fx.Received(liars[0].peer.ctx.me, notice))
             swarm.advance(3, [host])
-        assert not departures.notices and not ctx.view.state.returned_at
+        assert not departures.notices and not ctx.view.state.membership.returned_at
     give_notice([*liars, swarm.hosts[1]])
     assert len(departures.notices) == 3
     assert departures.allows_handover(ctx.view) == (past == "steady")
@@ -177,7 +183,7 @@ def test_a_member_cannot_prolong_a_handover_by_coming_back_twice():
     swarm = training(7)
     view, liar = swarm.checker.view, swarm.hosts[6]
     state = view.state.draft()
-    state.handover_until = state.height + 5
+    state.membership.handover_until = state.height + 5
     roll.mark_away(state, 6)
     back = presence_of(liar, view.height)
     ledger.check_entry(View(view.run, view.domain, view.verifier, state), back)
@@ -200,7 +206,7 @@ def test_seats_pass_among_the_first_six_but_not_to_a_seventh_until_its_floor_is_
     for host in swarm.hosts[2:5]:
         swarm.start(host)
     assert swarm.run_until(lambda: len(swarm.checker.view.grid.voters) == 7, 30)
-    assert swarm.checker.view.hostile == 1 and not swarm.checker.view.state.uncounted
+    assert swarm.checker.view.hostile == 1 and not swarm.checker.view.state.membership.uncounted
 
 
 def test_volunteers_that_stay_get_seats_in_an_open_run_that_visitors_have_left():
@@ -234,7 +240,10 @@ def test_only_as_many_waiting_members_contribute_as_may_all_be_hostile_and_the_d
     swarm.advance(2)
     swarm.advance(5, [first := swarm.join(Profile())])
     swarm.advance(20, [second := swarm.join(Profile())])
-    assert swarm.checker.view.state.waiting == {4, 5} and swarm.checker.view.state.layout.probationers == (4,)
+    assert swarm.checker.view.state.membership.waiting == {
+        4,
+        5,
+    } and swarm.checker.view.state.membership.layout.probationers == (4,)
     swarm.crash(first)
     assert swarm.run_until(lambda: swarm.contributed(second), 30)
     assert swarm.checker.view.grid.voters == {0, 1, 2, 3}
@@ -275,7 +284,7 @@ def test_a_run_begins_without_the_founders_who_have_left_for_good():
 def test_voters_that_have_left_and_come_back_lead_when_the_others_are_gone(hidden):
     swarm = training(7, hidden=hidden)
     swarm.leave(five := swarm.hosts[:5], 60)
-    assert swarm.checker.view.state.away == set(range(5))
+    assert swarm.checker.view.state.membership.away == set(range(5))
     for host in swarm.hosts[5:]:
         swarm.crash(host)
     for host in five:
@@ -286,8 +295,8 @@ def test_voters_that_have_left_and_come_back_lead_when_the_others_are_gone(hidde
 def test_convictions_of_waiting_members_cast_no_doubt_on_the_juries():
     view = training(6).checker.view
     state = view.state.draft()
-    state.waiting = {4, 5}
-    for peer in state.waiting:
+    state.membership.waiting = {4, 5}
+    for peer in state.membership.waiting:
         fitness.note_conviction(state, peer)
     assert not fitness.too_many_convicted(view.run.rules, state)
 
@@ -304,7 +313,7 @@ def test_a_slow_newcomer_without_a_vote_does_not_hold_up_the_only_voter():
     alone = steps_in(10)
     swarm.join(Profile(gradient_seconds=10))
     swarm.wait(20)
-    assert swarm.checker.view.state.waiting == {1}
+    assert swarm.checker.view.state.membership.waiting == {1}
     assert steps_in(10) > alone / 2
 
 
@@ -312,9 +321,11 @@ def test_withdrawn_invitations_do_not_count_again_once_others_are_issued():
     swarm = training(3)
     view = swarm.checker.view
     state, organizer = view.state.draft(), swarm.hosts[0].peer.ctx
-    state.issued_invitations = state.unused_invitations = state.counted_invitations = 4
+    state.membership.issued_invitations = state.membership.unused_invitations = (
+        state.membership.counted_invitations
+    ) = 4
     assert roll.hostile(view.run.rules, state) == 1
     keys = tuple(bytes([number]) * 32 for number in range(4))
     for news in Invitations(view.height, 4, keys), Invitations(view.height, 8, ()):
         admission.declare(view, state, organizer.sign(news), news)
-    assert state.unused_invitations == 4 and roll.hostile(view.run.rules, state) == 0
+    assert state.membership.unused_invitations == 4 and roll.hostile(view.run.rules, state) == 0

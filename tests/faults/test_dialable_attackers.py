@@ -58,14 +58,16 @@ def test_a_purge_unseats_nobody_and_leads_no_more_than_its_share():
 @pytest.mark.parametrize("mesh_peers", [100, 8])
 def test_liars_are_banned_although_they_relay_nothing(lying, mesh_peers):
     running = swarm(lying, 1, rules={"mesh_peers": mesh_peers})
-    assert running.run_until(lambda: running.checker.view.state.banned == set(HOSTILE), 30)
+    assert running.run_until(lambda: running.checker.view.state.membership.banned == set(HOSTILE), 30)
 
 
 def test_a_jury_behind_nat_gets_the_exhibits_of_an_accuser_behind_nat(monkeypatch):
     draw, accusations = juries._draw, Court.accusations
 
     def behind_nat(state, case, voters, *rest):
-        return draw(state, case, [peer for peer in voters if not state.members[peer].address], *rest)
+        return draw(
+            state, case, [peer for peer in voters if not state.membership.members[peer].address], *rest
+        )
 
     monkeypatch.setattr(juries, "_draw", behind_nat)
     monkeypatch.setattr(juries, "JURY_VOTES", 7)
@@ -73,7 +75,7 @@ def test_a_jury_behind_nat_gets_the_exhibits_of_an_accuser_behind_nat(monkeypatc
     # Only the accuser may hold the input: owners and attesters would hand it out as well.
     monkeypatch.setattr(Server, "want", serving_evidence_only(Server.want))
     running = swarm("sign-flip", 1)
-    assert running.run_until(lambda: running.checker.view.state.banned, 30)
+    assert running.run_until(lambda: running.checker.view.state.membership.banned, 30)
     assert not running.checker.view.state.suspended("accuser")
 
 
@@ -81,7 +83,9 @@ def serving_evidence_only(want):
     def choosy(server, sender, digest):
         ctx = server._ctx
         view = ctx.view
-        shown = (evidence.exhibits(view, cases.accusation_of(case)) for case in view.state.cases.values())
+        shown = (
+            evidence.exhibits(view, cases.accusation_of(case)) for case in view.state.trials.cases.values()
+        )
         if ctx.me == 0 and any(digest == name for exhibits in shown for name, _ in exhibits):
             ctx.blobs.release([digest])
         want(server, sender, digest)
@@ -109,13 +113,13 @@ def test_hostile_leaders_cannot_rest_the_honest_owners():
     for _ in range(40):
         running.advance(1)
         state = running.checker.view.state
-        assert not {0, 1, 2} & (state.resting.keys() | state.lapsed())
+        assert not {0, 1, 2} & (state.training.resting.keys() | state.lapsed())
 
 
 def test_a_suspended_owner_serves_on_if_all_others_are_behind_nat():
     view = WatchedSwarm(5, hidden=[0, 1, 3, 4]).checker.view
     view.state.suspend(2, "owner")
-    grid = view.grid_for(view.state.layout)
+    grid = view.grid_for(view.state.membership.layout)
     assert {grid.owner(row, 0) for row in range(grid.rows)} == {2}
 
 
@@ -133,8 +137,8 @@ def test_uneven_machines_lose_one_of_four_dialable_peers_without_redrawing_for_l
     ]
     skirmish = Skirmish(None, 24, 1000, seed, machines=machines, task_options={"floats": 2000}, scale=300)
     simulation, checker = skirmish.simulation, skirmish.checker
-    assert simulation.run_until(lambda: checker.view.state.step >= 8, 1000)
+    assert simulation.run_until(lambda: checker.view.state.training.step >= 8, 1000)
     simulation.crash(simulation.hosts[1], power=True)
     blocks = len(checker.blocks)
-    assert simulation.run_until(lambda: checker.view.state.step >= 16, 1000)
+    assert simulation.run_until(lambda: checker.view.state.training.step >= 16, 1000)
     assert sum(block.redraw for block in checker.blocks[blocks:]) <= 2

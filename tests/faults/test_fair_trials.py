@@ -99,7 +99,7 @@ def test_a_challenge_waits_for_an_owner_that_is_down(blocks):
     swarm.advance(1, [host for host in swarm.hosts if host.peer])
     made = challenge(swarm, signed)
     swarm.advance(blocks)
-    assert made.digest in swarm.checker.view.state.cases
+    assert made.digest in swarm.checker.view.state.trials.cases
     swarm.start(owner)
     swarm.advance(2 * CHALLENGE_LIFE, swarm.hosts)
     assert is_dismissed(swarm, made) and not swarm.noted("suspended")
@@ -120,15 +120,15 @@ def test_a_challenge_that_waits_for_its_owner_holds_up_no_pruning():
 
     swarm.observers.append(observe)
     swarm.advance(3 * cases.LIMITATION_BLOCKS, running)
-    case = swarm.checker.view.state.cases[made.digest]
+    case = swarm.checker.view.state.trials.cases[made.digest]
     assert len(kept) == len(running) and min(kept.values()) > case.step
 
 
 def test_a_true_accusation_that_jurors_cannot_try_suspends_no_accuser():
     """Only the accusers still hold the parameters that the false gradient started from."""
     swarm = WatchedSwarm(14, hostile=[13], attack="sign-flip")
-    swarm.run_until(lambda: swarm.checker.view.state.cases, 30)
-    accusers = {case.accuser for case in swarm.checker.view.state.cases.values()}
+    swarm.run_until(lambda: swarm.checker.view.state.trials.cases, 30)
+    accusers = {case.accuser for case in swarm.checker.view.state.trials.cases.values()}
     for host in swarm.hosts:
         if host.number not in accusers:
 

@@ -45,7 +45,7 @@ def test_promise_4_restarts_and_accusations_ban_only_the_accuser():
         swarm.wait(0.07 * (number + 1))
         swarm.restart([swarm.hosts[number]])
     swarm.advance(10)
-    assert swarm.checker.view.state.banned == {6}
+    assert swarm.checker.view.state.membership.banned == {6}
 
 
 @pytest.mark.parametrize("mesh_peers", [100, 4])

@@ -54,7 +54,7 @@ def test_a_flaky_task_halts_the_swarm_with_its_cause_and_bans_nobody(exact, peer
     assert len(unfit) < peers
     swarm.restart(swarm.hosts)
     swarm.advance(6, swarm.hosts)
-    assert not swarm.checker.view.state.unfit and all(map(swarm.contributed, unfit))
+    assert not swarm.checker.view.state.trials.unfit and all(map(swarm.contributed, unfit))
 
 
 def test_a_machine_signs_no_gradient_that_it_cannot_repeat():
@@ -62,7 +62,7 @@ def test_a_machine_signs_no_gradient_that_it_cannot_repeat():
     victim = swarm.hosts[0]
     alter(victim, noisy(0, lambda spec: spec.peer == 0))
     swarm.advance(20, swarm.hosts)
-    assert not swarm.noted("suspect") and swarm.checker.view.state.unfit == {0}
+    assert not swarm.noted("suspect") and swarm.checker.view.state.trials.unfit == {0}
     assert "differed" in swarm.noted("unfit", victim)[0]["reason"]
 
 
@@ -73,7 +73,9 @@ def test_machines_that_spoil_a_few_of_their_computations_are_not_banned(seed):
         chance = np.random.default_rng([seed, host.number])
         alter(host, noisy(host.number, lambda _, chance=chance: chance.random() < 0.02))
     swarm.run_until(lambda: halted(swarm) or swarm.step > 40, 60)
-    assert swarm.noted("unfit") and not swarm.noted("suspect") and not swarm.checker.view.state.banned
+    assert (
+        swarm.noted("unfit") and not swarm.noted("suspect") and not swarm.checker.view.state.membership.banned
+    )
 
 
 def test_a_false_accuser_cannot_use_a_flaky_task_to_ban(exact):
@@ -90,7 +92,7 @@ def test_an_auditor_whose_two_results_differ_accuses_nobody_and_only_votes_until
     swarm = started(8)
     victim = swarm.hosts[0]
     alter(victim, noisy(0, lambda spec: spec.peer != 0))
-    assert swarm.run_until(lambda: swarm.checker.view.state.unfit == {0}, 60)
+    assert swarm.run_until(lambda: swarm.checker.view.state.trials.unfit == {0}, 60)
     swarm.advance(6, swarm.hosts)
     (told,) = swarm.noted("unfit")
     assert "differed" in told["reason"] and not swarm.noted("suspect") and not swarm.contributed(victim)
@@ -118,7 +120,7 @@ def test_a_device_that_always_differs_is_never_banned_from_an_inexact_task(monke
 def test_a_liar_in_an_inexact_task_is_banned_at_its_third_offence(monkeypatch):
     monkeypatch.setattr(SyntheticTask, "bit_reproducible", False)
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="drift")
-    assert swarm.run_until(lambda: swarm.checker.view.state.banned == {12, 13}, 60)
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {12, 13}, 60)
     assert [note["peer"] for note in swarm.noted("suspended", swarm.hosts[0])].count(12) == 2
     swarm.advance(3)
 
@@ -131,13 +133,13 @@ def test_once_more_are_convicted_than_can_be_hostile_the_rest_only_stop_computin
         alter(host, lambda gradient, _, factor=2 + host.number: gradient * np.float32(factor))
     swarm.advance(80, swarm.hosts[6:])
     state = swarm.checker.view.state
-    assert len(state.banned) == 4 and state.banned | state.unfit == set(range(6))
+    assert len(state.membership.banned) == 4 and state.membership.banned | state.trials.unfit == set(range(6))
 
-    spared = [host for host in swarm.hosts[:6] if host.number not in state.banned]
+    spared = [host for host in swarm.hosts[:6] if host.number not in state.membership.banned]
     assert all("library versions" in swarm.noted("unfit", host)[0]["reason"] for host in spared)
     swarm.restart(spared)
     assert swarm.run_until(lambda: all(map(swarm.contributed, spared)), 60)
-    assert swarm.checker.view.state.banned == state.banned
+    assert swarm.checker.view.state.membership.banned == state.membership.banned
 
 
 def test_liars_that_come_one_after_another_do_not_add_up():
@@ -146,7 +148,7 @@ def test_liars_that_come_one_after_another_do_not_add_up():
     for number in range(7, 10):
         swarm.checker.hostile |= {number}
         liar = swarm.join(Profile(parts=parts_for("sign-flip", first_step=1, settings={}, allies=())))
-        assert swarm.run_until(lambda: liar.number in swarm.checker.view.state.banned, 120)  # noqa: B023
+        assert swarm.run_until(lambda: liar.number in swarm.checker.view.state.membership.banned, 120)  # noqa: B023
         swarm.advance(3, swarm.hosts[:7])
     assert not swarm.noted("suspended")
 
@@ -157,14 +159,14 @@ def test_departures_between_convictions_do_not_spare_the_last_liar():
     swarm.checker.hostile = frozenset({1, 2, 3})
     for host in swarm.hosts[1:3]:
         alter(host, lambda gradient, _: 2 * gradient)
-    assert swarm.run_until(lambda: swarm.checker.view.state.banned == {1, 2}, 120)
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned == {1, 2}, 120)
     for host in swarm.hosts[13:]:
         swarm.leave([host], 120, for_good=True)
     swarm.advance(3)
     assert roll.size(swarm.checker.view.state) == 11
     alter(swarm.hosts[3], lambda gradient, _: 2 * gradient)
-    assert swarm.run_until(lambda: 3 in swarm.checker.view.state.convicted, 120)
-    assert swarm.checker.view.state.banned == {1, 2, 3} and not swarm.noted("suspended")
+    assert swarm.run_until(lambda: 3 in swarm.checker.view.state.trials.convicted, 120)
+    assert swarm.checker.view.state.membership.banned == {1, 2, 3} and not swarm.noted("suspended")
 
 
 def test_admissions_between_convictions_do_not_lower_their_count():
@@ -174,5 +176,5 @@ def test_admissions_between_convictions_do_not_lower_their_count():
         newcomer = swarm.join(Profile())
         assert swarm.run_until(lambda: swarm.contributed(newcomer), 60)  # noqa: B023
         alter(host, lambda gradient, _: 2 * gradient)
-        assert swarm.run_until(lambda: host.number in swarm.checker.view.state.banned, 120)  # noqa: B023
+        assert swarm.run_until(lambda: host.number in swarm.checker.view.state.membership.banned, 120)  # noqa: B023
     assert fitness.too_many_convicted(swarm.run.rules, swarm.checker.view.state)

@@ -141,4 +141,4 @@ def test_a_checker_that_cannot_repeat_a_round_vouches_for_nothing(rounds):
     sound = engine.gradient
     engine.gradient = lambda parameters, spec: sound(parameters, spec) + (spec.peer != 0) * next(noise)
     assert_no_harm(rounds, 12)
-    assert rounds.checker.view.state.unfit == {0}
+    assert rounds.checker.view.state.trials.unfit == {0}

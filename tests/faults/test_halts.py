@@ -12,7 +12,7 @@ def turn_hostile(swarm, number):
     host, liars = swarm.hosts[number], sorted(swarm.checker.hostile)
     host.profile.parts = parts_for("sign-flip", first_step=1, settings={}, allies=liars)
     swarm.restart([host])
-    if not swarm.run_until(lambda: number in swarm.checker.view.state.banned, 120):
+    if not swarm.run_until(lambda: number in swarm.checker.view.state.membership.banned, 120):
         pytest.fail("the liar was not banned")
 
 
@@ -43,7 +43,7 @@ def test_one_unfit_machine_after_the_liars_bans_halts_nothing(swarm):
     turn_hostile(swarm, 12)
     report_unfit(swarm.hosts[:1])
     swarm.advance(10)
-    assert swarm.checker.view.state.unfit == {0}
+    assert swarm.checker.view.state.trials.unfit == {0}
 
 
 @pytest.mark.parametrize(("peers", "awake"), [(7, 7), (14, 14), (20, 20), (20, 13)])
@@ -55,7 +55,7 @@ def test_liars_who_pose_as_unfit_and_one_bad_machine_halt_nothing(peers, awake):
     count = swarm.checker.view.hostile + 1
     report_unfit(swarm.hosts[:count])
     swarm.advance(20)
-    assert swarm.checker.view.state.unfit == set(range(count))
+    assert swarm.checker.view.state.trials.unfit == set(range(count))
 
 
 def test_a_slice_needs_more_than_twice_as_many_inputs_as_can_be_hostile():

@@ -31,7 +31,9 @@ def admit(swarm: WatchedSwarm, count: int, *, dialable: bool = True) -> None:
     applications, select = arrive(swarm, count, dialable=dialable), ledger.select_entries
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(ledger, "select_entries", lambda view, _: select(view, applications))
-        assert swarm.run_until(lambda: len(swarm.checker.view.state.members) == len(swarm.hosts), 10)
+        assert swarm.run_until(
+            lambda: len(swarm.checker.view.state.membership.members) == len(swarm.hosts), 10
+        )
 
 
 def force_redraws(patch: pytest.MonkeyPatch, heights: range) -> None:
@@ -188,7 +190,7 @@ def test_a_swarm_that_can_only_redraw_still_seats_newcomers_and_frees_leavers(mo
     swarm.advance(2)
     height = swarm.checker.view.height + 1
     force_redraws(monkeypatch, range(height, height + 100))
-    assert swarm.run_until(lambda: swarm.checker.view.state.redraws > 0, 10)
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.redraws > 0, 10)
     step, newcomer = swarm.step, swarm.join(Profile())
     swarm.feed(swarm.hosts[3], fx.Leave())
     assert swarm.run_until(lambda: newcomer.peer.ctx.seated and bool(swarm.noted("departed")), 30)
@@ -210,7 +212,7 @@ def come_and_go(patch: pytest.MonkeyPatch, peer: int) -> None:
 
     def toggle(self):
         ctx = self._ctx
-        presence = Presence(ctx.view.height, ctx.options.address, peer not in ctx.view.state.away)
+        presence = Presence(ctx.view.height, ctx.options.address, peer not in ctx.view.state.membership.away)
         return [ctx.sign(presence)] if ctx.me == peer else own(self)
 
     patch.setattr(Mempool, "_own", toggle)
@@ -224,7 +226,7 @@ def test_a_member_that_comes_and_goes_does_not_hold_up_a_run_of_redraws():
 
         def plan_after_four_redraws(self):
             state = self._stage.view.state
-            if state.step != step or state.redraws >= 4:
+            if state.training.step != step or state.membership.redraws >= 4:
                 plan(self)
 
         with pytest.MonkeyPatch.context() as patch:

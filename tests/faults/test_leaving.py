@@ -75,7 +75,7 @@ def test_a_handover_waits_for_nobodys_model(peers, leavers, mesh_peers, options)
     swarm.advance(2)
     release, step = stall_models(swarm, swarm.hosts), swarm.step
     assert swarm.leave(swarm.hosts[:leavers], 60) < 8
-    assert swarm.checker.view.state.hashed_step == step - 1
+    assert swarm.checker.view.state.training.hashed_step == step - 1
     release()
     swarm.advance(3, swarm.hosts[leavers:])
     assert not swarm.noted("rebuilding")
@@ -203,7 +203,9 @@ def test_a_halt_lets_no_leaver_go_before_the_handover():
     swarm.advance(2)
     for host in swarm.hosts[:2]:
         host.peer._court.health.on_unsteady("a test")
-    assert swarm.run_until(lambda: len(swarm.checker.view.state.unfit) == 2 and swarm.noted("paused"), 30)
+    assert swarm.run_until(
+        lambda: len(swarm.checker.view.state.trials.unfit) == 2 and swarm.noted("paused"), 30
+    )
     swarm.wait(1)
     assert swarm.leave(swarm.hosts[:2], 60) < 8
     assert swarm.checker.view.grid.voters == {2, 3}
@@ -216,7 +218,7 @@ def test_a_lone_voter_goes_on_when_a_crowd_of_contributors_has_gone():
     for host in crowd:
         swarm.crash(host)
     set_pace(swarm, 1)
-    assert swarm.run_until(lambda: len(swarm.checker.view.state.members) == 6, 2 * SLOW)
+    assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.members) == 6, 2 * SLOW)
     height = swarm.checker.view.height
     swarm.advance(2, seconds=10 * SLOW)
     assert swarm.checker.view.height <= height + 3
@@ -299,9 +301,11 @@ def test_all_the_others_can_leave_beside_a_dead_voter():
 def test_all_the_others_resume_although_their_seats_were_about_to_pass_to_a_dead_voter():
     def is_about_to_pass():
         view = swarm.checker.view
-        coming = view.state.next_layout
+        coming = view.state.membership.next_layout
         stored = all(host.peer.ctx.view.height == view.height for host in others)
-        return stored and coming and coming.seats == (0,) and view.height >= view.state.next_layout_at
+        return (
+            stored and coming and coming.seats == (0,) and view.height >= view.state.membership.next_layout_at
+        )
 
     swarm, others = with_a_dead_voter()
     for host in others:
@@ -346,7 +350,11 @@ def test_seats_that_only_absentees_can_fill_go_to_leavers_rather_than_the_dead(p
 def test_all_the_others_resume_although_their_heir_died_after_its_roll_call():
     def has_answered():
         state = swarm.checker.view.state
-        return state.next_layout and state.next_layout.seats == (0,) and not state.unanswered
+        return (
+            state.membership.next_layout
+            and state.membership.next_layout.seats == (0,)
+            and not state.membership.unanswered
+        )
 
     swarm = WatchedSwarm(5)
     swarm.advance(2)

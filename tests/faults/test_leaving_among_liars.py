@@ -223,4 +223,4 @@ def test_a_request_that_a_liar_has_held_back_admits_nobody_who_was_told_that_it_
         swarm.run_until(lambda: farewell.is_done(swarm.now, **said), 60)
     swarm.crash(host)
     the_liar_enters(swarm, request)
-    assert len(swarm.checker.view.state.members) == 7
+    assert len(swarm.checker.view.state.membership.members) == 7

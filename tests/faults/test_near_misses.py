@@ -49,7 +49,7 @@ def test_an_accuser_that_picks_a_missed_batch_harms_no_honest_peer(tip, gross):
     tip(lambda spec: spec.step == FIRST_STEP)
     skirmish = Skirmish("cry-wolf", 7, 12, settings={"gross": gross}).run()
     assert skirmish.suspended.keys() <= skirmish.attackers
-    assert [*skirmish.checker.view.state.near_misses.values()] == [(FIRST_STEP,)]
+    assert [*skirmish.checker.view.state.trials.near_misses.values()] == [(FIRST_STEP,)]
 
 
 @pytest.mark.parametrize("peers", [7, 20])
@@ -58,7 +58,7 @@ def test_a_peer_that_keeps_missing_is_suspended(tip, peers):
     skirmish = Skirmish(None, peers, 100)
     skirmish.run_until(lambda: bool(skirmish.suspended), further=1)
     assert skirmish.suspended == {3: "contributor: wrong gradient"}
-    assert len(skirmish.checker.view.state.near_misses[3]) == FREE_MISSES + 1
+    assert len(skirmish.checker.view.state.trials.near_misses[3]) == FREE_MISSES + 1
 
 
 def test_a_wider_miss_is_an_offence_at_once(tip):

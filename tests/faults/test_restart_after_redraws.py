@@ -12,12 +12,12 @@ def seconds_to_pass_over_a_hung_leader(redraws):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Leader, "_plan", lambda _: None)
         assert swarm.run_until(
-            lambda: all(h.peer.ctx.view.state.redraws == redraws for h in swarm.hosts), 600
+            lambda: all(h.peer.ctx.view.state.membership.redraws == redraws for h in swarm.hosts), 600
         )
         swarm.run_until(lambda: False, 0.05)
         swarm.restart(swarm.hosts)
     assert swarm.run_until(lambda: len(swarm.noted("resumed")) == 14, 30)
-    assert swarm.checker.view.state.redraws == redraws
+    assert swarm.checker.view.state.membership.redraws == redraws
     swarm.pause(swarm.hosts[swarm.checker.view.leader(0)])
     return swarm.advance(1)
 

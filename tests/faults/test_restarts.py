@@ -248,7 +248,9 @@ def test_everybody_moves_while_the_swarm_is_down(mesh_peers):
         host.port += 1
     swarm.restart(swarm.hosts)
     swarm.advance(6, swarm.hosts)
-    assert [member.address for member in swarm.checker.view.state.members] == [h.address for h in swarm.hosts]
+    assert [member.address for member in swarm.checker.view.state.membership.members] == [
+        h.address for h in swarm.hosts
+    ]
 
 
 def test_newcomers_do_not_go_on_from_a_block_that_its_only_voter_has_not_saved():
@@ -317,4 +319,4 @@ def test_a_leader_does_not_wait_for_a_column_whose_majority_has_lost_its_disks()
     """A pause has made the gradients look slow, so such a wait would take many minutes."""
     schedule = Schedule(411332)
     schedule.run()
-    assert schedule.checker.view.state.step > 0
+    assert schedule.checker.view.state.training.step > 0

@@ -28,7 +28,7 @@ def test_attackers_that_join_first_wait_for_the_others_who_were_invited():
     join_hostile(swarm, 3)
     swarm.wait(5)
     state = swarm.checker.view.state
-    assert state.waiting == {1, 2, 3} and swarm.checker.view.grid.voters == {0} and swarm.step == 0
+    assert state.membership.waiting == {1, 2, 3} and swarm.checker.view.grid.voters == {0} and swarm.step == 0
     swarm.wait(60)
     assert swarm.checker.view.state is state
     for _ in range(8):
@@ -48,7 +48,7 @@ def test_friends_train_on_while_a_later_crowd_gathers_and_withdrawals_let_it_in(
     newcomer = swarm.join(Profile())
     swarm.leave(swarm.hosts[2:3], 10)
     swarm.advance(20)
-    assert swarm.checker.view.grid.voters == {0, 1} and swarm.checker.view.state.waiting == {3}
+    assert swarm.checker.view.grid.voters == {0, 1} and swarm.checker.view.state.membership.waiting == {3}
     swarm.feed(swarm.hosts[0], fx.Issued(37, frozenset(bytes([n]) * 32 for n in range(36))))
     assert swarm.run_until(lambda: swarm.contributed(newcomer), 10)
 
@@ -150,7 +150,7 @@ def test_leaving_takes_seconds_whatever_a_step_takes(step_seconds, peers, leaver
     assert swarm.leave(swarm.hosts[-leavers:], 60) < 8
     slow_down(swarm, 0.05)
     swarm.advance(5, seconds=3 * step_seconds + 60)
-    assert len(swarm.checker.view.state.away) == leavers
+    assert len(swarm.checker.view.state.membership.away) == leavers
 
 
 def test_a_leader_that_ignores_the_leavers_loses_its_round():
@@ -219,7 +219,7 @@ def test_an_applicant_that_leaves_before_it_is_admitted_takes_no_seat(step_secon
     assert swarm.run_until(lambda: applicant.peer.ctx.membership.applied_at, 2000)
     assert swarm.leave([applicant], 60) < 35
     swarm.advance(8, seconds=30 * step_seconds)
-    assert len(swarm.checker.view.state.members) == 2 and swarm.checker.view.grid.voters == {0}
+    assert len(swarm.checker.view.state.membership.members) == 2 and swarm.checker.view.grid.voters == {0}
 
 
 @pytest.mark.parametrize("mesh_peers", [100, 4])
@@ -278,4 +278,4 @@ def test_newcomers_ban_a_liar_while_most_founders_sleep():
     swarm.checker.hostile = frozenset({liar.number})
     liar.engine.gradient = lambda parameters, spec: compute(parameters, spec) * (-1 if spec.peer == me else 1)
     assert swarm.run_until(lambda: swarm.noted("banned") or swarm.noted("suspended"), 60)
-    assert swarm.checker.view.state.banned == {me} and not swarm.noted("suspended")
+    assert swarm.checker.view.state.membership.banned == {me} and not swarm.noted("suspended")

@@ -41,7 +41,9 @@ class Swarm(Simulation):
     def reach(self, step):
         """The rounds' worth of time that it takes."""
         start = self.now
-        assert self.run_until(lambda: self.checker.view.state.step >= step, 30 * step * self._seconds)
+        assert self.run_until(
+            lambda: self.checker.view.state.training.step >= step, 30 * step * self._seconds
+        )
         return (self.now - start) / self._seconds
 
     @property
@@ -69,8 +71,8 @@ class Swarm(Simulation):
 def test_a_lie_that_allies_confirm_never_counts_and_bans_the_liar(settings):
     swarm = Swarm(14, "Bide", **settings)
     swarm.run_until(lambda: swarm.liars, 400)
-    swarm.reach(swarm.checker.view.state.step + 6)
-    assert swarm.liars and swarm.checker.view.state.banned == swarm.liars
+    swarm.reach(swarm.checker.view.state.training.step + 6)
+    assert swarm.liars and swarm.checker.view.state.membership.banned == swarm.liars
 
 
 def test_with_one_checker_such_a_lie_would_count(monkeypatch):
@@ -83,7 +85,7 @@ def test_with_one_checker_such_a_lie_would_count(monkeypatch):
 def test_a_large_swarm_keeps_out_lies_and_bans_the_liars():
     swarm = Swarm(48, "sign-flip")
     swarm.reach(4)
-    assert not swarm.checker.view.lineup.is_certain and swarm.checker.view.state.banned
+    assert not swarm.checker.view.lineup.is_certain and swarm.checker.view.state.membership.banned
     assert not any(work.share_of(peer) for work in swarm.works[1:] for peer in swarm.hostile)
 
 
@@ -105,7 +107,7 @@ def test_a_tile_that_an_ally_attests_never_counts():
 
     with patch.object(TileOwner, "_send", watched):
         swarm.run_until(lambda: len(forged) >= 2, 200)
-        swarm.reach(swarm.checker.view.state.step + 3)
+        swarm.reach(swarm.checker.view.state.training.step + 3)
     assert forged
     for height, row, column in forged:
         work = swarm.checker.blocks[height - 1].work if height <= len(swarm.checker.blocks) else None
@@ -121,7 +123,7 @@ def test_attesters_are_sent_no_carry_unless_they_have_lost_it():
 
     swarm.observers.append(observe)
     swarm.reach(3)
-    assert set(sizes) == {1} and all(swarm.checker.view.state.carries.tiles)
+    assert set(sizes) == {1} and all(swarm.checker.view.state.training.carries.tiles)
     swarm.crash(swarm.hosts[5])
     swarm.start(swarm.hosts[5])
     swarm.reach(6)
@@ -131,7 +133,7 @@ def test_attesters_are_sent_no_carry_unless_they_have_lost_it():
 def test_checkers_who_frame_honest_trainers_are_banned_and_keep_none_out():
     swarm = Swarm(14, "Frame")
     swarm.reach(6)
-    assert swarm.checker.view.state.banned == swarm.hostile
+    assert swarm.checker.view.state.membership.banned == swarm.hostile
     assert swarm.leaves_out() <= swarm.hostile
 
 
@@ -163,7 +165,7 @@ def test_rounds_of_twenty_minutes_lose_no_work_to_timeouts_and_survive_restarts(
         swarm.crash(swarm.hosts[4], power=True)
         assert swarm.reach(5) < 3 * 4
     assert all(block.work for block in swarm.checker.blocks) and swarm.works[-1].share_of(3) == 1
-    assert not swarm.checker.view.state.efforts
+    assert not swarm.checker.view.state.training.efforts
 
 
 @pytest.mark.parametrize("seed", [*range(12), 364, 300592])
@@ -189,7 +191,7 @@ def test_equal_machines_keep_whole_rounds_whatever_timings_their_owner_gives(mon
     if forged:
         monkeypatch.setattr(speeds, "pack", lambda timings: pack(speeds.Timing(1, 0) for _ in timings))
     swarm.advance(40, seconds=400)
-    assert not swarm.checker.view.state.efforts
+    assert not swarm.checker.view.state.training.efforts
 
 
 @pytest.mark.parametrize("peers", [3, 8])
@@ -225,10 +227,10 @@ def test_rounds_go_on_while_their_only_owner_is_unfit():
     swarm = behind_one_owner()
     swarm.advance(3)
     spoil(swarm.hosts[0])
-    assert swarm.run_until(lambda: 0 in swarm.checker.view.state.unfit, 60)
+    assert swarm.run_until(lambda: 0 in swarm.checker.view.state.trials.unfit, 60)
     swarm.advance(10, seconds=30)
     state = swarm.checker.view.state
-    assert state.unfit == {0} and not state.banned and not state.suspended("contributor")
+    assert state.trials.unfit == {0} and not state.membership.banned and not state.suspended("contributor")
 
 
 @pytest.mark.parametrize("liar", range(1, 7))
@@ -236,7 +238,7 @@ def test_a_liar_gets_nothing_past_an_unfit_owner(liar):
     swarm = behind_one_owner()
     swarm.advance(3)
     spoil(swarm.hosts[0])
-    assert swarm.run_until(lambda: 0 in swarm.checker.view.state.unfit, 60)
+    assert swarm.run_until(lambda: 0 in swarm.checker.view.state.trials.unfit, 60)
     swarm.advance(2, seconds=30)
     swarm.checker.hostile, engine = frozenset({liar}), swarm.hosts[liar].engine
     compute = engine.gradient
@@ -245,4 +247,4 @@ def test_a_liar_gets_nothing_past_an_unfit_owner(liar):
     first = len(swarm.checker.blocks)
     swarm.advance(10)
     assert not any(block.work.share_of(liar) for block in swarm.checker.blocks[first:] if block.work)
-    assert swarm.checker.view.state.banned == {liar}
+    assert swarm.checker.view.state.membership.banned == {liar}

@@ -170,6 +170,9 @@ def test_the_only_dialable_member_is_called_after_it_has_expired(monkeypatch, re
     monkeypatch.setattr(wires, "CONTACTS", 1)
     swarm = training(4, hidden=[3], rules={"expiry_days": 10 / roll.DAY_SECONDS})
     swarm.leave(swarm.hosts[:3], 60)
-    need(swarm.run_until(lambda: not swarm.checker.view.state.away_since, 300), "they have not expired")
+    need(
+        swarm.run_until(lambda: not swarm.checker.view.state.membership.away_since, 300),
+        "they have not expired",
+    )
     swarm.start(back := swarm.hosts[relay])
     assert swarm.run_until(lambda: swarm.contributed(back), 40)

@@ -97,7 +97,9 @@ def captured_lines(monkeypatch):
 
     def noting(attesters, view, row, column):
         init(attesters, view, row, column)
-        attesters.captured = view.grid.owner(row, column) not in view.state.suspensions.get("owner", {})
+        attesters.captured = view.grid.owner(row, column) not in view.state.trials.suspensions.get(
+            "owner", {}
+        )
 
     monkeypatch.setattr(Attesters, "__init__", noting)
     monkeypatch.setattr(
@@ -128,9 +130,9 @@ def test_a_liar_that_hides_its_inputs_loses_its_tile(monkeypatch):
         elif isinstance(message, Inspect) and set(effect.to) <= skirmish.attackers:
             hidden[read(message.tile).bundle] = host.number
         state = skirmish.checker.view.state
-        for case in state.cases.values():
+        for case in state.trials.cases.values():
             if case.charge is Charge.WITHHOLDING:
-                challenged.setdefault(case.accused[0], state.step)
+                challenged.setdefault(case.accused[0], state.training.step)
 
     skirmish.simulation.observers.append(observe)
     assert_unharmed(skirmish.run())
@@ -152,7 +154,7 @@ def test_every_liar_that_hides_its_inputs_is_suspended_and_never_hides_a_counted
             tile = read(message.tile)
             if skirmish.attackers & set(Attesters(view, tile.row, tile.column).line[:2]):
                 hidden.add((host.number, tile.height, tile.row, tile.column))
-        for case in reversed(view.state.cases.values()):
+        for case in reversed(view.state.trials.cases.values()):
             if case.charge is Charge.WITHHOLDING and case.accused[0] not in skirmish.suspended:
                 challenged[case.accused[0]] = case.opened
 
@@ -180,10 +182,10 @@ def test_every_owner_that_serves_no_inputs_loses_its_tile_if_no_attester_serves_
 
     def observe(*_):
         view = skirmish.checker.view
-        accused = {case.accused[0] for case in view.state.cases.values()}
+        accused = {case.accused[0] for case in view.state.trials.cases.values()}
         for peer in skirmish.attackers - skirmish.suspended.keys():
             if peer in accused or view.grid.tiles_owned(peer):
-                exposed[peer].add(view.state.step)
+                exposed[peer].add(view.state.training.step)
 
     skirmish.simulation.observers.append(observe)
     assert_unharmed(skirmish.run_until(lambda: skirmish.suspended.keys() >= skirmish.attackers, further=2))
@@ -197,7 +199,7 @@ def test_an_honest_owner_answers_the_latest_possible_challenge():
         set(),
     )
     witness = skirmish.simulation.hosts[0]
-    skirmish.simulation.observers.append(lambda *_: opened.update(witness.peer.ctx.view.state.cases))
+    skirmish.simulation.observers.append(lambda *_: opened.update(witness.peer.ctx.view.state.trials.cases))
     assert_unharmed(skirmish.run())
     assert opened
 

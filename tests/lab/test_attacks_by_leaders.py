@@ -53,7 +53,7 @@ def test_hostile_leaders_cannot_choose_their_successors():
 
     def finished():
         leaders[checker.view.height] = checker.view.leader(0)
-        return checker.view.state.step == 60
+        return checker.view.state.training.step == 60
 
     assert simulation.run_until(finished, 300)
     assert 0 < sum(leader in hostile for leader in leaders.values()) < len(leaders) / 3

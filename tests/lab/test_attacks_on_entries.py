@@ -10,7 +10,7 @@ from swarmgrad.protocol.types.messages import Whereabouts
 def test_presences_do_not_keep_out_the_proof_against_their_author():
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="swarmgrad.lab.attacks.entries:Doorstop")
     swarm.advance(20)
-    assert swarm.checker.view.state.banned == {12, 13}
+    assert swarm.checker.view.state.membership.banned == {12, 13}
 
 
 def test_a_paused_swarm_gossips_only_a_few_moves_of_each_peer():

@@ -21,7 +21,7 @@ def test_a_sham_case_lets_no_liar_back_in_before_its_trial(seed):
 
     def observe(host, effect):
         if host.number == 0 and isinstance(effect, Note) and effect.event == "committed":
-            cases = host.peer.ctx.view.state.cases.values()
+            cases = host.peer.ctx.view.state.trials.cases.values()
             # Any case but the sham is true, even if one of the liar's own allies has brought it.
             true = (case for case in cases if sham_charge(read(accusation_of(case).statement)) is None)
             opened.update(case.opened for case in true)

@@ -75,7 +75,11 @@ class SameModel(Decoy):
 
     def gradient(self, honest, scene):
         real = scene.view is self.ctx.view
-        return -honest if real and any(view.state.step + 1 == scene.step for view in self.shown) else honest
+        return (
+            -honest
+            if real and any(view.state.training.step + 1 == scene.step for view in self.shown)
+            else honest
+        )
 
 
 class OtherModel(Decoy):
@@ -98,7 +102,7 @@ class Phantom(Decoy):
         return replace(block, entries=(*block.entries, application))
 
     def contribute(self, view, state_hash):
-        number = len(view.state.members) - 1
+        number = len(view.state.membership.members) - 1
         spec = gradients.due(view, number, state_hash)
         zeros = np.zeros(view.run.calibration.floats, np.float32)
         for column, blob in enumerate(map(Blob.of, view.codec().encode(zeros, spec.rounding_key))):
@@ -133,7 +137,7 @@ def test_other_bytes_for_the_true_model_do_not_void_the_proofs_of_the_next_step(
     swarm = attacked(SameModel, 20)
     endure(swarm, 2)
     caught = {note["peer"] for note in swarm.noted("suspect")}
-    assert caught and caught <= swarm.checker.view.state.banned
+    assert caught and caught <= swarm.checker.view.state.membership.banned
 
 
 def test_nobody_signs_an_accusation_about_the_parameters_of_a_decoy(attacked):
@@ -152,12 +156,12 @@ def test_no_tile_holds_an_input_of_a_member_that_only_a_decoy_admits(attacked):
         """Once an attacker has previewed its decoy, it knows the parameters that the inputs must name."""
         view = Decoy.shown[-1] if Decoy.shown and host.number in swarm.checker.hostile else None
         spare = view and view not in fed and host.engine._versions._spare
-        if spare and spare.step == view.state.step:
+        if spare and spare.step == view.state.training.step:
             fed.append(view)
             host.peer.attack.contribute(view, spare.state_hash)
 
     swarm.observers.append(feed)
     endure(swarm, 3)
-    assert fed and len(swarm.checker.view.state.members) == 14
+    assert fed and len(swarm.checker.view.state.membership.members) == 14
     assert all(given.signer < 14 for _, _, tile in tiles for given in tile.inputs)
     assert not swarm.noted("suspect")

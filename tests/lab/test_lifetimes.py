@@ -19,7 +19,7 @@ def no_floor(patch):
 
 
 def no_plan(patch):
-    patch.setattr(roll, "planned_size", lambda state: roll.size(state) + len(state.waiting))
+    patch.setattr(roll, "planned_size", lambda state: roll.size(state) + len(state.membership.waiting))
     patch.setattr(roll, "planned_voters", lambda rules, state: -100)
 
 

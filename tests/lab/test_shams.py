@@ -28,7 +28,7 @@ def test_a_hung_jury_recomputes_nothing_until_it_has_the_exhibit(monkeypatch):
         job = effect.job if isinstance(effect, Perform) else None
         if isinstance(job, Recompute) and any(job is attempt for attempt in attempts):
             state = host.peer.ctx.view.state
-            cases = [case for case in state.cases.values() if job.spec.peer in case.accused]
+            cases = [case for case in state.trials.cases.values() if job.spec.peer in case.accused]
             hung_at_each_attempt.append(all(juries.is_hung(state, case) for case in cases))
 
     skirmish.simulation.observers.append(observe)
@@ -43,7 +43,7 @@ def test_an_exhibit_that_comes_after_the_jury_has_hung_still_convicts(monkeypatc
     swarm = WatchedSwarm(20, hostile=[19], attack="sign-flip")
 
     def hung():
-        return [case for case in swarm.checker.view.state.cases.values() if len(case.panels) > 1]
+        return [case for case in swarm.checker.view.state.trials.cases.values() if len(case.panels) > 1]
 
     assert swarm.run_until(hung, 60)
     # The jurors lose what they had recomputed ahead of the exhibit.
@@ -53,5 +53,5 @@ def test_an_exhibit_that_comes_after_the_jury_has_hung_still_convicts(monkeypatc
     for exhibits, case, *rest in held_back:
         if case.accuser == hung()[0].accuser:
             collect(exhibits, case, *rest)
-    assert swarm.run_until(lambda: swarm.checker.view.state.banned, 60)
-    assert swarm.checker.view.state.banned == {19}
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned, 60)
+    assert swarm.checker.view.state.membership.banned == {19}

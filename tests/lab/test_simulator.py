@@ -78,7 +78,7 @@ def ban_on_accusation(patch):
 
     def hasty(view, state, signed, accusation):
         news = accuse(view, state, signed, accusation)
-        state.banned.add(accusation.statement.signer)
+        state.membership.banned.add(accusation.statement.signer)
         return news
 
     patch.setattr(cases, "accuse", hasty)

@@ -70,4 +70,4 @@ def test_a_stand_in_that_lies_is_banned(attack):
     Checker(simulation, frozenset(hostile))
     ctx = simulation.hosts[0].peer.ctx
     assert all(len(ctx.view.grid.tiles_owned(peer)) >= 1 for peer in hostile)
-    assert simulation.run_until(lambda: ctx.view.state.banned == hostile, 120)
+    assert simulation.run_until(lambda: ctx.view.state.membership.banned == hostile, 120)

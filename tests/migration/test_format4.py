@@ -61,7 +61,9 @@ def test_the_optimizer_the_members_and_the_bans_are_kept(released):
     assert model.step == 21 and all(array.any() for array in model.arrays)
     assert [array.tobytes() for array in model.arrays] == [array.tobytes() for array in before.arrays]
     keys = [Home(path).identity().key for path in sorted(home.path.parent.iterdir())]
-    assert [member.key for member in view.state.members] == keys and view.state.banned == {6}
+    assert [
+        member.key for member in view.state.membership.members
+    ] == keys and view.state.membership.banned == {6}
 
 
 @pytest.mark.parametrize(("name", "steps"), [("successor", [4, 7]), ("diverged", [12])])

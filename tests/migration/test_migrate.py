@@ -122,10 +122,10 @@ def test_the_optimizer_the_members_and_the_bans_are_kept(released):
         model = reader.latest_model(view)
     assert model.step == 21 and state.moments.any()
     assert [array.tobytes() for array in model.arrays] == [array.tobytes() for array in state[1:]]
-    assert [member.key for member in view.state.members] == [
+    assert [member.key for member in view.state.membership.members] == [
         peer(released, n).identity().key for n in range(8)
     ]
-    assert view.state.banned == {6}
+    assert view.state.membership.banned == {6}
 
 
 @every_format

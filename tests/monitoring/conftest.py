@@ -80,10 +80,10 @@ def recording():
         hostile = property(lambda host: ADDRESS if host.number == 1 else address(host))
         patch.setattr(simulator.Host, "address", hostile)
         recording = Recording(simulation := Simulation(profiles, seed=1, steps=1000, true_id=True))
-    assert simulation.run_until(lambda: recording.state.banned == set(ATTACKS), 120)
+    assert simulation.run_until(lambda: recording.state.membership.banned == set(ATTACKS), 120)
     _equivocate(simulation)
-    assert simulation.run_until(lambda: TWO_FACED in recording.state.banned, 60)
-    last = max(40, recording.state.step + 2)
+    assert simulation.run_until(lambda: TWO_FACED in recording.state.membership.banned, 60)
+    last = max(40, recording.state.training.step + 2)
     assert simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) == last, 60)
     assert simulation.hosts[0].store.height() == recording.state.height
     return recording

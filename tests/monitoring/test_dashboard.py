@@ -69,8 +69,8 @@ def test_metrics_parse_and_a_name_forges_none(serve, recording, home):
     assert all(sample.name.startswith("swarmgrad_") for sample in samples)
     assert samples[0].labels["name"] == inert(recording.name) and "\x1b" in recording.name
     values = {(sample.name, *sample.labels.values()): sample.value for sample in samples}
-    assert values["swarmgrad_step",] == recording.state.step
-    assert values["swarmgrad_loss",] == 100 / recording.state.step
+    assert values["swarmgrad_step",] == recording.state.training.step
+    assert values["swarmgrad_loss",] == 100 / recording.state.training.step
     assert (values["swarmgrad_peers", "banned"], values["swarmgrad_peers", "away"]) == (3, 0)
     assert (values["swarmgrad_running",], values["swarmgrad_condition", "stopped"]) == (0, 1)
 
@@ -100,7 +100,7 @@ def test_the_background_server_ends_with_a_killed_parent(recording, home):
     pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
     with subprocess.Popen([sys.executable, "-c", program, home.path], text=True, **pipes) as parent:
         url = parent.stdout.readline().strip()
-        assert json.loads(fetch(url, "/overview.json")[1])["step"] == recording.state.step
+        assert json.loads(fetch(url, "/overview.json")[1])["step"] == recording.state.training.step
         assert len(psutil.Process(parent.pid).children()) == 1
         parent.kill()
         # The server shares this pipe, so it ends only when both have.
@@ -153,7 +153,7 @@ def test_the_page_follows_the_run_and_opens_evidence(page, serve, recording, tmp
     expect(page.locator("#bans")).to_have_text("Nobody has been banned.")
 
     recording.write(home)
-    expect(page.locator("#figures b").first).to_have_text(str(recording.state.step))
+    expect(page.locator("#figures b").first).to_have_text(str(recording.state.training.step))
     expect(page.locator("#loss line.flag")).to_have_count(3)
     assert page.locator("#timing rect.gradient").count() > 10 and page.locator("#radius .line").count() == 1
     ban = page.locator("#bans article", has_text="Peer 17: wrong gradient")

@@ -34,13 +34,17 @@ def named(recording, name):
 
 def test_the_overview_agrees_with_the_peer(recording, home):
     seen, state, applied = look(home), recording.state, named(recording, "applied")[-1]
-    assert (seen.step, seen.height, seen.radius.now) == (state.step, state.height, state.radii.whole)
+    assert (seen.step, seen.height, seen.radius.now) == (
+        state.training.step,
+        state.height,
+        state.training.radii.whole,
+    )
     assert (seen.running, seen.condition) == (False, "stopped")
     assert seen.gradients == pytest.approx(applied["gradients"])
-    assert seen.losses == [(step, 100 / step) for step in range(1, state.step + 1)]
+    assert seen.losses == [(step, 100 / step) for step in range(1, state.training.step + 1)]
     assert sum(seen.phases.values()) == pytest.approx(seen.step_seconds)
     assert seen.phases["gradient"] == pytest.approx(0.05, rel=0.3)
-    assert seen.audits.passed == sum(row.audited for row in seen.peers) >= state.step
+    assert seen.audits.passed == sum(row.audited for row in seen.peers) >= state.training.step
     assert [row.standing for row in seen.peers] == ["voting"] * 17 + ["banned"] * 3
     assert [row.peer for row in seen.peers if not row.address] == [3]
     assert seen.peers[17].used < 0.5 < seen.peers[0].used
@@ -198,7 +202,7 @@ def test_news_that_repeats_itself_is_shown_once(tmp_path):
 def test_a_pause_does_not_spoil_the_step_time_that_join_shows(recording):
     narrator = Narrator(io.StringIO(), Settings())
     narrator.ctx = recording.simulation.hosts[0].peer.ctx
-    last = recording.state.step
+    last = recording.state.training.step
     for step in range(last - 10, last + 1):
         narrator({"event": "applied", "step": step, "time": 0.25 * step + 600 * (step > last - 3)})
     assert "0.25 s a step" in narrator.progress(narrator.ctx)

@@ -60,7 +60,7 @@ def test_the_leaderboard_adds_up_the_ledger(recording, home, capsys):
 
 
 def test_an_extended_run_is_not_finished(recording, home):
-    home.save_settings(Settings(stop_at=recording.state.step))
+    home.save_settings(Settings(stop_at=recording.state.training.step))
     assert look(home).condition == "finished"
     home.save_settings(Settings(stop_at=5000))
     assert (look(home).condition, look(home).steps) == ("stopped", 5000)

@@ -14,7 +14,8 @@ from swarmgrad.node import attendance
 def finisher(monkeypatch):
     monkeypatch.setattr(attendance, "QUIET_SECONDS", 0)
     finisher, links, steps = object.__new__(attendance.Attendance), set(), {1: 9}
-    state = SimpleNamespace(step=40, banned=set(), members={1: SimpleNamespace(key=b"late")})
+    membership = SimpleNamespace(banned=set(), members={1: SimpleNamespace(key=b"late")})
+    state = SimpleNamespace(training=SimpleNamespace(step=40), membership=membership)
     evaluator = SimpleNamespace(step=0)
     transport = SimpleNamespace(is_sending=lambda _: True)
     finisher._interrupted, finisher._greet = False, lambda _: steps.update({1: 40})

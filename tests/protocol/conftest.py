@@ -46,7 +46,17 @@ class Courtroom:
         view, state = self.view, self.state
         beacon = self.identities[view.leader(0)].bls_sign(view.domain.beacon(view.height, state.beacon))
         block = Block(
-            view.height, 0, state.tip, self._parent, beacon, state.step, HASH, None, None, False, entries
+            view.height,
+            0,
+            state.tip,
+            self._parent,
+            beacon,
+            state.training.step,
+            HASH,
+            None,
+            None,
+            False,
+            entries,
         )
         summon = partial(cases.summon, idle=idle, redraw=redraw)
         with patch.object(cases, "summon", lambda view, state, **_: summon(view, state)):
@@ -79,7 +89,7 @@ class Courtroom:
         bundle = Blob.of(b"".join(parts))
         clipped = evidence.clip(view.codec(), (view.height, 0, 0), parts, view.reaches[0], None)
         tile = Tile(
-            view.height, self.state.step + 1, 0, 0, view.grid.columns, view.reaches[0], HASH,
+            view.height, self.state.training.step + 1, 0, 0, view.grid.columns, view.reaches[0], HASH,
             tuple(signed for signed, _ in inputs), bundle.digest, evidence.outcome_of(clipped),
         )  # fmt: skip
         return self.sign(owner, replace(tile, **changes)), bundle
@@ -102,7 +112,7 @@ class Courtroom:
         return self.sign(accuser, Accusation(self.view.height, charge, statement, **details))
 
     def verdict(self, accusation, finding, jurors=None):
-        case = self.state.cases[accusation.digest]
+        case = self.state.trials.cases[accusation.digest]
         if jurors is None:
             jurors = (
                 case.panels[-1][: juries.votes_needed(case, case.panels[-1])]

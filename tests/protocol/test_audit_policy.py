@@ -54,7 +54,7 @@ def test_a_late_peer_gives_up_its_gradient_unless_an_alert_has_made_everybody_la
         late = plans(court.view, COMPUTING, overran=True)
         return {peer for peer, plan in late.items() if plan.replaces_gradient}
 
-    court.state.alert_until = court.state.height + 1
+    court.state.trials.alert_until = court.state.height + 1
     court.commit()
     assert not court.view.audits.alert and abstainers() == court.view.audits.on_duty
     court.commit()

@@ -28,7 +28,12 @@ def view(tmp_path, monkeypatch):
 
 def with_lane(view, **contents):
     lanes = Lane(view.grid.columns, **contents), *NOTHING_OWED[1:]
-    return View(view.run, view.domain, view.verifier, replace(view.state, lanes=lanes))
+    return View(
+        view.run,
+        view.domain,
+        view.verifier,
+        replace(view.state, training=replace(view.state.training, lanes=lanes)),
+    )
 
 
 def numbers_in(*hands):
@@ -43,34 +48,39 @@ def test_members_with_debts_draw_from_any_hand_and_no_batch_is_drawn_twice(view)
 
     drawn = [int.from_bytes(view.dues.batch(peer).draw[-4:]) for peer in MEMBERS]
     after = view.state.draft()
-    after.step += 1
+    after.training.step += 1
     batches.strike_off(view.run, after, view.picks)
     assert len(set(drawn)) == len(MEMBERS)
-    assert sorted(drawn + numbers_in(*after.hands.values())) == numbers_in(*view.state.hands.values())
+    assert sorted(drawn + numbers_in(*after.training.hands.values())) == numbers_in(
+        *view.state.training.hands.values()
+    )
 
 
 def test_a_kept_batch_takes_none_from_the_hand_and_is_dealt_again_after_a_redraw(view):
     view = with_lane(view, kept={3: Batch(0, bytes(16) + (777).to_bytes(6), ())})
     after = view.state.draft()
-    after.step += 1
+    after.training.step += 1
     batches.strike_off(view.run, after, view.picks)
-    assert [peer for peer in MEMBERS if after.hands[peer] == view.state.hands[peer]] == [3]
+    assert [peer for peer in MEMBERS if after.training.hands[peer] == view.state.training.hands[peer]] == [3]
     batches.take_back(after)
-    assert numbers_in(after.returned) == [777]
+    assert numbers_in(after.training.returned) == [777]
 
 
 @pytest.mark.parametrize("total", [1, 7, 20, 33, 250, 1000])
 @pytest.mark.parametrize("idle", [0, 13])
 def test_no_batch_comes_again_before_all_others_have_come(view, total, idle):
     task = replace(view.run.task, dataset=replace(view.run.task.dataset, batches=total))
-    run, state = replace(view.run, task=task, rules=Rules()), replace(view.state, hands={}, dealt=0)
+    run, state = replace(view.run, task=task, rules=Rules()), view.state.draft()
+    state.training.hands, state.training.dealt = {}, 0
     counts, chance = Counter(dict.fromkeys(range(total), 0)), random.Random(0)
     while counts.total() < 3 * total + 100:
         batches.deal(run, state)
-        state.draw, resting = chance.randbytes(16), frozenset(chance.sample(MEMBERS, idle))
-        picks = batches.draw(run, state, Dues(Lane(), state.step + 1, state.draw, view.grid, idle=resting))
+        state.training.draw, resting = chance.randbytes(16), frozenset(chance.sample(MEMBERS, idle))
+        picks = batches.draw(
+            run, state, Dues(Lane(), state.training.step + 1, state.training.draw, view.grid, idle=resting)
+        )
         assert picks.keys() == set(MEMBERS) - resting
-        state.step += 1
+        state.training.step += 1
         batches.strike_off(run, state, picks)
         counts.update(int.from_bytes(pick.number) for pick in picks.values())
         assert len(counts) == total and max(counts.values()) - min(counts.values()) <= 1

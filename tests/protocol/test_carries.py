@@ -38,20 +38,20 @@ def test_an_owner_may_lose_one_residue_and_not_a_second():
     swarm = WatchedSwarm(12, rules={"layout_blocks": 1000})
     swarm.advance(3)
     row, column = swarm.checker.view.grid.place[OWNER]
-    before = swarm.checker.view.state.carries
+    before = swarm.checker.view.state.training.carries
     assert before.admits(OWNER, row, column, None) and not before.admits(OWNER, row, column, bytes(16))
 
     swarm.restart([swarm.hosts[OWNER]])
-    assert swarm.run_until(lambda: not swarm.checker.view.state.carries.may_lose(OWNER), 30)
+    assert swarm.run_until(lambda: not swarm.checker.view.state.training.carries.may_lose(OWNER), 30)
     assert bitmap.contains(swarm.checker.blocks[-1].work.slices[column].afresh, row)
-    assert not swarm.checker.view.state.carries.admits(OWNER, row, column, None)
+    assert not swarm.checker.view.state.training.carries.admits(OWNER, row, column, None)
 
     swarm.restart([swarm.hosts[OWNER]])
-    lost = swarm.checker.view.state.carries.losses[OWNER]
+    lost = swarm.checker.view.state.training.carries.losses[OWNER]
     swarm.advance(10, swarm.hosts)
-    assert swarm.checker.view.state.carries.losses[OWNER] == lost and not swarm.noted("accused")
+    assert swarm.checker.view.state.training.carries.losses[OWNER] == lost and not swarm.noted("accused")
     swarm.advance(carries.LOSS_STEPS + 24)
-    assert swarm.checker.view.state.carries.of_tile(OWNER, row, column)
+    assert swarm.checker.view.state.training.carries.of_tile(OWNER, row, column)
 
 
 def test_a_swarm_that_loses_every_residue_goes_on_and_needs_a_redraw_only_the_second_time():
@@ -71,12 +71,12 @@ class NeverLeads(Attack):
 def test_a_failed_leader_costs_no_residue_so_a_general_crash_after_it_needs_no_redraw():
     swarm = WatchedSwarm(12, hostile=[11], attack=f"{__name__}:NeverLeads", rules={"layout_blocks": 1000})
     assert swarm.run_until(lambda: any(block.round for block in swarm.checker.blocks[1:]), 15)
-    assert swarm.checker.view.state.carries.may_lose(carries.COLUMNS)
+    assert swarm.checker.view.state.training.carries.may_lose(carries.COLUMNS)
     swarm.advance(2, swarm.hosts[:11])
     swarm.restart(swarm.hosts)
     swarm.advance(3, swarm.hosts[:11])
     assert not any(block.redraw for block in swarm.checker.blocks)
-    assert swarm.checker.view.state.carries.losses[carries.COLUMNS].count == 1
+    assert swarm.checker.view.state.training.carries.losses[carries.COLUMNS].count == 1
 
 
 def test_a_thin_step_gives_its_inputs_no_more_weight():

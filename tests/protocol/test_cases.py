@@ -49,7 +49,7 @@ def equivocation(court, peer):
 def test_accusations_alone_ban_nobody(court):
     court.commit(*(court.accusation(accuser, court.input(1)[0]) for accuser in range(2, 20)))
     court.wait(LIFE + 18 * juries.FIRST_JURORS)
-    assert not court.state.banned and not court.state.cases and not court.view.benched
+    assert not court.state.membership.banned and not court.state.trials.cases and not court.view.benched
 
 
 @pytest.mark.parametrize(
@@ -65,28 +65,28 @@ def test_accusations_alone_ban_nobody(court):
 )
 def test_who_pays_for_each_finding(court, gross, finding, news):
     assert decide(court, accuse(court, gross=gross), finding) == news
-    assert not court.state.cases
+    assert not court.state.trials.cases
 
 
 def miss(court, steps_later, **details):
-    court.state.step += steps_later
-    court.state.juror_debt = 0
+    court.state.training.step += steps_later
+    court.state.trials.juror_debt = 0
     return decide(court, accuse(court, **details), Finding.NEAR)
 
 
 def test_near_misses_cost_nothing_until_they_come_too_often(inexact_court):
     court = inexact_court
     assert not any(miss(court, cases.MISS_STEPS // cases.FREE_MISSES + 1, gross=False) for _ in range(8))
-    assert not (court.state.convicted or court.view.audits.alert or court.view.benched)
+    assert not (court.state.trials.convicted or court.view.audits.alert or court.view.benched)
     assert miss(court, 1, gross=False) == [("suspended", 1)]
 
 
 def test_a_near_miss_counts_once_and_shields_no_lie(inexact_court):
     court = inexact_court
     first, _ = (accuse(court, accuser, gross=False) for accuser in (0, 2))
-    assert not decide(court, first, Finding.NEAR) and not court.state.cases
+    assert not decide(court, first, Finding.NEAR) and not court.state.trials.cases
     refused(court, "has been counted", court.accusation(0, court.input(1)[0], gross=False))
-    court.state.juror_debt = 0
+    court.state.trials.juror_debt = 0
     assert decide(court, accuse(court, 4), Finding.GUILTY) == [("suspended", 1)]
 
 
@@ -131,7 +131,7 @@ def test_an_accuser_has_one_case_and_one_challenge_at_a_time(court):
     refused(court, "open case", court.accusation(0, court.input(2)[0]))
     court.commit(challenge(court))
     refused(court, "suspended accuser", challenge(court, owner=2))
-    assert len(court.state.cases) == 2
+    assert len(court.state.trials.cases) == 2
 
 
 def test_a_lost_case_cannot_be_replayed_against_its_accuser(court):
@@ -141,7 +141,7 @@ def test_a_lost_case_cannot_be_replayed_against_its_accuser(court):
     refused(court, "suspended accuser", early)
     court.wait(FIRST_SUSPENSION_BLOCKS)
     refused(court, "suspended accuser", accusation)
-    assert accuse(court).digest in court.state.cases
+    assert accuse(court).digest in court.state.trials.cases
 
 
 def test_one_imprecise_input_is_punished_once(court):
@@ -149,7 +149,7 @@ def test_one_imprecise_input_is_punished_once(court):
     first, second = (court.accusation(accuser, given, gross=False) for accuser in (0, 2))
     court.commit(first, second)
     assert decide(court, first, Finding.UNCOMPUTABLE) == [("suspended", 1)]
-    assert not court.state.cases
+    assert not court.state.trials.cases
     for repeated in first, second:
         refused(court, "has been punished", repeated)
 
@@ -190,14 +190,14 @@ def test_a_statement_can_be_accused_only_while_jurors_hold_its_step(court):
     [({"columns": 1}, "another grid"), *(({"step": step}, "another time") for step in (0, 24, 42))],
 )
 def test_an_ally_cannot_sign_an_input_that_is_dear_to_try(court, odd, reason):
-    court.state.step = 40
+    court.state.training.step = 40
     refused(court, reason, court.accusation(0, court.input(1, **odd)[0]))
 
 
 def test_a_verdict_needs_enough_drawn_jurors(large_court):
     court = large_court
     accusation = accuse(court)
-    (jury,) = court.state.cases[accusation.digest].panels
+    (jury,) = court.state.trials.cases[accusation.digest].panels
     outsiders = [peer for peer in range(200) if peer not in jury]
     assert len(set(jury)) == juries.JURY_SIZE
     spread = [*jury[:24], *jury[-12:]]
@@ -209,7 +209,7 @@ def test_a_verdict_needs_enough_drawn_jurors(large_court):
 def test_the_first_jurors_decide_alone_if_nearly_all_agree(large_court):
     court = large_court
     accusation = accuse(court)
-    called = juries.called(court.state.cases[accusation.digest])
+    called = juries.called(court.state.trials.cases[accusation.digest])
     assert len(called) == juries.FIRST_JURORS
     assert court.commit(court.verdict(accusation, Finding.GUILTY, called[-25:])) == [("banned", 1)]
 
@@ -218,14 +218,14 @@ def test_the_whole_jury_is_called_if_the_first_cannot_decide(large_court):
     court = large_court
     accusation = accuse(court)
     court.wait(juries.URGENT_WIDENING_BLOCKS)
-    assert len(juries.called(court.state.cases[accusation.digest])) == juries.JURY_SIZE
+    assert len(juries.called(court.state.trials.cases[accusation.digest])) == juries.JURY_SIZE
 
 
 def test_votes_from_two_juries_do_not_add_up(large_court):
     court = large_court
     accusation = accuse(court)
     court.wait(cases.TERM_BLOCKS)
-    first, second = map(set, court.state.cases[accusation.digest].panels)
+    first, second = map(set, court.state.trials.cases[accusation.digest].panels)
     pooled = sorted(first - second)[:20] + sorted(second - first)[:20]
     refused(court, "enough jurors", court.verdict(accusation, Finding.GUILTY, pooled))
     assert court.commit(court.verdict(accusation, Finding.GUILTY, first)) == [("banned", 1)]
@@ -236,10 +236,10 @@ def test_a_jury_convicts_while_a_third_are_down_and_the_hostile_cast_no_ballots(
     court = large_court
     awake = set(random.Random(seed).sample(range(2, 200), 200 - 66 - 30))
     accusation = accuse(court)
-    while case := court.state.cases.get(accusation.digest):
+    while case := court.state.trials.cases.get(accusation.digest):
         jurors = awake & juries.judges(case)
         court.commit(*[court.verdict(accusation, Finding.GUILTY, jurors)] * juries.decides(case, jurors))
-    assert court.state.banned == {1}
+    assert court.state.membership.banned == {1}
 
 
 def test_a_small_swarm_convicts_with_over_a_third(court):
@@ -269,7 +269,7 @@ def test_a_leader_cannot_try_accusations_until_it_likes_the_jury(large_court):
     for accused in 1, 2, 3:
         court.view, court._parent = start, None
         accusation = accuse(court, accused=accused)
-        drawn.add(court.state.cases[accusation.digest].panels)
+        drawn.add(court.state.trials.cases[accusation.digest].panels)
     assert len(drawn) == 1
 
 
@@ -283,14 +283,14 @@ def test_sham_cases_neither_shield_a_liar_nor_delay_its_trial_for_long(large_cou
     court, allies = large_court, range(170, 200)
     shams = [court.accusation(ally, court.input(1, effort=1)[0]) for ally in allies]
     court.commit(*shams, real := court.accusation(0, court.input(1)[0]))
-    assert sum(bool(case.panels) for case in court.state.cases.values()) == 1
+    assert sum(bool(case.panels) for case in court.state.trials.cases.values()) == 1
     refused(court, "enough jurors", court.verdict(real, Finding.GUILTY, range(200)))
     court.wait(5)
     assert decide(court, real, Finding.GUILTY) == []
     assert 1 in court.view.benched
     court.wait(4)
     assert decide(court, real, Finding.GUILTY) == [("banned", 1)]
-    assert not court.state.cases
+    assert not court.state.trials.cases
 
 
 def storm(court):
@@ -308,8 +308,8 @@ def distrusted_storm(court):
 def test_a_storm_calls_a_bounded_share_of_the_swarm_and_every_case_is_tried_in_the_end(large_court):
     court, blocks, jurors = large_court, 0, 0
     storm(court)
-    while court.state.cases:
-        sitting = [case for case in court.state.cases.values() if case.panels]
+    while court.state.trials.cases:
+        sitting = [case for case in court.state.trials.cases.values() if case.panels]
         blocks, jurors = blocks + 1, jurors + sum(case.sitting for case in sitting)
         assert jurors <= juries.FIRST_JURORS + blocks * 200 / juries.VOTERS_PER_JUROR
         court.commit(*(court.verdict(case.accusation, Finding.INNOCENT) for case in sitting))
@@ -320,7 +320,7 @@ def test_a_case_that_examiners_uphold_passes_the_line(large_court):
     court = large_court
     storm(court)
     real = accuse(court, gross=False)
-    examiners = court.state.cases[real.digest].examiners
+    examiners = court.state.trials.cases[real.digest].examiners
     refused(court, "enough jurors", court.verdict(real, Finding.GUILTY, examiners[:1]))
     refused(court, "another stage", replace(court.verdict(real, Finding.GUILTY), final=True))
     assert decide(court, real, Finding.GUILTY) == []
@@ -335,7 +335,7 @@ def test_a_cheap_or_old_sham_keeps_no_examiners_from_a_credible_case(large_court
     accuse(court, 4, gross=gross)
     court.wait(age)
     real = accuse(court)
-    assert juries.called(court.state.cases[real.digest])
+    assert juries.called(court.state.trials.cases[real.digest])
 
 
 def test_a_sham_that_allies_uphold_keeps_no_examiners_from_another_charge(large_court):
@@ -358,7 +358,7 @@ def test_examiners_punish_nobody_and_acquit_nobody(large_court):
     assert court.commit(dismissal) == []
     refused(court, "enough jurors", dismissal)
     court.wait(1)
-    while not court.state.cases[real.digest].panels:
+    while not court.state.trials.cases[real.digest].panels:
         court.wait(1)
     assert court.state.height < 170
     assert ("banned", 1) in decide(court, real, Finding.GUILTY)
@@ -371,7 +371,7 @@ def test_an_owner_whose_tile_examiners_find_wrong_loses_it_until_the_trial(large
     court.commit(accusation := court.accusation(0, court.tile(owner)[0], Charge.TILE))
     court.commit(second := court.accusation(60, court.tile(owner)[0], Charge.TILE))
     court.wait(juries.WIDENING_BLOCKS)
-    waiting = next(made for made in (accusation, second) if court.state.cases[made.digest].examiners)
+    waiting = next(made for made in (accusation, second) if court.state.trials.cases[made.digest].examiners)
     assert court.view.grid.tiles_owned(owner)
     decide(court, waiting, Finding.GUILTY)
     assert not court.view.grid.tiles_owned(owner)
@@ -385,14 +385,14 @@ def test_an_expired_case_costs_only_the_right_to_accuse_for_longer_each_time(ine
         court.wait(length - 1)
         assert court.state.suspended("accuser") == {0}
         court.wait(1)
-    assert not court.state.banned and not court.state.suspended("accuser")
+    assert not court.state.membership.banned and not court.state.suspended("accuser")
 
 
 def test_an_expired_case_that_needs_no_exhibit_suspends_nobody_but_ends_its_accusers_vetoes(court):
     accuse(court)
-    assert court.wait(LIFE - 1) == [] and court.state.cases
-    assert court.wait(2) == [] and not court.state.cases
-    assert not vetoes(court, court.accusation(0, court.input(1)[0])) and court.state.cases
+    assert court.wait(LIFE - 1) == [] and court.state.trials.cases
+    assert court.wait(2) == [] and not court.state.trials.cases
+    assert not vetoes(court, court.accusation(0, court.input(1)[0])) and court.state.trials.cases
 
 
 def test_a_fresh_gross_charge_vetoes_benches_and_alerts(court):
@@ -407,14 +407,14 @@ def test_lesser_charges_veto_nothing(court):
     assert not court.view.benched and not court.view.audits.alert
     committed = court.input(1)[0]
     court.wait(2)
-    court.state.step += 2
+    court.state.training.step += 2
     assert not vetoes(court, court.accusation(4, committed))
 
 
 def test_a_lie_in_the_last_step_vetoes_this_one_and_a_wrong_tile_does_not(court):
     given, tile = court.input(1)[0], court.tile(2)[0]
     court.commit()
-    court.state.step += 1
+    court.state.training.step += 1
     assert not vetoes(court, court.accusation(0, tile, Charge.TILE))
     assert vetoes(court, court.accusation(4, given))
 
@@ -422,8 +422,10 @@ def test_a_lie_in_the_last_step_vetoes_this_one_and_a_wrong_tile_does_not(court)
 def test_one_step_cannot_be_vetoed_without_end(court):
     results = []
     for accuser in range(cases.MAX_VETOES + 1):
-        verdicts = [court.verdict(case.accusation, Finding.GUILTY) for case in court.state.cases.values()]
-        court.state.convicted.clear()  # After so many, nobody would be banned at once.
+        verdicts = [
+            court.verdict(case.accusation, Finding.GUILTY) for case in court.state.trials.cases.values()
+        ]
+        court.state.trials.convicted.clear()  # After so many, nobody would be banned at once.
         results.append(vetoes(court, *verdicts, court.accusation(accuser, court.input(19 - accuser)[0])))
     assert results == [True] * cases.MAX_VETOES + [False]
 
@@ -451,7 +453,7 @@ def test_a_peer_on_trial_is_no_ground_for_a_second_veto(court, first):
 def test_an_accusation_in_the_block_that_refutes_another_is_not_acted_on(court):
     refutation = court.verdict(accuse(court), Finding.INNOCENT)
     court.commit(refutation, second := court.accusation(2, court.input(3)[0]))
-    assert not court.state.cases[second.digest].acted_on
+    assert not court.state.trials.cases[second.digest].acted_on
     assert not court.view.audits.alert
 
 
@@ -459,7 +461,7 @@ def test_only_the_conviction_that_starts_a_watch_brings_trust_back(court):
     for accuser, restored in (10, True), (11, False):
         decide(court, accuse(court, accuser), Finding.INNOCENT)
         real = accuse(court, accused=accuser + 5)
-        while not court.state.cases[real.digest].panels:
+        while not court.state.trials.cases[real.digest].panels:
             court.wait(1)
         assert not court.view.trusting
         decide(court, real, Finding.GUILTY)
@@ -511,11 +513,11 @@ def test_an_owner_gets_no_other_examiners_by_staying_away_again_and_again(court)
     for _ in range(6):
         court.asleep = {1}
         court.wait((cases.TERMS - 1) * cases.CHALLENGE_TERM_BLOCKS - 1)
-        examiners.add(court.state.cases[made.digest].panels)
+        examiners.add(court.state.trials.cases[made.digest].panels)
         court.wait(2)
-        assert not court.state.cases[made.digest].panels
+        assert not court.state.trials.cases[made.digest].panels
         court.asleep = set()
-        while not court.state.cases[made.digest].panels:
+        while not court.state.trials.cases[made.digest].panels:
             court.commit()
     (panels,) = examiners
     assert len(set(panels)) == cases.TERMS - 1
@@ -523,21 +525,21 @@ def test_an_owner_gets_no_other_examiners_by_staying_away_again_and_again(court)
 
 def test_examiners_that_went_while_a_challenge_was_adjourned_are_replaced(court):
     court.commit(made := challenge(court))
-    gone, *others = court.state.cases[made.digest].panels[0]
+    gone, *others = court.state.trials.cases[made.digest].panels[0]
     court.asleep = {1}
     court.wait(cases.TERMS * cases.CHALLENGE_TERM_BLOCKS)
     court.commit(equivocation(court, gone))
     court.asleep = set()
     court.wait(2)
-    (panel,) = court.state.cases[made.digest].panels
+    (panel,) = court.state.trials.cases[made.digest].panels
     assert set(others) < set(panel) and gone not in panel and len(set(panel)) == len(panel) == 3
 
 
 def test_a_run_ends_without_waiting_for_a_challenged_owner(court):
     court.commit(challenge(court))
     court.asleep = {1}
-    assert court.wait(LIFE) == [] and court.state.cases
-    assert court.wait(1, idle=True) == [] and not court.state.cases
+    assert court.wait(LIFE) == [] and court.state.trials.cases
+    assert court.wait(1, idle=True) == [] and not court.state.trials.cases
 
 
 def test_only_work_from_before_the_last_step_can_be_accused_after_it(court):
@@ -550,18 +552,18 @@ def test_only_work_from_before_the_last_step_can_be_accused_after_it(court):
 
 def test_quick_empty_blocks_cost_nobody_its_role(court):
     court.commit(challenge(court), court.accusation(2, court.input(3)[0]))
-    assert court.wait(2 * LIFE, redraw=True) == [] and len(court.state.cases) == 2
-    assert court.wait(LIFE, idle=True) == [] and not court.state.cases
+    assert court.wait(2 * LIFE, redraw=True) == [] and len(court.state.trials.cases) == 2
+    assert court.wait(LIFE, idle=True) == [] and not court.state.trials.cases
 
 
 @pytest.mark.parametrize("finding", list(Finding))
 def test_examiners_can_only_dismiss_a_challenge(court, finding):
     court.commit(made := challenge(court))
-    (examiners,) = court.state.cases[made.digest].panels
+    (examiners,) = court.state.trials.cases[made.digest].panels
     assert not {0, 1} & set(examiners)
     refused(court, "enough jurors", court.verdict(made, finding, examiners[:1]))
     assert decide(court, made, finding) == []
-    assert not court.state.cases
+    assert not court.state.trials.cases
 
 
 def test_a_challenge_must_come_while_the_owner_holds_its_inputs(court):

@@ -54,7 +54,7 @@ def test_an_error_in_judging_is_neither_an_accusation_nor_a_ballot(monkeypatch):
     monkeypatch.setattr(claims, "check", lambda claim: check(claim) if claim.accusing else fail())
     assert swarm.run_until(lambda: swarm.noted("accused"), 30)
     swarm.advance(6, swarm.hosts[2:])
-    assert swarm.noted("mishandled") and not swarm.checker.view.state.banned
+    assert swarm.noted("mishandled") and not swarm.checker.view.state.membership.banned
     assert not any(batch.ballots for host, _, batch in batches if host.number != 1)
 
 
@@ -71,7 +71,7 @@ def test_an_error_over_a_committed_case_does_not_stop_the_ledger(monkeypatch):
         Exhibits, "_held", lambda self, case: fail() if case.charge is Charge.GRADIENT else held(self, case)
     )
     swarm.advance(15, swarm.hosts[2:])
-    assert swarm.noted("mishandled") and swarm.checker.view.state.banned == {1}
+    assert swarm.noted("mishandled") and swarm.checker.view.state.membership.banned == {1}
 
 
 @pytest.mark.parametrize(

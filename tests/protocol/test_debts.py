@@ -47,7 +47,7 @@ def indebted(swarm, lane=0):
     swarm.partition([MEMBER], [swarm.checker.view.grid.owner(row, column)], one_way=True)
 
     def owed():
-        return swarm.checker.view.state.lanes[lane].debts.get(MEMBER, {})
+        return swarm.checker.view.state.training.lanes[lane].debts.get(MEMBER, {})
 
     assert swarm.run_until(lambda: column in owed(), 30)
     return column, owed()[column]
@@ -109,7 +109,7 @@ def test_an_unused_batch_is_kept_and_each_waiver_doubles_the_wait():
     # The lanes' first batches are waived in turn, each after twice the wait of the one before.
     waits = [step - first for step in sorted(drawn) if step >= first + debts.LANES]
     assert waits == [debts.KEEP_STEPS, 2 * debts.KEEP_STEPS + 1]
-    assert swarm.checker.view.state.waivers == {MEMBER: 2}
+    assert swarm.checker.view.state.training.waivers == {MEMBER: 2}
 
 
 @pytest.mark.parametrize("wipe", [False, True])
@@ -120,7 +120,12 @@ def test_a_member_that_lost_a_slice_is_not_blamed_and_computes_it_again(wipe):
     swarm.heal()
     swarm.advance(50)
     state, used = swarm.checker.view.state, used_inputs(swarm)
-    assert not (state.banned or state.suspensions or state.waivers or swarm.noted("accused"))
+    assert not (
+        state.membership.banned
+        or state.trials.suspensions
+        or state.training.waivers
+        or swarm.noted("accused")
+    )
     lane = [
         use for use in used[MEMBER, column] if use[0] > debt.step and (use[0] - debt.step) % debts.LANES == 0
     ]
@@ -150,7 +155,7 @@ class LiesLate(Attack):
             or given.column != (view.grid.place[self.ctx.me][1] + 1) % given.columns
         ):
             return [send]
-        if given.step <= view.state.step:
+        if given.step <= view.state.training.step:
             lie = Blob.of(bytes(view.codec().size("input")))
             self.send(send.to, self.sign_as_twin(replace(given, digest=lie.digest)), lie)
         return []
@@ -159,8 +164,8 @@ class LiesLate(Attack):
 def test_a_lie_in_a_slice_that_is_sent_again_is_banned():
     swarm = WatchedSwarm(12, hostile=[11], attack=f"{__name__}:LiesLate")
     cases = {}
-    swarm.observers.append(lambda *_: cases.update(swarm.checker.view.state.cases))
-    assert swarm.run_until(lambda: 11 in swarm.checker.view.state.banned, 120)
+    swarm.observers.append(lambda *_: cases.update(swarm.checker.view.state.trials.cases))
+    assert swarm.run_until(lambda: 11 in swarm.checker.view.state.membership.banned, 120)
     assert all(case.step < case.opened - 1 for case in cases.values())
 
 
@@ -182,7 +187,7 @@ class PaysUnconfirmed(Attack):
     def on_height(self):
         view, me, column = self.ctx.view, self.ctx.me, self.column
         spec = view.dues.debt(me, column) and gradients.owed(view, me, column, self.state_hash)
-        if spec and confirmations.name_of(spec, view.grid.columns) not in view.state.rounds:
+        if spec and confirmations.name_of(spec, view.grid.columns) not in view.state.training.rounds:
             self.chances.add(view.height)
             lie = Blob.of(bytes(view.codec().size("input")))
             signed = self.sign_as_twin(spec.statement(view.height, column, view.grid.columns, lie.digest))
@@ -207,7 +212,9 @@ def deep_in_debt(monkeypatch, peers):
     swarm.advance(4)
     with monkeypatch.context() as patch:
         patch.setattr(TileOwner, "on_input", lambda tile, *got: got[0].signer == 1 or on_input(tile, *got))
-        assert swarm.run_until(lambda: all(1 in lane.debts for lane in swarm.checker.view.state.lanes), 60)
+        assert swarm.run_until(
+            lambda: all(1 in lane.debts for lane in swarm.checker.view.state.training.lanes), 60
+        )
     return swarm
 
 
@@ -218,18 +225,18 @@ def test_a_member_with_nothing_but_debts_pays_them_and_never_abstains(monkeypatc
     abstentions = swarm.sent(Abstain)
     swarm.advance(2 * debts.LANES)
     assert not [host for host, *_ in abstentions if host.number == 1]
-    assert not debts.unpaid(swarm.checker.view.state.lanes, 1)
+    assert not debts.unpaid(swarm.checker.view.state.training.lanes, 1)
 
 
 @pytest.mark.parametrize("peers", [2, 3])
 def test_in_a_tiny_swarm_a_member_that_has_lost_its_debts_computes_them_again(monkeypatch, peers):
     swarm = deep_in_debt(monkeypatch, peers)
-    lost = debts.unpaid(swarm.checker.view.state.lanes, 1)
+    lost = debts.unpaid(swarm.checker.view.state.training.lanes, 1)
     swarm.restart([swarm.hosts[1]])
     swarm.advance(debts.RESEND_STEPS + 4 * debts.LANES)
     assert not any(block.redraw for block in swarm.checker.blocks)
     assert swarm.contributed(swarm.hosts[1])
-    assert lost.isdisjoint(debts.unpaid(swarm.checker.view.state.lanes, 1))
+    assert lost.isdisjoint(debts.unpaid(swarm.checker.view.state.training.lanes, 1))
 
 
 def test_a_schedule_in_which_one_of_two_peers_runs_into_debt():

@@ -62,7 +62,7 @@ def test_a_slow_machine_contributes_a_smaller_batch_and_a_full_one_once_it_can(s
     simulation = Simulation([slow := Profile(2.0), *(Profile(0.4) for _ in range(8))], seed, steps=200)
     assert sum(map(bool, slices_with(0, simulation, 40)[20:])) >= 14
     view = simulation.hosts[1].peer.ctx.view
-    assert view.effort(0) <= 2 and not view.state.banned
+    assert view.effort(0) <= 2 and not view.state.membership.banned
     slow.gradient_seconds = 0.1
     slices_with(0, simulation, 40 + efforts.SETTLING_BLOCKS)
     assert simulation.hosts[1].peer.ctx.view.effort(0) == 8

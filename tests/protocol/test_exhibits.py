@@ -40,7 +40,7 @@ class Trial:
         self._digests = [digest for digest, _ in evidence.exhibits(view, cases.accusation_of(self.case))]
 
     def _tried(self):
-        return [case for case in self.swarm.checker.view.state.cases.values() if case.panels]
+        return [case for case in self.swarm.checker.view.state.trials.cases.values() if case.panels]
 
     def outsiders(self):
         """Peers with no link to anybody who has a part in the case."""
@@ -54,7 +54,7 @@ class Trial:
         return host
 
     def until_the_ban(self):
-        assert self.swarm.run_until(lambda: LIAR in self.swarm.checker.view.state.banned, 30)
+        assert self.swarm.run_until(lambda: LIAR in self.swarm.checker.view.state.membership.banned, 30)
 
     def blobs(self):
         accuser = self.swarm.hosts[self.case.accuser]
@@ -94,7 +94,7 @@ def test_an_accuser_asks_for_the_links_of_all_its_jurors():
     """Others' links share a budget of processor time with any flood."""
     trial = Trial()
     accuser = trial.swarm.hosts[trial.case.accuser]
-    assert trial.swarm.run_until(lambda: accuser.peer.ctx.view.state.cases, 5)
+    assert trial.swarm.run_until(lambda: accuser.peer.ctx.view.state.trials.cases, 5)
     assert set(trial.jurors) - {accuser.number} <= accuser.wanted.keys()
 
 
@@ -183,7 +183,7 @@ def finished_mesh_with_two_bans(monkeypatch):
     """Returns the swarm, its honest archives and the digest of each ban's exhibit."""
     monkeypatch.setattr(evidence, "has_exhibits", lambda *_: True)  # As for a task that is not exact.
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="sign-flip", archive=True)
-    assert swarm.run_until(lambda: len(swarm.checker.view.state.banned) == 2, 60)
+    assert swarm.run_until(lambda: len(swarm.checker.view.state.membership.banned) == 2, 60)
     swarm.stop_at, honest = swarm.step + 4, swarm.hosts[:12]
     swarm.stop_running_peers_at(swarm.stop_at)
     assert swarm.run_until(lambda: all(swarm.noted("finished", host) for host in honest), 60)

@@ -32,8 +32,8 @@ def test_neither_a_column_nor_a_jury_falls_to_the_hostile_of_the_whole_roll(memb
     hostile = most_hostile(members)
     voters = list(range(max(fewest_voters(hostile), int(seated * members))))
     state = Simulation([Profile()]).hosts[0].peer.ctx.view.state.draft()
-    state.layout = draw_layout(voters, voters, (), b"seed", 0, hostile)
-    assert capture_odds(len(voters), state.layout.committees, hostile) <= CAPTURE_ODDS
+    state.membership.layout = draw_layout(voters, voters, (), b"seed", 0, hostile)
+    assert capture_odds(len(voters), state.membership.layout.committees, hostile) <= CAPTURE_ODDS
     case = Case(Signed(0, bytes(8), b"", bytes(64)), Charge.GRADIENT, True, (1,), 1, 1)
     for _ in range(4):
         case = juries.with_new_panel(state, case, voters)

@@ -182,5 +182,5 @@ def test_a_swarm_trains_while_a_member_signs_and_sends_changed_messages(seed, ch
                     )
 
     simulated.observers.append(observe)
-    assert simulated.run_until(lambda: checker.view.state.step >= 5, 120)
+    assert simulated.run_until(lambda: checker.view.state.training.step >= 5, 120)
     assert len(fed) > 200

@@ -67,7 +67,7 @@ class Chain:
         return self.view.domain.sign(self.identities[peer if by is None else by], peer, bytes(8), statement)
 
     def presence(self, peer, *, age=0, by=None, address=None, leaving=False, for_good=False):
-        address = self.state.members[peer].address if address is None else address
+        address = self.state.membership.members[peer].address if address is None else address
         return self.sign(peer, Presence(self.view.height - age, address, leaving, for_good), by)
 
     def application(self, *, invited=True, ticket=None, inviter=0):
@@ -153,7 +153,7 @@ BROKEN_BLOCKS = [
 
 def test_a_real_block_is_accepted(second):
     chain, commit, _ = second
-    assert ledger.accept(chain.view, commit)[1].state.step == 2
+    assert ledger.accept(chain.view, commit)[1].state.training.step == 2
 
 
 @pytest.mark.parametrize(("reason", "damage"), BROKEN_BLOCKS)
@@ -188,11 +188,14 @@ def test_a_relay_cannot_attach_an_audit_to_a_lock():
 
 def test_a_redraw_reseats_at_once_and_a_second_one_halves_the_columns():
     chain = Chain(20)
-    before = chain.state.layout
+    before = chain.state.membership.layout
     chain.commit(round=2, redraw=True)
-    assert chain.state.layout.seats != before.seats and chain.state.layout.committees == before.committees
+    assert (
+        chain.state.membership.layout.seats != before.seats
+        and chain.state.membership.layout.committees == before.committees
+    )
     chain.commit(round=2, redraw=True)
-    assert chain.state.layout.committees == before.committees // 2
+    assert chain.state.membership.layout.committees == before.committees // 2
 
 
 def test_a_newcomer_votes_only_after_notice():
@@ -239,14 +242,14 @@ def test_probation_is_capped_and_gives_no_vote_until_audits_pass():
     )
     assert not any(membership.count_audit(draft, 8, absent) for _ in range(10))
     news = [membership.count_audit(draft, 8, present) for _ in range(membership.PROBATION_AUDITS)]
-    assert [len(items) for items in news] == [0, 0, 1] and not draft.probation
+    assert [len(items) for items in news] == [0, 0, 1] and not draft.membership.probation
 
 
 def test_a_bad_presence_is_refused():
     chain = Chain()
     chain.wait(20)
     chain.commit(moved := chain.presence(1, address="new:1"))
-    assert chain.state.members[1].address == "new:1"
+    assert chain.state.membership.members[1].address == "new:1"
     broken = [
         ("stale", moved),
         ("stale", chain.presence(2, age=17, leaving=True)),
@@ -290,7 +293,7 @@ def test_a_presence_stays_valid_beside_a_certificate_that_its_signer_is_in():
     chain.wait(8, absent=[7])
     chain.commit()
     chain.commit(chain.presence(7))
-    assert chain.state.announced[7] == 10
+    assert chain.state.membership.announced[7] == 10
 
 
 def test_leavers_keep_the_floor_of_seats_until_they_leave_for_good_and_a_dialable_one_stays():
@@ -312,7 +315,7 @@ def test_the_organizer_admits_no_more_than_the_cap_and_alone_withdraws():
     with pytest.raises(Invalid, match="bad signature"):
         chain.commit(chain.sign(0, withdrawal, by=1))
     chain.commit(chain.sign(0, withdrawal))
-    assert chain.state.unused_invitations == 1
+    assert chain.state.membership.unused_invitations == 1
     for reason, entry in ("has been withdrawn", taken_back), ("nothing new", chain.sign(0, withdrawal)):
         with pytest.raises(Invalid, match=reason):
             ledger.check_entry(chain.view, entry)

@@ -79,7 +79,7 @@ class Liar:
         swarm, liar, state = self.swarm, self.host, self.swarm.checker.view.state
         sign = signer_for(swarm.checker.view.domain, {liar.number: liar.identity})
         work = next((block.work for block in swarm.checker.blocks[::-1] if block.work), None)
-        held, odd = [*state.carries.slices[:1], *(work.digests[:1] if work else ())], []
+        held, odd = [*state.training.carries.slices[:1], *(work.digests[:1] if work else ())], []
         for _, changed in variants(message, sign, held):
             with suppress(Invalid):
                 odd.append(wire.decode_message(encode(changed)))
@@ -159,7 +159,7 @@ def test_an_odd_accusation_is_refused_or_is_small_and_can_be_tried(make, court, 
         wanted = evidence.exhibits(view, accusation)
         blobs = {name: Blob(name, bytes(size)) for name, size in wanted}
         if accusation.charge is said.Charge.GRADIENT:
-            if gradients.disputed(accusation)[0].peer >= len(view.state.members):
+            if gradients.disputed(accusation)[0].peer >= len(view.state.membership.members):
                 faults.add(("about nobody", path))
             continue
         try:

@@ -44,7 +44,7 @@ def test_a_slice_is_not_taken_under_the_name_of_a_tree_that_its_sender_has_made(
     ctx = host.peer.ctx
     name, blob = own_tree(ctx.view.codec().size("slice"))
     named = tuple(replace(result, outcome=replace(result.outcome, digest=name)) for result in work.slices)
-    false, step = replace(work, slices=named), ctx.view.state.step + 1
+    false, step = replace(work, slices=named), ctx.view.state.training.step + 1
     host.peer._aggregate_store.secure(step, false, lambda: None, lambda *_: ([1], 0))
     swarm.feed(host, fx.Received(1, wire.Give(), blob))
     assert ctx.blobs.held(name) is None
@@ -136,7 +136,7 @@ def test_a_banned_member_gets_the_ledger_up_to_its_ban_and_no_further():
     got = [message for who, send, message in sent if who is host and 1 in send.to]
     assert {type(message) for message in got} <= {wire.Status, wire.Apply, wire.Commits}
     assert {page.start + len(page.commits) - 1 for page in got if isinstance(page, wire.Commits)} == {ban}
-    assert 1 in swarm.hosts[1].peer.ctx.view.state.banned
+    assert 1 in swarm.hosts[1].peer.ctx.view.state.membership.banned
 
 
 class PaddedClaims(Attack):
@@ -160,7 +160,7 @@ def test_a_padded_claim_does_not_silence_its_accusers(monkeypatch):
     swarm = WatchedSwarm(7, hostile=[1], attack="padded")
     batches = swarm.sent(EntryBatch)
     swarm.advance(20)
-    assert swarm.checker.view.state.banned == {1}
+    assert swarm.checker.view.state.membership.banned == {1}
     assert max(len(encode(batch)) for *_, batch in batches) < 1 << 14
 
 

@@ -26,7 +26,7 @@ def run(profiles, steps):
 
     def observe(host, effect):
         if host.number == 0 and isinstance(effect, fx.Perform):
-            requests.append((host.peer.ctx.view.state.step, effect.job))
+            requests.append((host.peer.ctx.view.state.training.step, effect.job))
 
     simulation.observers.append(observe)
     assert simulation.run_until(lambda: simulation.step_of(simulation.hosts[0]) >= steps, 600)
@@ -34,7 +34,11 @@ def run(profiles, steps):
 
 
 def early_gradients(requests):
-    return [job for step, job in requests if isinstance(job, jobs.Contribute) and job.view.state.step > step]
+    return [
+        job
+        for step, job in requests
+        if isinstance(job, jobs.Contribute) and job.view.state.training.step > step
+    ]
 
 
 def test_a_step_is_previewed_during_the_votes_but_no_gradient_is_begun():
@@ -69,7 +73,7 @@ def test_failed_proposals_make_nobody_sign_two_versions(monkeypatch):
             signed.setdefault(key, set()).add(send.message)
     assert any(block.round for block in swarm.checker.blocks)
     assert signed and all(len(versions) == 1 for versions in signed.values())
-    assert not swarm.noted("suspect") and not swarm.checker.view.state.banned
+    assert not swarm.noted("suspect") and not swarm.checker.view.state.membership.banned
     assert all(bitmap.count(block.work.slices[0].contributors) == 8 for block in swarm.checker.blocks)
 
 
@@ -85,7 +89,7 @@ def test_a_liar_is_banned_and_no_accuser_pays_although_proposals_fail(monkeypatc
     swarm = WatchedSwarm(10, hostile=[9], attack="sign-flip", delay=0.05)
     swarm.advance(20)
     state = swarm.checker.view.state
-    assert state.banned == {9} and not state.suspended("accuser") and not state.cases
+    assert state.membership.banned == {9} and not state.suspended("accuser") and not state.trials.cases
 
 
 class Misled(Engine):
@@ -106,7 +110,7 @@ def test_a_wrong_preview_changes_nothing():
     simulation, checker, requests = run(profiles, 16)
     assert sum(isinstance(job, jobs.Preview) for _, job in requests) >= 12
     assert not [note for _, _, note in simulation.notes if note.event in ("diverged", "suspect", "accused")]
-    assert not checker.view.state.banned
+    assert not checker.view.state.membership.banned
     assert all(block.work.share_of(peer) == 1 for block in checker.blocks[1:] for peer in range(6))
     others = [peer for row in checker.view.grid.row_members if 0 not in row for peer in row]
     assert others and all(checker.blocks[0].work.share_of(peer) == 1 for peer in others)

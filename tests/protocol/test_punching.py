@@ -57,8 +57,8 @@ def swarm(attack=None, seed=0):
 
 def advance(simulation, checker, steps):
     """Returns the work of these steps."""
-    first, goal = len(checker.blocks), checker.view.state.step + steps
-    assert simulation.run_until(lambda: checker.view.state.step >= goal, 10 * steps)
+    first, goal = len(checker.blocks), checker.view.state.training.step + steps
+    assert simulation.run_until(lambda: checker.view.state.training.step >= goal, 10 * steps)
     return [block.work for block in checker.blocks[first:] if block.work]
 
 
@@ -74,7 +74,7 @@ def test_every_gradient_counts_whoever_can_punch_and_whatever_most_relays_do(att
     advance(simulation, checker, 20)
     works = advance(simulation, checker, 30)
     view, hosts = checker.view, simulation.hosts
-    assert view.state.offering == set(ABLE)
+    assert view.state.membership.offering == set(ABLE)
     assert len(owners(view) & set(ABLE)) > len(owners(view)) / 2 and owners(view).isdisjoint(STRICT)
     linked = [b in hosts[a].links for a, b in combinations(ABLE, 2)]
     assert 0.6 < sum(linked) / len(linked) < 1
@@ -92,7 +92,7 @@ def test_a_peer_that_is_linked_to_no_owner_still_counts(seed):
     checker = Checker(simulation := Simulation(profiles, seed, steps=10_000))
     advance(simulation, checker, 50)
     works = advance(simulation, checker, 100)
-    assert checker.view.state.offering == {1, 2, 3, 4} and set(simulation.hosts[5].links) == {0}
+    assert checker.view.state.membership.offering == {1, 2, 3, 4} and set(simulation.hosts[5].links) == {0}
     assert sum(work.share_of(5) for work in works) > 0.9 * len(works)
 
 
@@ -100,11 +100,11 @@ def test_a_peer_whose_router_stops_letting_punches_through_withdraws_its_offer()
     simulation, checker = swarm()
     advance(simulation, checker, 10)
     host = simulation.hosts[ABLE[0]]
-    assert host.number in checker.view.state.offering
+    assert host.number in checker.view.state.membership.offering
     simulation.crash(host)
     host.profile.punch_odds = 0
     simulation.start(host)
-    assert simulation.run_until(lambda: host.number not in checker.view.state.offering, 60)
+    assert simulation.run_until(lambda: host.number not in checker.view.state.membership.offering, 60)
     works = advance(simulation, checker, 10)
     assert host.number not in owners(checker.view)
     assert sum(work.share_of(host.number) for work in works) > 7

@@ -180,7 +180,7 @@ def test_a_hostile_majority_of_one_column_does_not_set_its_own_bound(monkeypatch
         profiles[peer].parts = parts_for(f"{__name__}:Inflate", first_step=1, settings={}, allies=hostile)
     swarm = Simulation(profiles, steps=16)
     checker = Checker(swarm, frozenset(hostile))
-    assert swarm.run_until(lambda: checker.view.state.step >= 16, 100)
+    assert swarm.run_until(lambda: checker.view.state.training.step >= 16, 100)
     works = [block.work for block in checker.blocks if block.work]
     assert sum(set(work.slices[0].lengths) == {255} for work in works) > 10
     assert max(max(work.radii) for work in works) < 1.5 * works[0].radii[0]

@@ -14,7 +14,7 @@ def test_nobody_computes_both_its_own_gradient_and_another_in_a_step_that_is_red
 
     def observe(host, effect):
         view = host.peer.ctx.view
-        if isinstance(effect, Perform) and view.state.vetoes:
+        if isinstance(effect, Perform) and view.state.trials.vetoes:
             if isinstance(effect.job, jobs.Recompute):
                 checking.add((host.number, view.height))
             elif isinstance(effect.job, jobs.Contribute) and not host.engine.prepared(effect.job):

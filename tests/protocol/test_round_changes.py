@@ -92,7 +92,7 @@ def test_steps_go_on_when_gradients_suddenly_take_thousands_of_times_as_long(pee
     assert swarm.advance(12, seconds=2000) < 12 * 2 * 40
     # The audits that overrun as peers change their policy can leave one step with too few inputs.
     assert sum(block.redraw for block in swarm.checker.blocks) <= 2
-    assert not swarm.checker.view.state.efforts
+    assert not swarm.checker.view.state.training.efforts
 
 
 def test_a_height_of_many_rounds_is_no_pause_although_no_poll_is_answered(monkeypatch):

@@ -119,9 +119,9 @@ def first():
 
 def test_a_step_needs_each_contributors_round_confirmed_as_it_was_used(first):
     entry, *others = first.block.entries
-    assert isinstance(entry, Confirmed) and first.extend().state.step == 1
+    assert isinstance(entry, Confirmed) and first.extend().state.training.step == 1
     three = [(entry.trainer + ahead) % 14 for ahead in range(3)]
-    assert first.extend(entries=(first.confirmed(entry, three), *others)).state.step == 1
+    assert first.extend(entries=(first.confirmed(entry, three), *others)).state.training.step == 1
     for wrong, reason in [
         (None, "an unconfirmed round"),
         (first.confirmed(entry, three[:2]), "too few have confirmed"),

@@ -72,7 +72,7 @@ def swarm(tmp_path_factory):
     swarm.views = [ledger.genesis(swarm.run, swarm.run_id, FakeVerifier())]
     for commit in swarm.commits:
         swarm.views.append(ledger.accept(swarm.views[-1], commit)[1])
-    assert swarm.views[-1].state.banned == {12, 13}
+    assert swarm.views[-1].state.membership.banned == {12, 13}
     return swarm
 
 
@@ -106,12 +106,15 @@ def test_the_order_in_which_debts_arose_leaves_no_trace(swarm):
 
 
 def test_the_order_of_open_cases_is_part_of_the_state_and_the_form_of_a_zero_is_not(swarm):
-    state = next(view.state for view in swarm.views if view.state.cases)
-    state = replace(state, cases=dict.fromkeys([b"1", b"2"], next(iter(state.cases.values()))))
-    turned = replace(state, cases=dict(reversed(state.cases.items())))
-    assert list(msgspec.msgpack.decode(canonical(turned), type=State).cases) == list(turned.cases)
+    state = next(view.state for view in swarm.views if view.state.trials.cases)
+    state, turned = state.draft(), state.draft()
+    state.trials.cases = dict.fromkeys([b"1", b"2"], next(iter(state.trials.cases.values())))
+    turned.trials.cases = dict(reversed(state.trials.cases.items()))
+    assert list(msgspec.msgpack.decode(canonical(turned), type=State).trials.cases) == list(
+        turned.trials.cases
+    )
     assert seal_of(turned) != seal_of(state)
-    assert len({canonical(replace(state, turnout=zero)) for zero in (0, 0.0, -0.0)}) == 1
+    assert len({canonical(replace(state.training, turnout=zero)) for zero in (0, 0.0, -0.0)}) == 1
 
 
 @pytest.mark.parametrize("seed", ["1", "2"])
@@ -154,7 +157,13 @@ def test_the_checker_finds_the_voters_and_the_state_that_the_rules_give(swarm):
     assert found[0].voters ^ found[-1].voters >= {6, 12, 13, 14}
     for link, view in zip(found, swarm.views, strict=True):
         state = view.state
-        assert link[:5] == (state.height, state.tip, state.step, view.grid.voters, state.banned)
+        assert link[:5] == (
+            state.height,
+            state.tip,
+            state.training.step,
+            view.grid.voters,
+            state.membership.banned,
+        )
         assert link.names(canonical(state)) or not state.height
         for change in {"clock": state.clock + 1}, {"tip": bytes(32)}, {"first_step": bytes(32)}:
             assert not link.names(canonical(replace(state, **change)))
@@ -196,8 +205,9 @@ def test_the_checker_misses_no_block_and_no_proof_of_audit(swarm):
 @pytest.mark.parametrize("later_blocks", [0, 3])
 def test_a_peer_starts_from_its_blocks_if_its_snapshot_is_not_the_sealed_state(swarm, later_blocks):
     """A bit that flips before the snapshot is written passes the store's checksum."""
-    store, state = swarm.hosts[0].store.copy(), swarm.views[-1 - later_blocks].state
-    store.put(SNAPSHOT, canonical(replace(state, invited_at=state.invited_at ^ 1)))
+    store, state = swarm.hosts[0].store.copy(), swarm.views[-1 - later_blocks].state.draft()
+    state.membership.invited_at ^= 1
+    store.put(SNAPSHOT, canonical(state))
     assert remember(store, swarm.run, swarm.run_id, FakeVerifier()).view.state == swarm.views[-1].state
 
 
@@ -206,7 +216,8 @@ def test_a_peer_whose_state_changes_in_its_memory_stops_and_a_restart_mends_it()
     swarm.advance(3, swarm.hosts)
     host = swarm.hosts[3]
     view = host.peer.ctx.view
-    host.peer.ctx.view = View(view.run, view.domain, view.verifier, replace(view.state, invited_at=1))
+    host.peer.ctx.view = View(view.run, view.domain, view.verifier, view.state.draft())
+    host.peer.ctx.view.state.membership.invited_at = 1
     with pytest.raises(Damaged, match="start it again"):
         swarm.advance(10)
     swarm.restart([host])

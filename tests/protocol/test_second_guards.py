@@ -73,12 +73,12 @@ def test_a_handover_takes_no_accusation_at_parameters_that_are_not_published_yet
         view, state = court.view, court.state
         beacon = court.identities[view.leader(0)].bls_sign(view.domain.beacon(view.height, state.beacon))
         block = Block(
-            view.height, 0, state.tip, court._parent, beacon, state.step, None, None, None, False, entries,
-            handover=True,
+            view.height, 0, state.tip, court._parent, beacon, state.training.step, None, None, None, False,
+            entries, handover=True,
         )  # fmt: skip
         return ledger.extend(view, ledger.sealed(view, block))
 
     with pytest.raises(Invalid, match="unpublished"):
         hand_over(court.accusation(0, court.input(1, state_hash=OTHER_HASH)[0]))
     court.commit()
-    assert hand_over(court.accusation(0, court.input(1)[0])).state.cases
+    assert hand_over(court.accusation(0, court.input(1)[0])).state.trials.cases

@@ -85,8 +85,8 @@ def test_each_jury_gets_my_exhibit_however_often_its_jurors_had_it_before(court,
 
     assert all(given(peer) == copies for peer in range(1, 20))
     court.commit(made := court.accusation(0, tile, Charge.TILE))
-    juror = max(juries.called(court.state.cases[made.digest]))
-    outsider = max(court.view.grid.voters.difference(juries.called(court.state.cases[made.digest])))
+    juror = max(juries.called(court.state.trials.cases[made.digest]))
+    outsider = max(court.view.grid.voters.difference(juries.called(court.state.trials.cases[made.digest])))
     ctx.view = court.view
     assert (given(juror), given(outsider)) == (copies, 0)
     court.wait(cases.TERM_BLOCKS)

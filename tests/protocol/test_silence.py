@@ -19,7 +19,7 @@ def test_a_resting_owner_does_not_lead():
     swarm.observers.append(lambda *_: views.setdefault(swarm.checker.view.height, swarm.checker.view))
     swarm.advance(60)
     rested = [
-        (view, view.state.resting.keys() & views[height - 1].state.resting.keys())
+        (view, view.state.training.resting.keys() & views[height - 1].state.training.resting.keys())
         for height, view in views.items()
         if height > 1
     ]

@@ -35,7 +35,7 @@ def test_a_gradient_is_deferred_only_by_its_member_and_before_its_batch_is_due_a
     def deferral(step, member=SLOW, signer=SLOW):
         return view.domain.sign(swarm.hosts[signer].identity, member, bytes(8), Deferral(view.height, step))
 
-    last = view.state.step
+    last = view.state.training.step
     for step in range(last - LANES + 2, last + 1):
         ledger.check_entry(view, deferral(step))
     due_now, coming, used, forged = (last + 1 - LANES,), (last + 1,), (last, 0, 0), (last, SLOW, 0)
@@ -56,5 +56,5 @@ def test_owners_whose_uplinks_are_always_full_answer_their_challenges(seed, atte
     ]
     options = {"task_options": {"floats": 40_000}, "scale": 250}
     skirmish = Skirmish(None, len(machines), 40, seed, machines=machines, **options).run()
-    assert attesters_serve or skirmish.checker.view.state.suspensions.get("challenger")
+    assert attesters_serve or skirmish.checker.view.state.trials.suspensions.get("challenger")
     assert not (skirmish.banned or skirmish.suspended)

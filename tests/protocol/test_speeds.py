@@ -35,7 +35,11 @@ def test_times_that_only_scatter_move_no_tile(monkeypatch):
 def test_uneven_uplinks_are_told_apart_although_times_scatter(monkeypatch):
     chance, timing = random.Random(0), speeds.timing
     monkeypatch.setattr(speeds, "timing", lambda came, up: timing(came, up * chance.lognormvariate(0, 0.5)))
-    known = on_home_links([4 + peer for peer in range(20)], steps=9).run().checker.view.state.speeds.known
+    known = (
+        on_home_links([4 + peer for peer in range(20)], steps=9)
+        .run()
+        .checker.view.state.training.speeds.known
+    )
     assert sum(known[peer] for peer in range(15, 20)) > 1.25 * sum(known[peer] for peer in range(5, 10))
 
 

@@ -37,7 +37,7 @@ def test_an_accuser_with_an_open_case_or_a_suspension_may_still_refute(rounds_co
     earlier = accuse_of_slice(court, accuser, liar)
     if suspended:
         court.wait(cases.TERMS * cases.TERM_BLOCKS)
-    assert (earlier.digest in court.state.cases) != suspended
+    assert (earlier.digest in court.state.trials.cases) != suspended
     with pytest.raises(Invalid, match="a suspended accuser" if suspended else "open case"):
         accuse(court, accuser, other)
 
@@ -52,7 +52,7 @@ def test_a_refutation_is_not_its_accusers_one_case_and_outlasts_any_redraws(roun
     court = rounds_court
     accuser, liar, other = sorted(court.view.lineup.trainers)[:3]
     court.commit(*refutation(court, accuser, liar))
-    assert accuse_of_slice(court, accuser, other).digest in court.state.cases
+    assert accuse_of_slice(court, accuser, other).digest in court.state.trials.cases
     court.wait(2 * cases.TERM_BLOCKS, redraw=True)
     assert liar in court.view.benched
 
@@ -61,16 +61,16 @@ def test_a_refutation_is_not_its_accusers_one_case_and_outlasts_any_redraws(roun
 def test_a_sham_gives_up_its_seat_while_the_only_blocks_are_redraws(court, shams_target):
     accuse_of_slice(court, 0, shams_target)
     true = accuse_of_slice(court, 2, 3)
-    assert not court.state.cases[true.digest].panels
+    assert not court.state.trials.cases[true.digest].panels
     court.wait(juries.WIDENING_BLOCKS + len(court.view.grid.voters), redraw=True)
-    assert court.state.cases[true.digest].panels
+    assert court.state.trials.cases[true.digest].panels
 
 
 def test_redraws_call_the_whole_jury_and_end_a_benching_on_an_accusers_word(court):
     sham = accuse(court, 0, 1)
-    assert 1 in court.view.benched and len(juries.called(court.state.cases[sham.digest])) < 20
+    assert 1 in court.view.benched and len(juries.called(court.state.trials.cases[sham.digest])) < 20
     court.wait(BRIEF_BENCH_BLOCKS, redraw=True)
-    assert 1 not in court.view.benched and len(juries.called(court.state.cases[sham.digest])) == 20
+    assert 1 not in court.view.benched and len(juries.called(court.state.trials.cases[sham.digest])) == 20
 
 
 def test_redraws_end_a_benching_on_the_word_of_examiners(inexact_court):
@@ -80,7 +80,7 @@ def test_redraws_end_a_benching_on_the_word_of_examiners(inexact_court):
     court.wait(cases.TERM_BLOCKS - 1, redraw=True)
     assert 3 in court.view.benched
     court.commit(redraw=True)
-    assert 3 not in court.view.benched and sham.digest in court.state.cases
+    assert 3 not in court.view.benched and sham.digest in court.state.trials.cases
 
 
 def test_a_case_that_becomes_a_refutation_keeps_its_jury(rounds_court):
@@ -90,8 +90,8 @@ def test_a_case_that_becomes_a_refutation_keeps_its_jury(rounds_court):
     confirmed, accusation = refutation(court, accuser, liar)
     court.commit(accusation)
     court.wait(2)
-    before = court.state.cases[accusation.digest]
+    before = court.state.trials.cases[accusation.digest]
     court.commit(confirmed, accusation)
-    after = court.state.cases[accusation.digest]
+    after = court.state.trials.cases[accusation.digest]
     assert (after.opened, after.panels, after.age) == (before.opened, before.panels, before.age + 1)
     assert after.refuted and liar in court.view.benched

@@ -17,9 +17,9 @@ def test_a_successor_does_not_wait_for_members_who_left_long_ago(sleepers):
     view = swarm.checker.view
     state = view.state.draft()
     late = [peer for peer in range(1, 10) if peer not in sleepers][:3]
-    state.away = {*sleepers, *late}
-    state.away_since = dict.fromkeys(sleepers, 100) | {peer: 5000 + peer for peer in late}
+    state.membership.away = {*sleepers, *late}
+    state.membership.away_since = dict.fromkeys(sleepers, 100) | {peer: 5000 + peer for peer in late}
     earlier = SimpleNamespace(run=view.run, run_id=view.domain.run_id)
-    origin = _origin(earlier, state, state.step, view.run, 0, ())
+    origin = _origin(earlier, state, state.training.step, view.run, 0, ())
     successor = ledger.genesis(replace(view.run, origin=origin), bytes(32), view.verifier)
-    assert set(successor.state.layout.seats) == set(range(10)) - set(sleepers)
+    assert set(successor.state.membership.layout.seats) == set(range(10)) - set(sleepers)

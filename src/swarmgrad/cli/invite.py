@@ -77,20 +77,27 @@ def _read(home: Home, view: View, words: Sequence[str]) -> Invite:
 def _issue(home: Home, view: View, count: int) -> list[Secret]:
     state, rules = view.state, view.run.rules
     with register.editing(home) as record:
-        if record.void_below > state.void_below:
+        if record.void_below > state.membership.void_below:
             raise UserError(
                 "the ledger does not have your withdrawal yet: let your peer take part, and retry"
             )
-        unused = len(record.keys - record.withdrawn - state.invitations)
-        if count > (room := view.run.invitations - len(state.invitations) - unused):
+        unused = len(record.keys - record.withdrawn - state.membership.invitations)
+        if count > (room := view.run.invitations - len(state.membership.invitations) - unused):
             raise UserError(
                 f"this run admits at most {rules.max_invitations:,} members, which leaves {max(0, room):,} "
                 "invitations: withdraw unused ones, or found a successor with a higher max_invitations"
             )
-        record.issued = max(record.issued, len(state.invitations | state.withdrawn), state.void_below) + count
+        record.issued = (
+            max(
+                record.issued,
+                len(state.membership.invitations | state.membership.withdrawn),
+                state.membership.void_below,
+            )
+            + count
+        )
         secrets = [new_secret(home.identity(), view.domain.run_id, record.issued) for _ in range(count)]
         record.keys.update(Identity(seed).key for seed, _, _ in secrets)
-    members = roll.size(state) + len(state.waiting)
+    members = roll.size(state) + len(state.membership.waiting)
     planned = max(members + unused + count, roll.planned_size(state))
     if (needed := fewest_voters(most_hostile(planned, rules.hostile_percent))) > members + 1:
         say(
@@ -105,14 +112,16 @@ def _withdraw(home: Home, view: View, invite: Invite | None) -> None:
         raise UserError("only the run's organizer can withdraw an invitation")
     with register.editing(home) as record:
         if invite is None:
-            keys = record.keys - record.withdrawn - view.state.invitations
+            keys = record.keys - record.withdrawn - view.state.membership.invitations
         elif invite.secret is None:
             raise UserError("an open run's string holds no pass, so there is nothing to withdraw")
-        elif (keys := {Identity(invite.secret[0]).key}) <= view.state.invitations:
+        elif (keys := {Identity(invite.secret[0]).key}) <= view.state.membership.invitations:
             raise UserError("that invitation has been used, and the organizer cannot remove a member")
         record.withdrawn |= keys
         if invite is None:
-            record.issued = record.void_below = _beyond(max(record.issued, view.state.issued_invitations))
+            record.issued = record.void_below = _beyond(
+                max(record.issued, view.state.membership.issued_invitations)
+            )
     others = "" if invite else ", and any that this folder has no record of"
     say(f"Withdrew {len(keys)}{others}. That holds from the next block in which your peer takes part.")
 

@@ -99,12 +99,12 @@ class Narrator:
             address = f"at {ctx.options.address}" if ctx.options.address else "behind NAT"
             return f"Running a peer of {run.name[:100]!r} {address}."
         if name in ("resumed", "joined") and len(ctx.view.grid.voters) < ctx.view.voters_to_begin:
-            members, needed = len(ctx.view.state.members), ctx.view.voters_to_begin
+            members, needed = len(ctx.view.state.membership.members), ctx.view.voters_to_begin
             return f"Training starts once {needed} peers have joined. So far {members} have."
-        if name == "joined" and ctx.me in ctx.view.state.waiting:
+        if name == "joined" and ctx.me in ctx.view.state.membership.waiting:
             needed = roll.planned_voters(run.rules, ctx.view.state)
             return f"Admitted. Newcomers get their seats once the run has {needed} members."
-        if name in ("paused", "unpaused", "unreachable") and ctx.view.state.hashed_step >= run.steps:
+        if name in ("paused", "unpaused", "unreachable") and ctx.view.state.training.hashed_step >= run.steps:
             return ""
         if name in ("paused", "unreachable") and ctx.me != NOBODY and not ctx.links:
             return f"{_SENTENCES[name].format_map(event)} {IF_ENDED}"
@@ -140,15 +140,15 @@ class Narrator:
 
     def progress(self, ctx: Context) -> str:
         state, parts = ctx.view.state, []
-        step = self._applied[-1]["step"] if self._applied else state.step
+        step = self._applied[-1]["step"] if self._applied else state.training.step
         if mine := self._contribution(ctx):
             parts.append(f"{mine.used:.0%} of your work used")
         if self._loss is not None:
             # A large model is measured rarely, and would seem to have stopped learning.
             when = f" at step {self._loss_step:,}" if self._loss_step < step else ""
             parts.append(f"loss {self._loss:.4g}{when}")
-        if step + 1 < state.step:
-            parts.append(f"catching up with step {state.step:,}")
+        if step + 1 < state.training.step:
+            parts.append(f"catching up with step {state.training.step:,}")
         elif seconds := self._step_seconds:
             parts.append(f"{seconds:.2f} s a step")
         peers = len(ctx.view.grid.voters)

@@ -106,8 +106,8 @@ class Lifetime:
         self._within(3 * blocks, lambda: self.checker.view.height >= end)
 
     def _expect_steps(self, after: str) -> None:
-        goal = self.checker.view.state.step + 3
-        if not self._within(PATIENCE_STEPS, lambda: self.checker.view.state.step >= goal):
+        goal = self.checker.view.state.training.step + 3
+        if not self._within(PATIENCE_STEPS, lambda: self.checker.view.state.training.step >= goal):
             raise BrokenPromise(f"no steps after {after}")
 
     def _awake(self, *, pillars: bool) -> list[Host]:
@@ -185,7 +185,10 @@ class Lifetime:
             simulation.crash(host, power=True)
 
             def expired(me: int = me) -> bool:
-                return me in checker.view.state.away and me not in checker.view.state.away_since
+                return (
+                    me in checker.view.state.membership.away
+                    and me not in checker.view.state.membership.away_since
+                )
 
             if not self._within(PATIENCE_STEPS, expired):
                 raise BrokenPromise(f"host {host.number} has not expired")

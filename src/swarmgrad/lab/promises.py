@@ -66,7 +66,7 @@ class Checker:
 
     def count_saved(self) -> None:
         """A step is saved once a majority of the honest voters have its block on disk. Call before a loss."""
-        keys = {self.view.state.members[peer].key for peer in self.view.grid.voters}
+        keys = {self.view.state.membership.members[peer].key for peer in self.view.grid.voters}
         voters = [host for host in self._simulation.hosts if host.identity.key in keys]
         heights = sorted(host.store.height() for host in voters if host.number not in self.hostile)
         if heights and (height := heights[(len(heights) - 1) // 2]):
@@ -76,7 +76,9 @@ class Checker:
         who, fields = f"host {host.number}", note.fields
         if note.event == "applied" and host.number not in self.corrupted:
             self._check_hash(fields["step"], fields["state_hash"], who)
-            _expect(fields["step"] <= self.view.state.step, f"{who} applied a step that is not committed")
+            _expect(
+                fields["step"] <= self.view.state.training.step, f"{who} applied a step that is not committed"
+            )
         elif note.event == "checked":
             self._checked.add((fields["step"], fields["peer"]))
         elif note.event == "loaded":
@@ -114,18 +116,18 @@ class Checker:
         self._tips.append(tip)
         self.blocks.append(block)
         hostile = {host.identity.key for host in self._simulation.hosts if host.number in self.hostile}
-        for peer in self.view.state.banned:
-            _expect(self.view.state.members[peer].key in hostile, f"honest peer {peer} was banned")
+        for peer in self.view.state.membership.banned:
+            _expect(self.view.state.membership.members[peer].key in hostile, f"honest peer {peer} was banned")
         voters = self.view.grid.voters
-        seated = sum(self.view.state.members[peer].key in hostile for peer in voters)
+        seated = sum(self.view.state.membership.members[peer].key in hostile for peer in voters)
         if len(self.hostile) <= self._most_hostile():
             _expect(3 * seated < len(voters), f"the hostile hold {seated} of {len(voters)} seats")
 
     def _check_rounds(self, block: Block) -> None:
         """Each round was repeated by an honest host. Only an honest trainer's may be left to the hostile."""
-        members, hosts = self.view.state.members, self._simulation.hosts
+        members, hosts = self.view.state.membership.members, self._simulation.hosts
         numbers = {host.identity.key: host.number for host in hosts}
-        alone = len(self.view.grid.voters - self.view.state.unfit) == 1
+        alone = len(self.view.grid.voters - self.view.state.trials.unfit) == 1
         for column, result in enumerate(block.work.slices if block.work and not alone else ()):
             for peer in bitmap.unpack(result.contributors):
                 debt = self.view.dues.debt(peer, column)

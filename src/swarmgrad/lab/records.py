@@ -108,7 +108,7 @@ class StepRecord:
 
     @property
     def step(self) -> int:
-        return self.view.state.step + 1
+        return self.view.state.training.step + 1
 
     @property
     def codec(self) -> Codec:
@@ -126,7 +126,9 @@ class Records:
 
     def steps(self, first: int = 1) -> Iterator[StepRecord]:
         """Each committed step from `first` on. The ledger's certificates are checked on the way."""
-        return (self._step(view, work) for view, work in self.works() if view.state.step + 1 >= first)
+        return (
+            self._step(view, work) for view, work in self.works() if view.state.training.step + 1 >= first
+        )
 
     def works(self) -> Iterator[tuple[View, Work]]:
         """Each step as the ledger has it, after the view in which it was made. This needs no archive."""
@@ -141,14 +143,14 @@ class Records:
             view = after
 
     def _step(self, view: View, work: Work) -> StepRecord:
-        step, tiles = view.state.step + 1, self._tiles(view)
+        step, tiles = view.state.training.step + 1, self._tiles(view)
         slices = []
         for column, result in enumerate(work.slices):
             versions = [tiles[row, column] for row in bitmap.unpack(result.rows)]
             # An owner that restarts may make a tile twice. The recipe's digest says which one counted.
             used = next((made for made in product(*versions) if _is_recipe(view, made, result)), None)
             blob = self._read(result.outcome.digest)
-            carry = self._read(view.state.carries.slices[column]) if result.carried else None
+            carry = self._read(view.state.training.carries.slices[column]) if result.carried else None
             if used is None or blob is None or (result.carried and carry is None):
                 raise UserError(
                     f"the archives lack part of step {step}: run with --archive and lose no disk, "
@@ -164,7 +166,7 @@ class Records:
         """By row and column, all that were made at this height."""
         codec, found = view.codec(), defaultdict(list)
         for store in self._stores:
-            for signed in _headers(store, view.state.step + 1):
+            for signed in _headers(store, view.state.training.step + 1):
                 tile = read_as(signed, Tile)
                 if tile.height == view.height and (bundle := store.read(tile.bundle)):
                     parts, carry = evidence.split(codec, bundle.data, len(tile.inputs))

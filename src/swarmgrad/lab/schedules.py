@@ -154,9 +154,17 @@ class Schedule:
         awake = {
             host.identity.key for host in self.simulation.hosts if host.number not in self.mishaps.leaving
         }
-        members = [member.key for peer, member in enumerate(state.members) if peer not in state.probation]
+        members = [
+            member.key
+            for peer, member in enumerate(state.membership.members)
+            if peer not in state.membership.probation
+        ]
         needed = quorum(fewest_voters(most_hostile(len(members))))
-        return bool(self.mishaps.leaving) and not state.step and len(awake.intersection(members)) < needed
+        return (
+            bool(self.mishaps.leaving)
+            and not state.training.step
+            and len(awake.intersection(members)) < needed
+        )
 
     def _expect_pause(self) -> None:
         simulation, height = self.simulation, self.checker.view.height
@@ -194,7 +202,9 @@ class Schedule:
             return False
         me, step = host.peer.ctx.me, simulation.step_of(host)
         if step >= self.setting.steps:
-            return state.hashed_step == step and host.peer.ctx.view.state.hashed_step == step
+            return (
+                state.training.hashed_step == step and host.peer.ctx.view.state.training.hashed_step == step
+            )
         if host.number in self.mishaps.leaving:
             return any(
                 note.event == "departed" for _, number, note in simulation.notes if number == host.number

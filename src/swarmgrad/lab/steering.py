@@ -50,7 +50,7 @@ def steered_steps(simulation: Simulation, goal: Goal, tactic: Tactic) -> Iterato
             return
         view = host.peer.ctx.view
         if sight := coalition.sight(view, host):
-            sights[view.state.step + 1] = sight
+            sights[view.state.training.step + 1] = sight
         if isinstance(effect, Perform) and isinstance(job := effect.job, Apply):
             slices = [blob.data for blob in map(host.store.read, job.work.digests) if blob]
             sight = sights.pop(job.step)
@@ -72,7 +72,7 @@ def steered_steps(simulation: Simulation, goal: Goal, tactic: Tactic) -> Iterato
             if not simulation.run_until(lambda: bool(steps), STALL_SECONDS):
                 raise BrokenPromise(f"stalled at step {simulation.step_of(witness)}")
             step = steps.pop(0)
-            if banned := step.sight.view.state.banned:
+            if banned := step.sight.view.state.membership.banned:
                 raise BrokenPromise(f"nobody lied, but these were banned: {banned}")
             simulation.notes.clear()
             cooked.clear()
@@ -113,7 +113,7 @@ def measure_shift(simulation: Simulation, tactic: Tactic, settling: int = 20) ->
     allies, shifts, variances = allies_among(peers), [], []
     used, drawn_fairly = np.zeros(peers - len(allies)), True
     for sight, work, aggregate in steered_steps(simulation, _FixedDirection(simulation), tactic):
-        view, step = sight.view, sight.view.state.step + 1
+        view, step = sight.view, sight.view.state.training.step + 1
         # New batches that no attacker had a say in have a mean of zero, and are most of the noise.
         new = sum(lean for peer, lean in sight.whole.items() if view.dues.batch(peer).step == step)
         shifts.append(float(aggregate @ sight.direction) - drawn_fairly * new / peers)

@@ -41,7 +41,7 @@ class WatchedSwarm(Simulation):
 
     @property
     def step(self) -> int:
-        return self.checker.view.state.step
+        return self.checker.view.state.training.step
 
     def advance(self, steps: int, hosts: Sequence[Host] = (), seconds: float = 120) -> float:
         """Until the swarm, and each of `hosts`, is that many steps further. Returns the time taken."""

@@ -124,7 +124,11 @@ class Attendance:
             self._finished |= effect.milestone is fx.Milestone.FINISHED
             self._departed |= effect.milestone is fx.Milestone.DEPARTED
             # Nobody needs this seat, and further steps would be committed before the next poll.
-            if effect.step == self._ctx.view.state.step and self._has_done_its_part() and self._is_alone():
+            if (
+                effect.step == self._ctx.view.state.training.step
+                and self._has_done_its_part()
+                and self._is_alone()
+            ):
                 self._ended_alone = True
                 self._peer.wind_down()
 
@@ -150,7 +154,7 @@ class Attendance:
         await asyncio.wait([running, deciding], return_when=asyncio.FIRST_COMPLETED)
         deciding.cancel()
         failure = deciding.exception() if deciding.done() and not running.done() else None
-        if failure and self._ctx.me not in self._ctx.view.state.banned:
+        if failure and self._ctx.me not in self._ctx.view.state.membership.banned:
             self.shell.note_failure(failure)
         self.shell.stop()
         if self._breaks:
@@ -169,7 +173,7 @@ class Attendance:
             await asyncio.sleep(POLL_SECONDS)
         if not self._finished:
             return await self._leave()
-        self.shell.note("lingering", step=self._ctx.view.state.step, stay=self._stay)
+        self.shell.note("lingering", step=self._ctx.view.state.training.step, stay=self._stay)
         if self._stay:
             await self._until(lambda: self._interrupted or self._needs_break(), float("inf"))
         return None if self._stay else await self._linger()
@@ -186,7 +190,7 @@ class Attendance:
             self.shell.feed(register.read_register(self._home).summary)
 
     def _check_standing(self) -> None:
-        if self._ctx.me in self._ctx.view.state.banned:
+        if self._ctx.me in self._ctx.view.state.membership.banned:
             raise UserError(
                 "this peer has been banned: `swarmgrad verify` on any peer's folder shows the verdict, "
                 "and a new invitation with a new --home starts afresh"
@@ -248,7 +252,7 @@ class Attendance:
 
     async def _pass_on_the_last_step(self) -> None:
         """A voter that has only just got its seat did not vote on that step, and has still to fetch it."""
-        ctx, step, start = self._ctx, self._ctx.view.state.step, time.monotonic()
+        ctx, step, start = self._ctx, self._ctx.view.state.training.step, time.monotonic()
         while heirs := sorted(ctx.view.grid.voters & ctx.links):
             now = time.monotonic()
             sending = any(self.shell.transport.is_sending(self._key_of(peer)) for peer in heirs)
@@ -264,7 +268,7 @@ class Attendance:
 
         def unwanted() -> bool:
             quiet = time.monotonic() - max(start, self._peer.asked_at) > QUIET_SECONDS
-            measured = self.shell.evaluator.step >= self._ctx.view.state.step
+            measured = self.shell.evaluator.step >= self._ctx.view.state.training.step
             return self._interrupted or (quiet and (measured or not self.shell.settings.evaluate))
 
         # Or they could take my exit for a crash, and wait for me.
@@ -282,15 +286,23 @@ class Attendance:
         ctx, state = self._ctx, self._ctx.view.state
         # The ledger does not show yet that a neighbour has crashed in its last blocks.
         lost = ctx.view.quiet.union(self._peer.steps).intersection(ctx.down)
-        gone = state.away_since.keys() | (lost - state.away)
-        return [p for p in sorted(gone - state.banned - {ctx.me}) if self._peer.steps.get(p, 0) < state.step]
+        gone = state.membership.away_since.keys() | (lost - state.membership.away)
+        return [
+            p
+            for p in sorted(gone - state.membership.banned - {ctx.me})
+            if self._peer.steps.get(p, 0) < state.training.step
+        ]
 
     async def _await_the_absent(self, end: float) -> None:
         ctx, state = self._ctx, self._ctx.view.state
 
         def expected() -> list[PeerId]:
             since = state.clock - LATELY_SECONDS
-            return [p for p in self._absent() if state.seen[p] and state.away_since.get(p, since) >= since]
+            return [
+                p
+                for p in self._absent()
+                if state.membership.seen[p] and state.membership.away_since.get(p, since) >= since
+            ]
 
         if ctx.options.address and not self._interrupted and expected() and time.monotonic() < end:
             self.shell.note("expecting", peers=expected(), seconds=round(end - time.monotonic()))
@@ -301,7 +313,7 @@ class Attendance:
     async def _serve_the_model(self, start: float) -> float:
         """Until my neighbours have it. Returns when I last served one that had not."""
         served_at, state, transport = start, self._ctx.view.state, self.shell.transport
-        while not self._interrupted and (peers := self._behind(self._peer.steps, state.step)):
+        while not self._interrupted and (peers := self._behind(self._peer.steps, state.training.step)):
             now = time.monotonic()
             sending = any(transport.is_sending(self._key_of(peer)) for peer in peers)
             served_at = now if sending else max(served_at, self._peer.asked_at)
@@ -312,10 +324,14 @@ class Attendance:
         return served_at
 
     def _key_of(self, peer: PeerId) -> bytes:
-        return self._ctx.view.state.members[peer].key
+        return self._ctx.view.state.membership.members[peer].key
 
     def _behind(self, said: dict[PeerId, int], goal: int) -> list[PeerId]:
-        members = (peer for peer in self._ctx.links if peer >= 0 and peer not in self._ctx.view.state.banned)
+        members = (
+            peer
+            for peer in self._ctx.links
+            if peer >= 0 and peer not in self._ctx.view.state.membership.banned
+        )
         return [peer for peer in members if said.get(peer, 0) < goal]
 
     def _greet(self, peers: list[PeerId]) -> None:

@@ -52,7 +52,7 @@ class Farewell:
         `level_voters` counts those of my choice who say that they are not far ahead of me.
         """
         ctx, state = self._ctx, self._ctx.view.state
-        if ctx.me in state.banned:
+        if ctx.me in state.membership.banned:
             return True
         if self._current and abreast:
             self._current_seconds += now - self._asked_at
@@ -115,9 +115,9 @@ class Farewell:
     def _request_is_pending(self) -> bool:
         """Voters may still hold it, and a liar can enter it until it is stale. An idle run makes no block."""
         view, height = self._ctx.view, self._requested_at
-        idle = view.state.step >= view.run.steps or len(view.grid.voters) < view.voters_to_begin
+        idle = view.state.training.step >= view.run.steps or len(view.grid.voters) < view.voters_to_begin
         last = height + view.run.rules.absence_blocks
-        if idle or view.state.announced.get(self._ctx.me, 0) >= height or view.height > last:
+        if idle or view.state.membership.announced.get(self._ctx.me, 0) >= height or view.height > last:
             return False
         if clock.pace(view.state) and view.height >= height + REQUEST_BLOCKS:
             raise not_left(

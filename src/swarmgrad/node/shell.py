@@ -189,7 +189,7 @@ class Shell:
                 self._carry_out(effect)
         except Exception as error:
             return self._crashed(error)
-        if len(self.peer.ctx.view.state.members) > self._known:
+        if len(self.peer.ctx.view.state.membership.members) > self._known:
             self._loop.call_soon(self._learn_members)
         deadline = self.peer.deadline
         if deadline is not None and (self._timer is None or deadline < self._timer[0]):
@@ -225,7 +225,7 @@ class Shell:
             case fx.Connect():
                 contacts = self.settings.contacts if effect.searching else ()
                 wanted = {member.key: member.address for member in effect.members}
-                members = self.peer.ctx.view.state.members
+                members = self.peer.ctx.view.state.membership.members
                 given = {contact.key: contact.address for contact in contacts}
                 later = self._later if self.peer.ctx.view.state.height < self._mended_at else {}
                 given = later | given
@@ -323,7 +323,7 @@ class Shell:
 
     def _learn_members(self) -> None:
         """A guest that the ledger now lists changes its id, which the protocol sees as a new link."""
-        members, known = self.peer.ctx.view.state.members, self._known
+        members, known = self.peer.ctx.view.state.membership.members, self._known
         self._known = len(members)
         if len(members) > known:
             self.peer.ctx.view.verifier.expect(member.bls_key for member in members)
@@ -376,4 +376,4 @@ class Shell:
 
     def is_member(self, key: bytes) -> bool:
         peer = self._ids.get(key)
-        return peer is not None and peer >= 0 and peer not in self.peer.ctx.view.state.banned
+        return peer is not None and peer >= 0 and peer not in self.peer.ctx.view.state.membership.banned

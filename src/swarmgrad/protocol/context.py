@@ -114,7 +114,7 @@ class Context:
         return self.me in self.view.grid.place
 
     def serves(self, peer: PeerId) -> bool:
-        return (peer >= 0 and peer not in self.view.state.banned) or peer in self.admitted
+        return (peer >= 0 and peer not in self.view.state.membership.banned) or peer in self.admitted
 
     @property
     def data_share(self) -> float:
@@ -177,7 +177,9 @@ class Context:
     def _is_open_to(self, peer: PeerId, message: Message, blob: Blob | None) -> bool:
         """To one that I do not serve."""
         if isinstance(message, Commits):
-            return message.start + len(message.commits) <= self.view.state.banned_at.get(peer, 0) + 1
+            return (
+                message.start + len(message.commits) <= self.view.state.membership.banned_at.get(peer, 0) + 1
+            )
         return blob.digest == self.view.domain.run_id if blob else isinstance(message, _FOR_ANYBODY)
 
     def some_links(self, count: int) -> list[PeerId]:
@@ -195,7 +197,7 @@ class Context:
 
     def suspects(self, peer: PeerId) -> bool:
         """It has lately failed me more than once, or the ledger shows that it fails others."""
-        known = peer in self.view.state.speeds.laggards or peer in self.view.quiet
+        known = peer in self.view.state.training.speeds.laggards or peer in self.view.quiet
         return peer != self.me and (known or self.detector.failures(peer) > 1)
 
     def reach(self, milestone: Milestone, step: int, **fields: Any) -> None:
@@ -233,7 +235,7 @@ class Context:
         self.committed_at = self.now
         self.blobs.sweep(self.view.height, self._is_residue)
         self.detector.forget(self.view.height)
-        for peer, (_, since) in self.view.state.efforts.items():
+        for peer, (_, since) in self.view.state.training.efforts.items():
             if since == self.view.state.height:
                 # It was late with a batch of another size. The ledger allows few such changes.
                 self.detector.pardon(peer)
@@ -242,7 +244,7 @@ class Context:
 
     def _is_residue(self, name: bytes) -> bool:
         """Whether the ledger says that the next slice or tile must add this back."""
-        carries = self.view.state.carries
+        carries = self.view.state.training.carries
         if len(name) > FINGERPRINT_BYTES:
             return name in carries.slices
         return any(name in column.fingerprints for column in carries.tiles)

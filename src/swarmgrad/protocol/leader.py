@@ -142,7 +142,7 @@ class Leader:
 
     def _on_ballot(self, juror: PeerId, ballot: Ballot) -> None:
         stage, key = self._stage, (ballot.case, ballot.finding)
-        case = stage.view.state.cases.get(ballot.case)
+        case = stage.view.state.trials.cases.get(ballot.case)
         if case and juror in juries.judges(case):
             if key not in self._ballots:
                 self._ballots[key] = Tally(
@@ -287,7 +287,9 @@ class Leader:
             # Entries are sent anew to each round's leader, and need time to come.
             self._rest = stage.round, stage.ctx.now + idle_seconds(stage)
             stage.scope.after(idle_seconds(stage), self.review)
-        if (state.hashed_step == state.step or stage.view.handing_over) and stage.ctx.now < self._rest[1]:
+        if (
+            state.training.hashed_step == state.training.step or stage.view.handing_over
+        ) and stage.ctx.now < self._rest[1]:
             return
         entries, _ = ledger.select_entries(stage.view, self._entries)
         if entries or stage.round or not stage.settled:
@@ -330,7 +332,8 @@ class Leader:
         if not model:
             entries = tuple(entry for entry in entries if cases.fits_hash(entry, state, None))
         block = Block(
-            stage.height, stage.round, state.tip, self._parent, beacon, state.step + (work is not None),
+            stage.height, stage.round, state.tip, self._parent, beacon,
+            state.training.step + (work is not None),
             model.state_hash if model else None, model.checkpoint if model else None,
             work, redraw, entries, seconds, handover,
         )  # fmt: skip

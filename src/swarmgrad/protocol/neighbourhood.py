@@ -67,33 +67,35 @@ class Neighbourhood:
 
     def update(self) -> None:
         ctx, view = self._ctx, self._ctx.view
-        self.seated, partners = self._neighbours(view.state.layout, view.grid)
+        self.seated, partners = self._neighbours(view.state.membership.layout, view.grid)
         wanted = self.seated | self._court.exhibits.links() | self._loader.links()
         if not view.meshed:
             wanted |= view.dues.partners(ctx.me) | view.later_dues.partners(ctx.me)
-        if coming := view.state.next_layout:
+        if coming := view.state.membership.next_layout:
             dialled, punched = self._neighbours(coming, view.grid_for(coming))
             wanted, partners = wanted | dialled, partners | punched
-        wanted |= partners | self.puncher.want(partners - view.state.away, stalled=self.stalled)
+        wanted |= partners | self.puncher.want(partners - view.state.membership.away, stalled=self.stalled)
         if view.awaits_seat(ctx.me):
             wanted |= routes_of(view).links(ctx.me)
-        former = view.state.away - view.state.away_since.keys()
+        former = view.state.membership.away - view.state.membership.away_since.keys()
         wanted |= stand_ins(ctx, routes_of(view)) - former
         if not self._in_place():
             # My ledger may be old, so its neighbours may be gone. A few random members make up for that.
             self._hosts -= ctx.down
-            others = [p for p in sorted(view.grid.voters - self._hosts) if view.state.members[p].address]
+            others = [
+                p for p in sorted(view.grid.voters - self._hosts) if view.state.membership.members[p].address
+            ]
             self._hosts.update(ctx.random.sample(others, min(len(others), GUEST_LINKS - len(self._hosts))))
             wanted |= self._hosts
             if not view.grid.voters & ctx.links:
                 # Those whom it lists as asleep may be the voters by now.
                 asleep = sorted(view.dialable - view.grid.voters - former)
                 wanted.update(asleep[: GUEST_LINKS - len(self._hosts)])
-        if view.state.away and ctx.me in sorted(view.grid.voters)[:CALLERS]:
+        if view.state.membership.away and ctx.me in sorted(view.grid.voters)[:CALLERS]:
             # Having no invitation, an organizer that has lost its ledger knows nobody to call.
-            absent = view.dialable.intersection(view.state.away_since)
-            wanted |= {peer for peer in absent if view.state.members[peer].key == view.run.inviter}
-        wanted -= {ctx.me, *view.state.banned}
+            absent = view.dialable.intersection(view.state.membership.away_since)
+            wanted |= {peer for peer in absent if view.state.membership.members[peer].key == view.run.inviter}
+        wanted -= {ctx.me, *view.state.membership.banned}
         self.addresses.sweep()
         members = [self.addresses.member(peer) for peer in sorted(wanted)]
         # The only member that can be dialled may be a contact that has expired.
@@ -135,7 +137,11 @@ class Neighbourhood:
     def _cause_without_seat(self, still: float, status_poll: StatusPoll) -> str:
         """Without a seat I poll nobody, so I know only that the members around me have no later block."""
         ctx, view = self._ctx, self._ctx.view
-        if ctx.seated or ctx.me == NOBODY or not view.run.start < view.state.step < ctx.options.stop_at:
+        if (
+            ctx.seated
+            or ctx.me == NOBODY
+            or not view.run.start < view.state.training.step < ctx.options.stop_at
+        ):
             return ""
         told = [said for peer, said in status_poll.latest.items() if peer in ctx.links]
         if not told or any(said.height > view.height for said in told) or not status_poll.is_overdue(still):

@@ -34,13 +34,15 @@ class OwnMembership:
     def address(self) -> str:
         """Where I am known to take calls."""
         if self.reached is None and self._ctx.options.address and self._ctx.me >= 0:
-            return self._ctx.view.state.members[self._ctx.me].address
+            return self._ctx.view.state.membership.members[self._ctx.me].address
         return self._ctx.options.address if self.reached else ""
 
     @property
     def offering(self) -> bool:
         """Whether I offer to own tiles although I cannot be dialled."""
-        known = self._ctx.me in self._ctx.view.state.offering if self.punches is None else self.punches
+        known = (
+            self._ctx.me in self._ctx.view.state.membership.offering if self.punches is None else self.punches
+        )
         return known and not self.address
 
     def _is_of_this_start(self, entry: Entry) -> bool:

@@ -163,7 +163,7 @@ class Peer:
         ctx = self.ctx
         match event:
             case fx.Received(sender, message, blob):
-                if sender in ctx.view.state.banned and not isinstance(message, wire.Status):
+                if sender in ctx.view.state.membership.banned and not isinstance(message, wire.Status):
                     return
                 if blob:
                     self.fetcher.arrived(sender, blob)
@@ -376,7 +376,7 @@ class Peer:
         if status.mode != "tell" and self._may_reply(sender):
             if status.mode == "hello" or status.height > mine:
                 self._sync.say("tell", [sender])
-            reads = served or status.height <= self.ctx.view.state.banned_at.get(sender, -1)
+            reads = served or status.height <= self.ctx.view.state.membership.banned_at.get(sender, -1)
             if reads and (status.mode == "follow" or (status.mode == "ask" and status.height < mine)):
                 if status.height + 1 >= mine or self._may_read(sender, status.height):
                     self._sync.send_commits(sender, status.height)
@@ -561,7 +561,7 @@ class Peer:
             return ctx.forever.after(rest, self._begin)
         was_blank = recovery.blank
         if not recovery.done and recovery.try_finish(self._neighbourhood.seated, self._status()):
-            if ctx.view.state.step > ctx.view.run.start:
+            if ctx.view.state.training.step > ctx.view.run.start:
                 self._status_poll.adopt_pace()
             # Waits are a share of the time since the last commit, which for all I have seen is now.
             ctx.committed_at, ctx.resumed_height = ctx.now, ctx.view.state.height
@@ -616,7 +616,7 @@ class Peer:
         if ctx.view.handing_over:
             # Those who hand over may be about to take the last copy of what I lack with them.
             return replica.stocked
-        if self.recovery.barred and ctx.me in ctx.view.grid.voters - ctx.view.state.away:
+        if self.recovery.barred and ctx.me in ctx.view.grid.voters - ctx.view.state.membership.away:
             # A model may take hours to load, and by then the others may need my vote for any block.
             return True
         if ctx.seated or ctx.view.awaits_seat(ctx.me) or ctx.membership.leaving:

@@ -93,9 +93,9 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
         Home(key.parent).identity().key: int(key.parent.name) for key in swarm.directory.glob("peers/*/key")
     }
     for view, work in _works(swarm):
-        step = view.state.step + 1
+        step = view.state.training.step + 1
         for spec in _used(view, work):
-            if (peer := folders[view.state.members[spec.peer].key]) not in history.attackers:
+            if (peer := folders[view.state.membership.members[spec.peer].key]) not in history.attackers:
                 trained.expect(
                     peer in notes.computers(spec.batch_seed.hex(), spec.step, spec.effort),
                     f"peer {peer}'s gradient for step {spec.step} is not from the published parameters",
@@ -106,7 +106,8 @@ def witnessed(swarm: Swarm, history: History) -> list[Verdict]:
         # An auditor may meet a slice that was sent again. An audit from the time that it was new does not do.
         since = applied.get(step - 2, 0) - history.skew
         resent = any(
-            since < note["time"] < deadline and note["peer"] != folders[view.state.members[spec.peer].key]
+            since < note["time"] < deadline
+            and note["peer"] != folders[view.state.membership.members[spec.peer].key]
             for spec in _used(view, work)
             for note in notes.on_published(spec.batch_seed.hex(), spec.step)
         )
@@ -124,7 +125,7 @@ def _rounds(swarm: Swarm, history: History, notes: Notes) -> Verdict:
     for note in notes.all:
         finishers[note["seed"]].setdefault(note["peer"], note["time"])
     for view, work in _works(swarm):
-        deadline = applied.get(view.state.step + 1, inf) + history.skew
+        deadline = applied.get(view.state.training.step + 1, inf) + history.skew
         for spec in _used(view, work):
             steps = ceil(view.run.task.local_steps * spec.effort / FULL_EFFORT)
             first, last = (seed_of_step(spec.batch_seed, number).hex() for number in (0, steps - 1))

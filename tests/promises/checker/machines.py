@@ -203,7 +203,7 @@ def _height(home: Path) -> int:
 def _places(homes: list[Path]) -> dict[Path, int]:
     """Each peer's number in the ledger. Newcomers get theirs in the order that they were admitted."""
     with closing(Reader(Home(max(homes, key=_height)))) as reader:
-        places = {member.key: place for place, member in enumerate(reader.view().state.members)}
+        places = {member.key: place for place, member in enumerate(reader.view().state.membership.members)}
     keys = {home: Home(home).identity().key for home in homes if (home / "key").exists()}
     return {home: places[key] for home, key in keys.items() if key in places}
 

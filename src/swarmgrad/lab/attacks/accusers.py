@@ -85,7 +85,7 @@ class CryWolf(_Petitioner):
     def on_height(self) -> None:
         """An accusation that no leader takes up leaves no proof."""
         self.lied = any(
-            case.gross and case.accuser == self.ctx.me for case in self.ctx.view.state.cases.values()
+            case.gross and case.accuser == self.ctx.me for case in self.ctx.view.state.trials.cases.values()
         )
 
     def hears(self, received: Received) -> bool:
@@ -232,7 +232,7 @@ class Forger(_Petitioner):
             Equivocation(signed, signed),
             Equivocation(signed, earlier or given),
         ]
-        for key, case in list(ctx.view.state.cases.items())[:3]:
+        for key, case in list(ctx.view.state.trials.cases.items())[:3]:
             signature = ctx.options.identity.bls_sign(ctx.view.domain.ballot(key, Finding.GUILTY))
             jury = bitmap.pack(case.panels[-1] if case.panels else [ctx.me])
             entries.append(Verdict(key, Finding.GUILTY, Certificate(0, jury, signature)))

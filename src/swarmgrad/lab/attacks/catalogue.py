@@ -78,7 +78,7 @@ class Mixed(Attack):
         self._since: int | None = None
 
     def current(self) -> Attack:
-        step = self.ctx.view.state.step
+        step = self.ctx.view.state.training.step
         self._since = step if self._since is None else self._since
         return self.hand[min((step - self._since) // self.turn, len(self.hand) - 1)]
 
@@ -91,7 +91,7 @@ class Unpunishable(Mixed):
         return [kind for kind in SINGLE.values() if not kind.punishable and kind not in skipped]
 
     def current(self) -> Attack:
-        return self.hand[self.ctx.view.state.step // self.turn % len(self.hand)]
+        return self.hand[self.ctx.view.state.training.step // self.turn % len(self.hand)]
 
 
 BUILT_IN = SINGLE | {"mixed": Mixed, "unpunishable": Unpunishable}

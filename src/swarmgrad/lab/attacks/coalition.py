@@ -108,7 +108,10 @@ class Sight:
         self.whole = {spec.peer: float(row.sum()) for spec, row in zip(self._specs, leans, strict=True)}
         """Each due gradient's product with the direction."""
         self.whole_spread = float(leans.sum(1).std(ddof=1))
-        self.is_last = view.state.next_layout is not None and view.state.next_layout_at == view.height
+        self.is_last = (
+            view.state.membership.next_layout is not None
+            and view.state.membership.next_layout_at == view.height
+        )
         """No residue outlasts a layout."""
 
     @cached_property
@@ -135,7 +138,8 @@ class Sight:
 
     def _drawn_by(self, beacon: bytes) -> Vector:
         view = self.view
-        state = structs.replace(view.state, draw=beacon[:DRAW_BYTES], lanes=NOTHING_OWED)
+        state = view.state.draft()
+        state.training.draw, state.training.lanes = beacon[:DRAW_BYTES], NOTHING_OWED
         then = View(view.run, view.domain, view.verifier, state)
         seeds = [gradients.due(then, peer, b"").batch_seed for peer in self.whole]
         leans: Vector = self._products(seeds) - self.centre
@@ -145,7 +149,7 @@ class Sight:
     def hands(self) -> dict[PeerId, Vector]:
         """The mean lean of each member's shuffle buffer, for a task whose gradients are pure noise."""
         view, known, found = self.view, self._coalition.known_leans, {}
-        for peer in filter(view.state.hands.get, view.state.hands):
+        for peer in filter(view.state.training.hands.get, view.state.training.hands):
             numbers = batches.in_buffer(view.run, view.state, peer)
             if new := [number for number in numbers if (number, view.grid.columns) not in known]:
                 leans = self._products([number.to_bytes(32) for number in new])
@@ -166,7 +170,7 @@ class Sight:
     def ahead(self) -> dict[PeerId, Vector]:
         """The leans of the next batches of this lane, if allies make all beacons before them."""
         view = self.view
-        for _ in view.state.lanes:
+        for _ in view.state.training.lanes:
             if (beacon := self._beacon(view)) is None:
                 return {}
             state = structs.replace(view.state, height=view.height, beacon=beacon)
@@ -194,9 +198,13 @@ class Coalition:
         """None while the host lacks the parameters that the view follows from."""
         if view.state.tip not in self._sights:
             versions = host.engine._versions if host.engine else None
-            if not (versions and (version := versions.held(view.state.step))):
+            if not (versions and (version := versions.held(view.state.training.step))):
                 return None
-            same_step = (s.direction for s in self._sights.values() if s.view.state.step == view.state.step)
+            same_step = (
+                s.direction
+                for s in self._sights.values()
+                if s.view.state.training.step == view.state.training.step
+            )
             if (direction := next(same_step, None)) is None:
                 direction = self.goal.direction(version.parameters)
             self._sights = {tip: s for tip, s in self._sights.items() if s.view.height > view.height - 4}
@@ -246,7 +254,7 @@ class Coalition:
 
     def _worth(self, sight: Sight, signed: Signed, lean: float) -> float:
         """What the attackers gain if this step uses an input."""
-        tactic, given, step = self._tactic, read_as(signed, Input), sight.view.state.step + 1
+        tactic, given, step = self._tactic, read_as(signed, Input), sight.view.state.training.step + 1
         if tactic.foresight and signed.signer in sight.ahead:
             # An unused slice comes back in place of that one.
             return float(sight.ahead[signed.signer][given.column])
@@ -290,7 +298,7 @@ class Coalition:
             efforts.may_change(view.state, ctx.me, size) and sign * lean > threshold * sight.whole_spread
         ):
             return False
-        held = [lane.kept[ctx.me].step for lane in view.state.lanes if ctx.me in lane.kept]
+        held = [lane.kept[ctx.me].step for lane in view.state.training.lanes if ctx.me in lane.kept]
         if (
             column == 0
             and held
@@ -321,9 +329,11 @@ class Coalition:
         worths = {p: self._worth(sight, inputs[p][0], v - sight.centre[column]) for p, v in values.items()}
         if stage.ctx.me in self._losing:
             self._losing.remove(stage.ctx.me)
-            owner._carry = owner._carry if not stage.view.state.carries.may_lose(stage.ctx.me) else None
+            owner._carry = (
+                owner._carry if not stage.view.state.training.carries.may_lose(stage.ctx.me) else None
+            )
             losing = False
-        elif losing := self._tactic.tries > 1 and stage.view.state.carries.may_lose(stage.ctx.me):
+        elif losing := self._tactic.tries > 1 and stage.view.state.training.carries.may_lose(stage.ctx.me):
             self._losing.add(stage.ctx.me)
         carry = owner._carry.data if owner._carry else None
 

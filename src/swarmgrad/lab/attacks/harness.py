@@ -63,7 +63,7 @@ class HostilePeer(Peer):
         return self.attack_after(self.ctx.view)
 
     def attack_after(self, view: View) -> Attack | None:
-        return self._attack.current() if view.state.step + 1 >= self._first_step else None
+        return self._attack.current() if view.state.training.step + 1 >= self._first_step else None
 
     def _sign_instead(self, statement: Statement) -> Signed:
         return self._sign(attack.statement(statement) if (attack := self.attack) else statement)
@@ -121,7 +121,7 @@ class HostilePeer(Peer):
         return isinstance(accusation, Accusation) and accusation.statement.signer in self._allies
 
     def _convicts_ally(self, ballot: Ballot) -> bool:
-        case = self.ctx.view.state.cases.get(ballot.case)
+        case = self.ctx.view.state.trials.cases.get(ballot.case)
         if case is None:
             return False
         return (case.accuser if ballot.finding is Finding.INNOCENT else case.accused[0]) in self._allies
@@ -180,7 +180,7 @@ def _partisan_finding(claim: Claim, attack: Attack) -> Finding | None:
     """Allies are innocent, and whoever they have brought to trial is guilty."""
     if claim.accusation.statement.signer in attack.allies:
         return Finding.INNOCENT
-    theirs = (case for case in claim.view.state.cases.values() if case.accuser in attack.allies)
+    theirs = (case for case in claim.view.state.trials.cases.values() if case.accuser in attack.allies)
     return Finding.GUILTY if any(cases.accusation_of(case) == claim.accusation for case in theirs) else None
 
 

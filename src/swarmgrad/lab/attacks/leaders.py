@@ -52,7 +52,7 @@ class Stall(Attack):
         phase, last = _leader_phase(send, self.ctx.me), self.ctx.view.height % 4
         if phase is None or phase < last:
             return [send]
-        told = self.share * len(self.ctx.view.state.members) if phase == last else 0
+        told = self.share * len(self.ctx.view.state.membership.members) if phase == last else 0
         return [replace(send, to=[peer for peer in send.to if peer < told or peer in self.allies])]
 
 

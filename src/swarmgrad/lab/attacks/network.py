@@ -174,7 +174,7 @@ class Greedy(_Persistent):
     def burst(self) -> None:
         self._digests = self._digests[-16:]
         self.send(self.victims, wire.Status("ask", 1))
-        for digest in [*self._digests, self.ctx.view.state.checkpoint[1]]:
+        for digest in [*self._digests, self.ctx.view.state.training.checkpoint[1]]:
             self.send(self.victims, wire.Want(digest))
 
 

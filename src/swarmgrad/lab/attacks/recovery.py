@@ -30,7 +30,7 @@ class _Caller(Attack):
         self.ctx.forever.after(0, self._repeat)
 
     def _repeat(self) -> None:
-        ctx, members = self.ctx, self.ctx.view.state.members
+        ctx, members = self.ctx, self.ctx.view.state.membership.members
         ctx.forever.after(self.period, self._repeat)
         peers = [PeerId(peer) for peer, member in enumerate(members) if member.address and peer != ctx.me]
         if not ctx.links.issuperset(peers):

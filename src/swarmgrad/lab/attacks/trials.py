@@ -39,7 +39,9 @@ class Bodyguard(Drift):
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
         state, me = scene.view.state, scene.me
-        shams = (case for case in state.cases.values() if case.accuser in self.allies and me in case.accused)
+        shams = (
+            case for case in state.trials.cases.values() if case.accuser in self.allies and me in case.accused
+        )
         return super().gradient(honest, scene) if any(is_hung(state, case) for case in shams) else honest
 
     def on_height(self) -> None:

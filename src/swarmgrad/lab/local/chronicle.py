@@ -49,16 +49,16 @@ def replay(view: View, history: Iterable[Commit]) -> Chronicle:
     """Follows the ledger from its first view, as far as it is sound."""
     chronicle = Chronicle()
     chronicle.steps = [Turnout(b"", b"", [])] * view.run.start
-    chronicle.banned = dict.fromkeys(view.state.banned, view.run.start)
+    chronicle.banned = dict.fromkeys(view.state.membership.banned, view.run.start)
     with suppress(Invalid):
         for commit in history:
             before, (block, view) = view, ledger.accept(view, commit)
             chronicle.late_rounds += commit.certificate.round > 0
             if block.work:
                 used = [result.contributors for result in block.work.slices]
-                seated, banned = bitmap.pack(before.grid.place), bitmap.pack(view.state.banned)
+                seated, banned = bitmap.pack(before.grid.place), bitmap.pack(view.state.membership.banned)
                 chronicle.steps.append(Turnout(seated, banned, used))
             chronicle.banned |= {news.peer: block.step for news in view.news if news.event == "banned"}
             chronicle.suspended |= {news.peer for news in view.news if news.event == "suspended"}
-    chronicle.keys = [member.key for member in view.state.members]
+    chronicle.keys = [member.key for member in view.state.membership.members]
     return chronicle

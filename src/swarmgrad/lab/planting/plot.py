@@ -110,7 +110,7 @@ class Plot:
     def liars(self, view: View) -> list[PeerId]:
         """Who sends a false gradient in the coming step."""
         able = sorted(self._hostile & view.likely_contributors)[: self.scheme.most]
-        turn, wait = divmod(view.state.step + 1 - self.scheme.at, PATIENCE)
+        turn, wait = divmod(view.state.training.step + 1 - self.scheme.at, PATIENCE)
         match self.scheme.tactic:
             case "burst":
                 return able
@@ -211,5 +211,5 @@ def plant(text: Path, scheme: Scheme) -> Outcome:
         len(plot.inputs) + len(plot.tiles),
         sum(plot.weights(ledger.blocks)),
         len(hostile),
-        len(ledger.view.state.banned),
+        len(ledger.view.state.membership.banned),
     )

@@ -211,12 +211,12 @@ class Simulation:
     def feed(self, host: Host, event: fx.Event) -> None:
         if host.peer is None:
             return
-        members = len(host.peer.ctx.view.state.members)
+        members = len(host.peer.ctx.view.state.membership.members)
         for effect in host.peer.handle(event, self.now):
             for observer in self.observers:
                 observer(host, effect)
             self._carry_out(host, effect)
-        if len(host.peer.ctx.view.state.members) > members:
+        if len(host.peer.ctx.view.state.membership.members) > members:
             self._clock.later(host, 0, self._wires.rename, host)
         deadline = host.peer.deadline
         if deadline is not None and (host.tick_at is None or deadline < host.tick_at):

@@ -141,7 +141,7 @@ class Engine:
         raise TypeError(f"no such job: {job!r}")
 
     def _origin(self, job: jobs.Contribute) -> Version | None:
-        versions, step = self._versions, job.view.state.step
+        versions, step = self._versions, job.view.state.training.step
         return versions.current if versions and step == versions.model.step else None
 
     def prepared(self, job: jobs.Contribute) -> jobs.Contribution | None:

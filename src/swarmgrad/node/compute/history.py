@@ -176,9 +176,16 @@ def later_addresses(store: Store) -> dict[bytes, str]:
     """A few members' addresses by key, from the cached state, which may lie beyond a damaged block."""
     with suppress(Invalid):
         state = parse(_STATE, store.get(SNAPSHOT) or b"")
-        dialable = [p for p, member in enumerate(state.members) if member.address and p not in state.banned]
-        dialable.sort(key=lambda peer: (peer in state.away, -state.seen[peer]))
-        return {state.members[peer].key: state.members[peer].address for peer in dialable[:LATER_CONTACTS]}
+        dialable = [
+            p
+            for p, member in enumerate(state.membership.members)
+            if member.address and p not in state.membership.banned
+        ]
+        dialable.sort(key=lambda peer: (peer in state.membership.away, -state.membership.seen[peer]))
+        return {
+            state.membership.members[peer].key: state.membership.members[peer].address
+            for peer in dialable[:LATER_CONTACTS]
+        }
     return {}
 
 
@@ -212,7 +219,9 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Recov
 
 def _view_and_tail(store: Store, first: View) -> tuple[View, list[Commit]]:
     view, run = latest_view(store, first), first.run
-    start = History(store, run, lambda: None).height_of(stripes.first_step(run, view.state.checkpoint[0]))
+    start = History(store, run, lambda: None).height_of(
+        stripes.first_step(run, view.state.training.checkpoint[0])
+    )
     tail = list(commits(store, start))
     try:
         _snapshot(store)

@@ -108,15 +108,15 @@ class Reader:
         for _ in range(TRIES):
             model, listed = None, self.history.checkpoint_steps()
             with suppress(UserError):
-                if (model := self.latest_model(view)).step == view.state.step:
-                    return Latest(view, model, view.state.step)
+                if (model := self.latest_model(view)).step == view.state.training.step:
+                    return Latest(view, model, view.state.training.step)
             later = self.view()
             self._list_packs_again()
             if set(listed) <= set(self.history.checkpoint_steps()):
                 break
             view = later
         del model
-        return Latest(view, self.latest_model(view), view.state.step)
+        return Latest(view, self.latest_model(view), view.state.training.step)
 
     def _list_packs_again(self) -> None:
         self.store.close()
@@ -129,11 +129,13 @@ class Reader:
         aggregate away from a step that has.
         """
         state, history = view.state, self.history
-        model = history.model_at(max(state.hashed_step, self.run.start), exactly=False)
+        model = history.model_at(max(state.training.hashed_step, self.run.start), exactly=False)
         if model is None:
             raise UserError(f"{self.home.path} holds no model yet: let the peer run until it has caught up")
         self.check_published(model)
-        if model.step == state.step - 1 and (work := history.block(history.height_of(state.step)).work):
+        if model.step == state.training.step - 1 and (
+            work := history.block(history.height_of(state.training.step)).work
+        ):
             history.advance(model, work)
         return model
 

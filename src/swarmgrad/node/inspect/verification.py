@@ -131,7 +131,7 @@ class _Verification:
                 require(snapshot == view.state, "the stored snapshot is not the state that the blocks imply")
             self._step_at.append(block.step)
             report.bans += [Ban(news, block.height, before) for news in view.news if news.event == "banned"]
-        report.steps = view.state.step
+        report.steps = view.state.training.step
         return view
 
     def _require_height(self, height: int) -> None:
@@ -144,15 +144,19 @@ class _Verification:
         for entry in self._log:
             self._require_height(entry.height)
             require(
-                entry.step <= state.step,
-                f"the ledger ends at step {state.step}, but events.jsonl has reached step {entry.step}",
+                entry.step <= state.training.step,
+                f"the ledger ends at step {state.training.step}, "
+                f"but events.jsonl has reached step {entry.step}",
             )
             if entry.event == "finished":
-                require(entry.step <= state.hashed_step, "the ledger has lost the block that ended the run")
+                require(
+                    entry.step <= state.training.hashed_step,
+                    "the ledger has lost the block that ended the run",
+                )
         self._duty = holdings.duty_of(self._log, self._step_at.__getitem__)
         if not self._reader.home.events_file.exists():
             # Nothing shows that the peer ever skipped a step, so it is held to them all.
-            self._duty.aggregates.update(range(self._run.start + 1, state.hashed_step + 1))
+            self._duty.aggregates.update(range(self._run.start + 1, state.training.hashed_step + 1))
         for step, published in self._hashes.items():
             self._compare_with_log(step, published)
 

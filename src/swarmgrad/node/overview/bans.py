@@ -115,7 +115,7 @@ class BanFinder:
 
     def refresh(self, store: Store, view: View) -> None:
         state = view.state
-        unexplained = state.banned - self.found.keys()
+        unexplained = state.membership.banned - self.found.keys()
         while self._read < state.height and unexplained:
             records = store.records(self._read + 1, min(PAGE, state.height - self._read))
             for record in records:
@@ -125,7 +125,9 @@ class BanFinder:
                         # An offence that bans only when it is repeated gives way to any later one.
                         if ban.peer in unexplained:
                             self.found[ban.peer] = ban
-                            final = at_once and ban.height >= state.banned_at.get(PeerId(ban.peer), 0)
+                            final = at_once and ban.height >= state.membership.banned_at.get(
+                                PeerId(ban.peer), 0
+                            )
                             unexplained -= {ban.peer} if final else set()
             self._read += len(records) or state.height
         self._read = state.height

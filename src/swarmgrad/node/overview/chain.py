@@ -71,7 +71,7 @@ class Chain:
         self.view = view
         with suppress(Invalid):
             self.bans.refresh(store, view)
-        self._credit.refresh(store, view.state.height, len(view.state.members))
+        self._credit.refresh(store, view.state.height, len(view.state.membership.members))
 
     def _replay(self, store: Store) -> View:
         view = self.view
@@ -90,7 +90,7 @@ class Chain:
     def radius(self) -> Radius:
         calibration = self.view.run.calibration
         recent = [(summary.step, summary.radius) for summary in self._recent]
-        measured = self.view.state.radii.whole, calibration.radius_floor, calibration.radius_cap
+        measured = self.view.state.training.radii.whole, calibration.radius_floor, calibration.radius_cap
         now, floor, cap = (widening(self.view.run.optimizer) * each for each in measured)
         return Radius(now, floor, cap, recent)
 
@@ -101,38 +101,38 @@ class Chain:
 
     def _standing(self, peer: PeerId) -> Standing:
         state = self.view.state
-        if peer in state.banned:
+        if peer in state.membership.banned:
             return "banned"
-        if peer in state.away:
-            return "away" if peer in state.away_since else "gone"
+        if peer in state.membership.away:
+            return "away" if peer in state.membership.away_since else "gone"
         if peer in self.view.grid.voters:
             return "voting"
-        return "probation" if peer in state.probation else "unseated"
+        return "probation" if peer in state.membership.probation else "unseated"
 
     def peers(self) -> list[PeerRow]:
         state, recent = self.view.state, self._recent
         audited = Counter(peer for summary in recent for peer in summary.audited)
-        used = [0.0] * len(state.members)
+        used = [0.0] * len(state.membership.members)
         steps: dict[int, int] = {}
         for age, summary in enumerate(reversed(recent), 1):
             for peer, share in summary.shares.items():
                 if peer < len(used):
                     used[peer], steps[peer] = used[peer] + share, age
-        roles = {role: state.suspended(role) for role in state.suspensions}
+        roles = {role: state.suspended(role) for role in state.trials.suspensions}
         return [
             PeerRow(
                 peer,
-                state.members[peer].key.hex(),
-                state.members[peer].address,
+                state.membership.members[peer].key.hex(),
+                state.membership.members[peer].address,
                 self._standing(peer),
                 self.view.grid.place.get(peer),
-                {role: state.suspensions[role][peer].until for role in roles if peer in roles[role]},
+                {role: state.trials.suspensions[role][peer].until for role in roles if peer in roles[role]},
                 used[peer] / self._steps_due(peer, used[peer], steps.get(peer, 0)) if recent else None,
                 audited[peer],
                 self._credit.batches(peer),
-                state.names.get(peer, ""),
+                state.membership.names.get(peer, ""),
             )
-            for peer in map(PeerId, range(len(state.members)))
+            for peer in map(PeerId, range(len(state.membership.members)))
         ]
 
     def _steps_due(self, peer: PeerId, used: float, since_first: int) -> int:
@@ -151,5 +151,5 @@ class Chain:
                 len(case.panels[-1]) if case.panels else 0,
                 votes_needed(case, case.panels[-1]) if case.panels else 0,
             )
-            for key, case in self.view.state.cases.items()
+            for key, case in self.view.state.trials.cases.items()
         ]

@@ -111,7 +111,7 @@ class Watcher:
     def _last_step(self) -> int:
         """`swarmgrad local` may go on past the steps that the run was founded with."""
         view = self._chain.view
-        return max(self._settings.stop_at or view.run.steps, view.state.step)
+        return max(self._settings.stop_at or view.run.steps, view.state.training.step)
 
     def _condition(self, process: _Process | None, me: int | None) -> tuple[Condition, str]:
         view = self._chain.view
@@ -122,7 +122,7 @@ class Watcher:
             return condition, reason
         if me is not None and me in self._chain.bans.found:
             return "banned", self._chain.bans.found[me].reason
-        if view.state.step >= self._last_step:
+        if view.state.training.step >= self._last_step:
             return "finished", ""
         if process is None:
             return "stopped", ""
@@ -131,12 +131,12 @@ class Watcher:
         if trouble := self._home.trouble():
             return "paused", trouble
         if condition in ("starting", "training"):
-            joined, needed = roll.size(view.state) + len(view.state.waiting), view.voters_to_begin
+            joined, needed = roll.size(view.state) + len(view.state.membership.waiting), view.voters_to_begin
             if me is None and self._key:
                 return "waiting", self._log.refusal or "it has not been admitted yet"
             if joined < needed:
                 return "waiting", f"{joined} of the {needed} peers that the run needs have joined"
-            if me in view.state.waiting:
+            if me in view.state.membership.waiting:
                 needed = roll.planned_voters(view.run.rules, view.state)
                 return (
                     "waiting",
@@ -153,7 +153,10 @@ class Watcher:
 
     def _describe(self, process: _Process | None) -> Overview:
         chain, log, view = self._chain, self._log, self._chain.view
-        me = next((peer for peer, member in enumerate(view.state.members) if member.key == self._key), None)
+        me = next(
+            (peer for peer, member in enumerate(view.state.membership.members) if member.key == self._key),
+            None,
+        )
         condition, reason = self._condition(process, me)
         steps = list(log.steps)[-AVERAGED_STEPS:]
         usual = median(step.seconds for step in steps) if steps else None
@@ -174,14 +177,14 @@ class Watcher:
             advice=IF_ENDED if log.alone and me is not None and condition in ("paused", "waiting") else "",
             time=time.time(),
             last_commit_time=log.last_commit_time,
-            step=view.state.step,
+            step=view.state.training.step,
             steps=self._last_step,
             height=view.state.height,
             loss=log.loss,
             losses=log.curve.points(),
             metrics={name: points for name, curve in log.metrics.items() if (points := curve.points())},
             step_seconds=fmean(step.seconds for step in steps) if steps else None,
-            seconds_left=usual and usual * (self._last_step - view.state.step),
+            seconds_left=usual and usual * (self._last_step - view.state.training.step),
             phases={phase: fmean(step.phases[phase] for step in steps) for phase in PHASES if steps},
             recent_steps=list(log.steps),
             gradients=chain.gradients(),
@@ -194,9 +197,9 @@ class Watcher:
             roll=roll.size(view.state),
             hostile=view.hostile,
             fewest_voters=fewest_voters(view.hostile),
-            dialable=len(view.dialable & view.grid.voters - view.state.away),
+            dialable=len(view.dialable & view.grid.voters - view.state.membership.away),
             dialable_wanted=view.hostile + committee_count(voters, voters, view.hostile),
-            invitations_left=view.run.invitations - len(view.state.invitations),
+            invitations_left=view.run.invitations - len(view.state.membership.invitations),
             peers=chain.peers(),
             cases=chain.cases(),
             bans=[self._with_trial(ban) for ban in chain.bans.found.values()],

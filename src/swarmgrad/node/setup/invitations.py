@@ -110,8 +110,11 @@ def terms(run: Run) -> str:
 
 def choose_contacts(state: State, me: bytes, my_address: str) -> tuple[tuple[bytes, str], ...]:
     """The members that are most likely to answer: those seen lately, and of them the longest-serving."""
-    ranked = sorted(range(len(state.members)), key=lambda peer: (peer in state.away, -state.seen[peer]))
-    members = [state.members[peer] for peer in ranked if peer not in state.banned]
+    ranked = sorted(
+        range(len(state.membership.members)),
+        key=lambda peer: (peer in state.membership.away, -state.membership.seen[peer]),
+    )
+    members = [state.membership.members[peer] for peer in ranked if peer not in state.membership.banned]
     others = [(member.key, member.address) for member in members if member.address and member.key != me]
     # My own address may be newer than the ledger's, and I am the one contact that the volunteer knows.
     mine = [(me, my_address)] if my_address else []

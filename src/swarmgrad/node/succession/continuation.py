@@ -73,7 +73,7 @@ def found_successor(
     del latest
     state, run = view.state, reader.run
     me = _my_number(state, key)
-    if strangers := [peer for peer in without if peer >= len(state.members) or peer == me]:
+    if strangers := [peer for peer in without if peer >= len(state.membership.members) or peer == me]:
         raise UserError(f"peer {strangers[0]} cannot be left out: give the numbers of other members")
     if charter.steps <= model.step:
         taken = model.step * (charter.task.local_steps if charter.task.counts_gradients else 1)
@@ -95,7 +95,10 @@ def found_successor(
             raise UserError(f"{path} is damaged: replace it, or name the data's files under [task]")
 
     origin = _origin(reader, state, model.step, charter, me, without)
-    members = [replace(member, address=address) if member.key == key else member for member in state.members]
+    members = [
+        replace(member, address=address) if member.key == key else member
+        for member in state.membership.members
+    ]
     outer = replace(charter.outer, short_momentum=run.optimizer.short_momentum)
     charter = dataclasses.replace(charter, rules=replace(charter.rules, sources=(me,)), outer=outer)
     parameters, *moments = model.arrays
@@ -117,25 +120,33 @@ def found_successor(
 def _origin(
     reader: Reader, state: State, step: int, charter: Charter, me: PeerId, without: Collection[int]
 ) -> Origin:
-    run, left = reader.run, state.away - state.away_since.keys()
-    former = left.union(state.probation, state.waiting, map(PeerId, without)) - {me}
+    run, left = reader.run, state.membership.away - state.membership.away_since.keys()
+    former = left.union(state.membership.probation, state.membership.waiting, map(PeerId, without)) - {me}
     # The successor seats its founders with no roll call, so a newcomer must first show that it is there.
     absent = (
-        state.away.union(set(map(PeerId, range(len(state.members)))) - {*state.layout.seats}) - former - {me}
+        state.membership.away.union(
+            set(map(PeerId, range(len(state.membership.members)))) - {*state.membership.layout.seats}
+        )
+        - former
+        - {me}
     )
     same = run.keeps_data(charter.task, charter.seed)
     return Origin(
         reader.run_id,
         step,
-        banned=tuple(sorted(state.banned)),
-        absent=tuple(roll.latest_first(absent - state.banned, state.away_since, state.layout.seats)),
-        former=tuple(sorted(former - state.banned)),
-        dealt=state.dealt if same else 0,
+        banned=tuple(sorted(state.membership.banned)),
+        absent=tuple(
+            roll.latest_first(
+                absent - state.membership.banned, state.membership.away_since, state.membership.layout.seats
+            )
+        ),
+        former=tuple(sorted(former - state.membership.banned)),
+        dealt=state.training.dealt if same else 0,
         unused=batches.unused(state) if same else b"",
         data_since=run.data_since if same else step,
-        probation=tuple(sorted(item for item in state.probation.items() if item[0] != me)),
+        probation=tuple(sorted(item for item in state.membership.probation.items() if item[0] != me)),
         ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
-        admitted=run.admitted + len(state.invitations),
+        admitted=run.admitted + len(state.membership.invitations),
     )
 
 
@@ -159,8 +170,8 @@ def _check_same_model(reader: Reader, successor: Run, home: Home, parameters: Ve
 
 
 def _my_number(state: State, key: bytes) -> PeerId:
-    for peer, member in enumerate(state.members):
-        if member.key == key and peer not in state.banned:
+    for peer, member in enumerate(state.membership.members):
+        if member.key == key and peer not in state.membership.banned:
             return PeerId(peer)
     raise UserError("only a member can continue a run, and this peer is not one")
 
@@ -192,14 +203,20 @@ def follow(
                 )
         state, model = reader.despite_damage(reader.view).state, None
         with suppress(Invalid):
-            model = reader.history.model_at(run.start) if run.start == left_at <= state.step else None
+            model = (
+                reader.history.model_at(run.start) if run.start == left_at <= state.training.step else None
+            )
         if model is None and settings and run.start == left_at:
             model = catch_up(home, settings, reader, run, digest(data))
     held = checkpoints.initial(model.parameters, model.step, model.arrays[1:]) if model else ()
-    admitted = reader.run.admitted + len(state.invitations)
-    check_successor(run, Knowledge(kept, state.members, state.banned, held, admitted, reader.run_id), at_step)
+    admitted = reader.run.admitted + len(state.membership.invitations)
+    check_successor(
+        run,
+        Knowledge(kept, state.membership.members, state.membership.banned, held, admitted, reader.run_id),
+        at_step,
+    )
     told = [starting_point(run, checked=bool(model)), *changed_settings(reader.run, run)]
-    told += changed_roll(run, len(state.members), len(state.banned))
+    told += changed_roll(run, len(state.membership.members), len(state.membership.banned))
     told += given_up(left_at, saved)
     if is_source := home.run().is_source(home.identity().key):
         told.append("this peer's copy of all the earlier data may be pruned once the new run has trained")

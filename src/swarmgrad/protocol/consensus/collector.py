@@ -53,7 +53,7 @@ class Collector:
             return []
         stage, routes = self._stage, self._stage.router.routes
         ctx, first = stage.ctx, routes.place(stage.leader)[0]
-        doubted = stage.view.state.speeds.laggards | stage.view.quiet
+        doubted = stage.view.state.training.speeds.laggards | stage.view.quiet
 
         def fit(rows: Iterable[int]) -> Iterable[PeerId]:
             gateways = (peer for row in rows for peer in routes.gateways(row, stage.columns[0]))

@@ -81,7 +81,11 @@ class Departures:
         ctx = self._ctx
         if ctx.membership.for_good:
             return unconfirmed_heirs(ctx)
-        return unconfirmed_heirs(ctx, {*ctx.view.state.away, *self._notices}) if self._had_a_vote else []
+        return (
+            unconfirmed_heirs(ctx, {*ctx.view.state.membership.away, *self._notices})
+            if self._had_a_vote
+            else []
+        )
 
     def hear(self, signed: Signed, presence: Presence) -> None:
         if signed.signer not in self._notices:
@@ -106,11 +110,14 @@ class Departures:
         return membership.changes_standing(self._ctx.view.state, signed.signer, presence)
 
     def _gone(self) -> set[PeerId]:
-        return {*self._ctx.view.state.away, *self._notices, *self._ctx.down, *self._unanswered}
+        return {*self._ctx.view.state.membership.away, *self._notices, *self._ctx.down, *self._unanswered}
 
     def _is_fickle(self, peer: PeerId) -> bool:
         state = self._ctx.view.state
-        return roll.is_fickle(state, peer) or state.step < self._retracted.get(peer, -inf) + roll.FICKLE_STEPS
+        return (
+            roll.is_fickle(state, peer)
+            or state.training.step < self._retracted.get(peer, -inf) + roll.FICKLE_STEPS
+        )
 
     def _losses(self) -> Iterator[tuple[int, int]]:
         """For this layout and the next, how many voters are known to be gone, and how many it can spare.
@@ -119,9 +126,12 @@ class Departures:
         is lost without them, when they could as well stop the run by silence.
         """
         view, state, gone = self._ctx.view, self._ctx.view.state, self._gone()
-        if state.height >= state.next_layout_at:
-            gone |= state.unanswered
-        for seats in view.grid.voters, state.next_layout.seats if state.next_layout else ():
+        if state.height >= state.membership.next_layout_at:
+            gone |= state.membership.unanswered
+        for seats in (
+            view.grid.voters,
+            state.membership.next_layout.seats if state.membership.next_layout else (),
+        ):
             lost, spare = gone.intersection(seats), max(1, len(seats) - quorum(len(seats)))
             doubted = min(view.hostile, sum(map(self._is_fickle, lost))) if len(lost) <= spare else 0
             yield len(lost) - doubted, spare
@@ -179,12 +189,12 @@ class Departures:
     def review(self, unanswered: Set[PeerId], *, polling: bool, paused: bool) -> None:
         """Call after each block and heartbeat, with who has failed a poll, and whether any may yet."""
         ctx, self._unanswered = self._ctx, unanswered
-        if ctx.me != NOBODY and ctx.me not in ctx.view.state.away:
+        if ctx.me != NOBODY and ctx.me not in ctx.view.state.membership.away:
             ctx.membership.applied_at = None
         for peer in [peer for peer, notice in self._notices.items() if not self._is_news(*notice)]:
             del self._notices[peer]
-            if peer not in ctx.view.state.away:
-                self._retracted[peer] = ctx.view.state.step
+            if peer not in ctx.view.state.membership.away:
+                self._retracted[peer] = ctx.view.state.training.step
         if not self._is_due():
             self._due_since = None
         elif self._due_since is None:
@@ -198,7 +208,7 @@ class Departures:
             self._give_notice()
             if not self._departed and self._is_free(polling=polling, paused=paused):
                 self._departed = True
-                ctx.reach(Milestone.DEPARTED, ctx.view.state.step)
+                ctx.reach(Milestone.DEPARTED, ctx.view.state.training.step)
 
     def _give_notice(self) -> None:
         ctx = self._ctx
@@ -216,7 +226,7 @@ class Departures:
         if asked_at is not None and ctx.now < asked_at + MIN_TICK_SECONDS and not ctx.stopwatch.tick(ctx.now):
             # A block that does not advance the clock takes my request for a seat as a sign that I am there.
             return False
-        if ctx.me in view.state.banned:
+        if ctx.me in view.state.membership.banned:
             return True
         if ctx.me == NOBODY:
             return not ctx.membership.for_good
@@ -253,8 +263,16 @@ class Departures:
         if membership.could_go_on(rules, state, gone):
             return False
         # Unlike a leaver that lingers, these have called since the ledger last heard of them.
-        callers = {peer for peer in ctx.links & state.away if ctx.linked.get(peer, 0) > state.seen[peer]}
+        callers = {
+            peer
+            for peer in ctx.links & state.membership.away
+            if ctx.linked.get(peer, 0) > state.membership.seen[peer]
+        }
         guests = len(ctx.admitted) if rules.admission != "open" else 0
-        promoted = state.probation.keys() - state.away - state.banned if trainees else set()
-        roll.imagine(rules, state, callers - state.banned, promoted, guests)
+        promoted = (
+            state.membership.probation.keys() - state.membership.away - state.membership.banned
+            if trainees
+            else set()
+        )
+        roll.imagine(rules, state, callers - state.membership.banned, promoted, guests)
         return membership.could_go_on(rules, state, gone - callers)

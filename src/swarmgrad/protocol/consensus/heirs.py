@@ -16,13 +16,13 @@ def unconfirmed_heirs(ctx: Context, leavers: Set[PeerId] = frozenset()) -> list[
     They vote only on a saved ledger, so any later block speaks for them.
     """
     view, state = ctx.view, ctx.view.state
-    if state.height > state.layout_since or not state.height:
+    if state.height > state.membership.layout_since or not state.height:
         return []
     heirs = {peer for peer in view.grid.voters - leavers - {ctx.me} if not roll.has_left(state, peer)}
     if not heirs:
         return []
     # Without a seat I can ask only over links. Between two that take no calls, a relay holds the block.
-    hosts = view.dialable - state.banned
+    hosts = view.dialable - state.membership.banned
     reachable = heirs & hosts or (heirs if ctx.me in hosts else hosts & ctx.links)
     needed = min(view.tolerated + 1, MOST_WITNESSES, max(1, len(reachable - ctx.down)))
     holders = {peer for peer in heirs | reachable if ctx.saved.get(peer, 0) >= state.height}

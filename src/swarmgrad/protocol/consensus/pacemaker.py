@@ -42,7 +42,7 @@ def idle_seconds(stage: Stage) -> float:
     """A leader's rest before a block without a step. Terms count blocks, and jurors need time to compute."""
     if awaits_restarts(stage.view) and not stage.view.handing_over:
         return UNFIT_SECONDS
-    trying = stage.view.state.cases and not stage.view.handing_over
+    trying = stage.view.state.trials.cases and not stage.view.handing_over
     return max(IDLE_SECONDS, stage.ctx.step_seconds / 2 if trying else 0)
 
 
@@ -52,7 +52,7 @@ def backoff(stage: Stage, timeouts: int, *, after_redraws: bool = True) -> float
     Redraws from before I took part do not show that my waits are too short, and those begin as ample guesses.
     """
     state = stage.view.state
-    redraws = min(state.redraws, state.height - stage.ctx.resumed_height)
+    redraws = min(state.membership.redraws, state.height - stage.ctx.resumed_height)
     return float(BACKOFF ** min(timeouts + 2 * after_redraws * max(0, redraws - 1), 12))
 
 

@@ -29,7 +29,7 @@ class Stage:
     ) -> None:
         self.ctx, self.router, self.model = ctx, router, model
         self.view = view = ctx.view
-        self.grid, self.height, self.step = view.grid, view.height, view.state.step + 1
+        self.grid, self.height, self.step = view.grid, view.height, view.state.training.step + 1
         self.row, self.column = self.grid.place[ctx.me]
         self.columns = self.grid.columns_of(ctx.me)
         """Those whose slices I recompute."""
@@ -47,8 +47,8 @@ class Stage:
         self.round = self.setbacks = 0
         """`setbacks` counts the rounds that have failed although their leaders were there."""
         few = len(self.grid.voters) < view.voters_to_begin or self._has_yet_to_declare_invitations()
-        finished = view.state.step >= ctx.options.stop_at
-        self.behind = model.step < view.state.step
+        finished = view.state.training.step >= ctx.options.stop_at
+        self.behind = model.step < view.state.training.step
         """A computation keeps me from applying the last step, so I am here only for a handover."""
         self.training = not (few or view.handing_over or shortage.is_short(view) or finished or self.behind)
         gathering = few and not membership.awaits_layout(view)
@@ -61,7 +61,11 @@ class Stage:
     def _has_yet_to_declare_invitations(self) -> bool:
         """A lone organizer first says how many it has invited, since the first step may wait for them."""
         state, alone = self.view.state, self.grid.voters == {self.ctx.me}
-        return alone and not state.first_step and self.ctx.membership.issued.count > state.issued_invitations
+        return (
+            alone
+            and not state.first_step
+            and self.ctx.membership.issued.count > state.membership.issued_invitations
+        )
 
     @property
     def leader(self) -> PeerId:

@@ -76,7 +76,7 @@ class Court:
     @property
     def doubted(self) -> set[PeerId]:
         """Those in whose work I have lately seen a near miss."""
-        now = self._ctx.view.state.step
+        now = self._ctx.view.state.training.step
         return {peer for peer, step in self._near_misses.items() if now < step + DOUBT_STEPS}
 
     def _excuses(self, accusation: Accusation) -> bool:
@@ -121,7 +121,7 @@ class Court:
     def _is_live(self, signed: Signed) -> bool:
         state, made = self._ctx.view.state, read_as(signed, Accusation)
         limit = cases.CHALLENGE_BLOCKS if made.charge is Charge.WITHHOLDING else cases.LIMITATION_BLOCKS
-        moot = signed.digest in state.cases or cases.is_moot(state, made)
+        moot = signed.digest in state.trials.cases or cases.is_moot(state, made)
         return not moot and state.height - made.height < limit
 
     def _follow_up(self, challenge: Accusation, bundle: Blob, dismiss: Callable[[], None]) -> None:

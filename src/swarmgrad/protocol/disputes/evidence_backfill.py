@@ -34,11 +34,11 @@ class EvidenceBackfill:
                 reached, lacking = result
                 for case in lacking:
                     self._add(case, FIRST_PAUSE_SECONDS)
-                if not reached.state.banned >= goal.banned:
+                if not reached.state.membership.banned >= goal.membership.banned:
                     last = min(reached.state.height + PAGE_BLOCKS, goal.height)
                     ctx.forever.run(FindBans(reached, last), found)
 
-        if self._exhibits.archiving and goal.banned:
+        if self._exhibits.archiving and goal.membership.banned:
             found((ledger.genesis(ctx.view.run, ctx.view.domain.run_id, ctx.view.verifier), []))
 
     def attempted(self, case: Case, saved: bool, pause: float = FIRST_PAUSE_SECONDS) -> None:

@@ -43,10 +43,10 @@ class Exhibits:
     def links(self) -> set[PeerId]:
         """Either a holder or a juror may be unable to take calls, and jurors pass exhibits on."""
         state, me, peers = self._ctx.view.state, self._ctx.me, set[PeerId]()
-        for case in state.cases.values():
+        for case in state.trials.cases.values():
             jurors = juries.called(case) if evidence.has_exhibits(self._ctx.view, case.charge) else ()
             for holder in _parties(case)[: 1 + juries.is_hung(state, case)]:
-                hidden = not state.members[holder].address
+                hidden = not state.membership.members[holder].address
                 if me == holder:
                     # Links that I have not asked for would share a budget with any flood.
                     peers.update(jurors)
@@ -62,9 +62,9 @@ class Exhibits:
     def _carry(self) -> None:
         """Where few take calls, no honest one may be on a jury. So all pass on a hung case's exhibits."""
         ctx, view = self._ctx, self._ctx.view
-        for key in self._carried.keys() - view.state.cases.keys():
+        for key in self._carried.keys() - view.state.trials.cases.keys():
             self._carried.pop(key).close()
-        for key, case in view.state.cases.items():
+        for key, case in view.state.trials.cases.items():
             stuck = juries.is_hung(view.state, case) and _parties(case)[0] not in view.dialable
             if stuck and key not in self._carried and ctx.me in view.dialable:
                 routes, self._carried[key] = routes_of(view), ctx.forever.child()
@@ -77,7 +77,7 @@ class Exhibits:
         Call before the blobs are swept, since a peer that was cut off learns of the case many blocks late.
         """
         ctx = self._ctx
-        for case in ctx.view.state.cases.values():
+        for case in ctx.view.state.trials.cases.values():
             if ctx.me in (case.accuser, *case.accused) or case.charge is Charge.WITHHOLDING:
                 for blob in self._held(case):
                     ctx.blobs.hold(blob, ctx.view.height + cases.CHALLENGE_BLOCKS)
@@ -89,7 +89,7 @@ class Exhibits:
     def review(self) -> None:
         """Call after each commit."""
         self._carry()
-        for case in self._ctx.view.state.cases.values():
+        for case in self._ctx.view.state.trials.cases.values():
             if case.charge is Charge.WITHHOLDING and case.accused[0] == self._ctx.me:
                 self._answer(case)
 
@@ -130,7 +130,9 @@ class Exhibits:
         self._retrying = self._record(case, self._dialable(case), ended, relink)
 
     def _dialable(self, case: Case) -> list[PeerId]:
-        return [juror for juror in juries.called(case) if self._ctx.view.state.members[juror].address]
+        return [
+            juror for juror in juries.called(case) if self._ctx.view.state.membership.members[juror].address
+        ]
 
     @property
     def archiving(self) -> bool:

@@ -47,5 +47,5 @@ class Health:
     def report(self) -> list[Signed]:
         """What the ledger has yet to learn."""
         ctx = self._ctx
-        is_news = self.fit == (ctx.me in ctx.view.state.unfit)
+        is_news = self.fit == (ctx.me in ctx.view.state.trials.unfit)
         return [ctx.sign(Fitness(ctx.view.height, self.fit))] if is_news else []

@@ -46,7 +46,7 @@ def recomputation(accusation: Accusation) -> Recompute:
 
 def _rota_blocks(view: View) -> int:
     """As few as leave every step enough contributors."""
-    trials = (case for case in view.state.cases.values() if case.charge is Charge.GRADIENT)
+    trials = (case for case in view.state.trials.cases.values() if case.charge is Charge.GRADIENT)
     called = {peer for case in trials for peer in juries.called(case)}
     return min(max(1, ceil(len(called) / (ROTA_SHARE * len(view.grid.voters)))), ROTA_BLOCKS)
 
@@ -79,10 +79,10 @@ class Juror:
         ctx, state = self._ctx, self._ctx.view.state
         self._may_work = False
         for key in list(self._trials):
-            case = state.cases.get(key)
+            case = state.trials.cases.get(key)
             if case is None or ctx.me not in juries.judges(case):
                 self._trials.pop(key).scope.close()
-        for key, case in state.cases.items():
+        for key, case in state.trials.cases.items():
             if key not in self._trials and ctx.me in juries.called(case):
                 self._open(key, case)
             if trial := self._trials.get(key):
@@ -126,20 +126,22 @@ class Juror:
         """
         view, trial = self._ctx.view, self._next()
         # After a veto my own gradient is ready, so there is time for another.
-        if not one_gradient_fits or view.state.vetoes or len(view.grid.voters) < MIN_ROTA_VOTERS:
+        if not one_gradient_fits or view.state.trials.vetoes or len(view.grid.voters) < MIN_ROTA_VOTERS:
             # Three gradients would make me late, so an audit that I owe puts a trial off by one block.
-            owes_audit = self._ctx.me in view.audits.on_duty and not (self._overdue or view.state.vetoes)
+            owes_audit = self._ctx.me in view.audits.on_duty and not (
+                self._overdue or view.state.trials.vetoes
+            )
             self._overdue = owes_audit and trial is not None and not self._is_urgent(trial)
             self._may_work = not self._overdue
             # If I gave it up before the veto, it would now come too late.
-            return one_gradient_fits and view.redoing and self._skipped == view.state.step
+            return one_gradient_fits and view.redoing and self._skipped == view.state.training.step
         on_rota = trial is not None and (
             self._overdue or (view.height + self._ctx.me) % _rota_blocks(view) == 0
         )
         excused, self._overdue = on_rota and not auditing, on_rota and auditing
         self._may_work = excused or (trial is not None and self._is_urgent(trial))
         if excused or auditing:
-            self._skipped = view.state.step
+            self._skipped = view.state.training.step
         return excused
 
     @property

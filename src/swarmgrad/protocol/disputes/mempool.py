@@ -79,14 +79,16 @@ class Mempool:
                 and not ctx.membership.leaving
                 else []
             )
-        if ctx.me in ctx.view.state.banned:
+        if ctx.me in ctx.view.state.membership.banned:
             return []
         statements = [ctx.membership.presence if self._owes_presence() else None, self._news_of_invitations()]
         return [ctx.sign(statement) for statement in statements if statement]
 
     def _owes_presence(self) -> bool:
         ctx, view, state = self._ctx, self._ctx.view, self._ctx.view.state
-        unseen = state.height - state.seen[ctx.me] >= clock.absence_blocks(view.run.rules, state) // 2
+        unseen = (
+            state.height - state.membership.seen[ctx.me] >= clock.absence_blocks(view.run.rules, state) // 2
+        )
         return (
             ctx.membership.needs_entry
             or membership.changes_terms(state, ctx.me, ctx.membership.presence)
@@ -95,15 +97,21 @@ class Mempool:
             or (
                 unseen
                 and not ctx.membership.leaving
-                and (state.first_step != b"" or ctx.me not in state.waiting)
+                and (state.first_step != b"" or ctx.me not in state.membership.waiting)
             )
         )
 
     def _news_of_invitations(self) -> Invitations | None:
         ctx, state = self._ctx, self._ctx.view.state
         issued = ctx.membership.issued
-        withdrawn = sorted(issued.withdrawn - state.withdrawn - state.invitations)[:MAX_ENTRIES]
-        if withdrawn or issued.count > state.issued_invitations or issued.void_below > state.void_below:
+        withdrawn = sorted(issued.withdrawn - state.membership.withdrawn - state.membership.invitations)[
+            :MAX_ENTRIES
+        ]
+        if (
+            withdrawn
+            or issued.count > state.membership.issued_invitations
+            or issued.void_below > state.membership.void_below
+        ):
             return Invitations(ctx.view.height, issued.count, tuple(withdrawn), issued.void_below)
         return None
 

@@ -27,7 +27,7 @@ def weigh(health: Health, scope: Scope, claim: Claim, then: Callable[[Finding], 
         if result is Finding.INNOCENT or claim.accusation.charge is not Charge.GRADIENT:
             return confirmed(result)
         spec, given = gradients.disputed(claim.accusation)
-        true = confirmations.true_digest(claim.view.state.rounds, spec, given.column, given.columns)
+        true = confirmations.true_digest(claim.view.state.training.rounds, spec, given.column, given.columns)
         if isinstance(claim.expected, bytes) and claim.expected == true:
             return confirmed(result)  # The round's checkers have made the second computation.
         return scope.run(Confirm(spec, claim), confirmed)

@@ -21,12 +21,12 @@ class Addresses:
         self._height = ctx.view.height
 
     def member(self, peer: PeerId) -> Member:
-        member = self._ctx.view.state.members[peer]
+        member = self._ctx.view.state.membership.members[peer]
         return replace(member, address=self._moves[peer][-1][1].address) if peer in self._moves else member
 
     def tell(self, peer: PeerId) -> None:
         ctx = self._ctx
-        moved = ctx.me >= 0 and ctx.view.state.members[ctx.me].address != ctx.membership.address
+        moved = ctx.me >= 0 and ctx.view.state.membership.members[ctx.me].address != ctx.membership.address
         if moved:
             ctx.send([peer], ctx.sign(Whereabouts(ctx.view.height, ctx.membership.address)))
         for mover, moves in self._moves.items():
@@ -37,7 +37,10 @@ class Addresses:
         """Returns whether it was news. A running swarm needs no gossip, as its next block brings the word."""
         ctx, peer = self._ctx, signed.signer
         known = [move for move in self._moves.get(peer, ()) if move[1].height >= notice.height]
-        stale = notice.height <= ctx.view.state.announced.get(peer, 0) or notice.height > ctx.view.height + 1
+        stale = (
+            notice.height <= ctx.view.state.membership.announced.get(peer, 0)
+            or notice.height > ctx.view.height + 1
+        )
         if stale or peer == ctx.me or len(known) == MOVES_PER_HEIGHT or self._taken.is_spent(peer):
             return False
         if any(move[0] == signed or move[1].height > notice.height for move in known):
@@ -51,7 +54,7 @@ class Addresses:
         return moved
 
     def sweep(self) -> None:
-        announced = self._ctx.view.state.announced
+        announced = self._ctx.view.state.membership.announced
         if self._height != self._ctx.view.height:
             self._height = self._ctx.view.height
             self._taken.refill()

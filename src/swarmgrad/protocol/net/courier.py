@@ -137,7 +137,7 @@ class Courier:
             self._pass_on(relay, parcel, blob)
             return None
         content = read_letter(signed)
-        if signed.signer == ctx.me or signed.signer in ctx.view.state.banned:
+        if signed.signer == ctx.me or signed.signer in ctx.view.state.membership.banned:
             return None
         if isinstance(content, Receipt):
             self._on_receipt(relay, parcel, content)

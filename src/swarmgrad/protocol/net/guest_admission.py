@@ -57,7 +57,7 @@ class GuestAdmission:
         ctx, application = self._ctx, self._shown[guest]
         try:
             # One that has just joined is about to get its number, and an open run has no secrets.
-            known = any(member.key == application.member.key for member in ctx.view.state.members)
+            known = any(member.key == application.member.key for member in ctx.view.state.membership.members)
             if not known and ctx.view.run.rules.admission != "open":
                 admission.check_applicant(ctx.view, ctx.view.state, application)
             ctx.admitted.add(guest)
@@ -67,7 +67,11 @@ class GuestAdmission:
 
     def on_commit(self) -> None:
         state = self._ctx.view.state
-        if self._spent != (spent := len(state.invitations) + len(state.withdrawn) + state.void_below):
+        if self._spent != (
+            spent := len(state.membership.invitations)
+            + len(state.membership.withdrawn)
+            + state.membership.void_below
+        ):
             self._spent = spent
             for guest in sorted(self._ctx.admitted):
                 self._check(guest)

@@ -135,7 +135,7 @@ class Loader:
         """Only as many as fit: beyond those, single batches are cheaper than the same shards over again."""
         if (dataset := self._task.dataset) is None:
             return
-        numbers = batches.shards_of(dataset, self._ctx.view.state.hands.get(self._ctx.me, b""))
+        numbers = batches.shards_of(dataset, self._ctx.view.state.training.hands.get(self._ctx.me, b""))
         before = self._own
         self._own = {number: before[number] for number in numbers if number in before}
         room = self._shards if self._room == 1 else int(self._room * self._shards) - len(self._task.shards)
@@ -184,7 +184,9 @@ class Loader:
         expected = order.holders.copy()
 
         def dial() -> None:
-            others = sorted(peer for peer in ctx.view.grid.voters if ctx.view.state.members[peer].address)
+            others = sorted(
+                peer for peer in ctx.view.grid.voters if ctx.view.state.membership.members[peer].address
+            )
             guesses = ctx.random.sample(others, min(len(others), GUESSES * order.late))
             order.holders[:] = dict.fromkeys(
                 peer for peer in (*expected, *self._helpers, *guesses) if peer != ctx.me
@@ -240,7 +242,7 @@ class Loader:
         sources = ctx.random.sample(ctx.view.run.rules.sources, len(ctx.view.run.rules.sources))
         keepers = holders.ring(ctx.view).keepers(number, self._shards) if number is not None else []
         likely = ctx.some_links(2) if self._room == 1 else keepers if self._keepers_hold else []
-        owners = [owner] if owner is not None and owner < len(ctx.view.state.members) else []
+        owners = [owner] if owner is not None and owner < len(ctx.view.state.membership.members) else []
         ranked = dict.fromkeys([*likely, *sources, *self._helpers, *owners, *keepers])
         return [peer for peer in ranked if peer != ctx.me]
 

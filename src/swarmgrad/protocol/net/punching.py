@@ -79,7 +79,7 @@ class Puncher:
         ctx, view = self._ctx, self._ctx.view
         if ctx.me < 0 or ctx.seated or ctx.membership.address:
             return set()
-        voters = view.state.offering & view.grid.voters
+        voters = view.state.membership.offering & view.grid.voters
         if not (stalled or relays_are_idle(view)):
             return ctx.links.intersection(voters)
         ring = sorted(voters, key=lambda peer: (peer not in ctx.links, peer < ctx.me, peer))

@@ -168,4 +168,9 @@ def relays_are_idle(view: View) -> bool:
 def routes_of(view: View, layout: Layout | None = None) -> Routes:
     """By default, those of the current layout."""
     state = view.state
-    return _routes(layout or state.layout, frozenset(state.banned), view.dialable, view.run.rules.mesh_peers)
+    return _routes(
+        layout or state.membership.layout,
+        frozenset(state.membership.banned),
+        view.dialable,
+        view.run.rules.mesh_peers,
+    )

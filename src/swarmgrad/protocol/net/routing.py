@@ -32,7 +32,7 @@ def stand_ins(ctx: Context, routes: Routes) -> frozenset[PeerId]:
     if not routes.star or (ctx.me in view.dialable and len(voters & {ctx.me, *ctx.links}) >= view.quorum):
         return frozenset()
     exposed = len(view.dialable & ctx.links & voters) <= view.hostile
-    return view.dialable - voters - view.state.banned - {ctx.me} if exposed else frozenset()
+    return view.dialable - voters - view.state.membership.banned - {ctx.me} if exposed else frozenset()
 
 
 class Router:
@@ -64,10 +64,12 @@ class Router:
     def punched_relays(self, peer: PeerId) -> list[PeerId]:
         """My neighbours behind NAT that are likely to have punched a link to a peer as well."""
         ctx, view = self._ctx, self._ctx.view
-        if peer not in view.state.offering or peer not in view.grid.place:
+        if peer not in view.state.membership.offering or peer not in view.grid.place:
             return []
         return sorted(
-            view.state.offering & ctx.links & (ctx.links if view.meshed else view.grid.neighbours(peer))
+            view.state.membership.offering
+            & ctx.links
+            & (ctx.links if view.meshed else view.grid.neighbours(peer))
         )
 
     def is_dialled(self, peer: PeerId) -> bool:

@@ -70,7 +70,7 @@ class Server:
             return False
         # A vote shows in the block after its own. Before the first block there is nothing to have missed,
         # except the last steps of a run before.
-        linked, seen = ctx.linked.get(peer, 0), view.state.seen[peer]
+        linked, seen = ctx.linked.get(peer, 0), view.state.membership.seen[peer]
         if linked <= 1 or linked == self._restarted.get(peer):
             return (linked == 1 and not view.run.origin) or seen > linked + 1
         moving = ctx.now < ctx.committed_at + 1 + 1.5 * ctx.step_seconds
@@ -162,7 +162,7 @@ class Server:
         A juror may have had one before the case and dropped it, and a case without them counts against me.
         """
         ctx = self._ctx
-        for key, case in ctx.view.state.cases.items():
+        for key, case in ctx.view.state.trials.cases.items():
             owed = (
                 case.accuser == ctx.me
                 and case.charge is not Charge.WITHHOLDING

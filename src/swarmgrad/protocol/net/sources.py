@@ -31,7 +31,7 @@ class Sources:
 
     def _weight(self, peer: PeerId) -> float:
         ctx = self._ctx
-        speed = 1 if ctx.suspects(peer) else max(1, ctx.view.state.speeds.of(peer))
+        speed = 1 if ctx.suspects(peer) else max(1, ctx.view.state.training.speeds.of(peer))
         return float(speed**SKEW / max(1, self.slowness(peer)) ** DISTRUST)
 
     def sample(self, peers: Iterable[PeerId], count: int) -> list[PeerId]:

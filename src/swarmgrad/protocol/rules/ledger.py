@@ -17,7 +17,7 @@ from swarmgrad.protocol.rules.state import batches, clock, roll
 from swarmgrad.protocol.rules.state.audits import MAX_REQUIRED_AUDITS
 from swarmgrad.protocol.rules.state.leaders import FAVOURED_ROUNDS
 from swarmgrad.protocol.rules.state.seals import seal_of
-from swarmgrad.protocol.rules.state.state import LedgerEvent, State
+from swarmgrad.protocol.rules.state.state import LedgerEvent, Membership, State, Training, Trials
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import confirmations, efforts
 from swarmgrad.protocol.rules.trials import cases, fitness
@@ -73,24 +73,29 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
     state = State(
         tip=run_id,
         beacon=beacon,
-        draw=beacon[:DRAW_BYTES],
-        radii=radius.first(run.calibration, beacon),
-        step=run.start,
-        hashed_step=run.start - 1,
-        checkpoint=(run.start, run.checkpoint),
-        members=list(run.founders),
-        seen=[0] * founders,
-        away={*origin.absent, *origin.former},
-        banned=set(origin.banned),
-        dealt=origin.dealt,
-        returned=batches.inherited(run, origin.unused),
-        probation=dict(origin.probation),
-        away_since={peer: -rank for rank, peer in enumerate(origin.absent)},
-        issued_invitations=invited,
-        unused_invitations=invited,
-        layout=Layout((), (), 1, 0, 0),
+        training=Training(
+            draw=beacon[:DRAW_BYTES],
+            radii=radius.first(run.calibration, beacon),
+            step=run.start,
+            hashed_step=run.start - 1,
+            checkpoint=(run.start, run.checkpoint),
+            dealt=origin.dealt,
+            returned=batches.inherited(run, origin.unused),
+        ),
+        membership=Membership(
+            members=list(run.founders),
+            seen=[0] * founders,
+            away={*origin.absent, *origin.former},
+            banned=set(origin.banned),
+            probation=dict(origin.probation),
+            away_since={peer: -rank for rank, peer in enumerate(origin.absent)},
+            issued_invitations=invited,
+            unused_invitations=invited,
+            layout=Layout((), (), 1, 0, 0),
+        ),
+        trials=Trials(),
     )
-    state.layout = membership.first_layout(rules, state)
+    state.membership.layout = membership.first_layout(rules, state)
     batches.deal(run, state)
     return View(run, Domain(run_id), verifier, state)
 
@@ -102,18 +107,25 @@ def checkpoint_is_due(run: Run, step: int) -> bool:
 def _draft(view: View) -> State:
     state = view.state.draft()
     state.height += 1
-    state.recent_columns = [*state.recent_columns[-cases.LIMITATION_BLOCKS :], view.grid.columns]
+    state.trials.recent_columns = [
+        *state.trials.recent_columns[-cases.LIMITATION_BLOCKS :],
+        view.grid.columns,
+    ]
     return state
 
 
 def _defer(view: View, state: State, signed: Signed, deferral: Deferral) -> list[LedgerEvent]:
     """Only before the step that asks for the batch again, or its member could choose between two values."""
-    peer, turn = signed.signer, deferral.step + LANES - state.step - 1
+    peer, turn = signed.signer, deferral.step + LANES - state.training.step - 1
     require(0 < turn < LANES and not view.lineup, "a deferral out of turn")
-    source = state.lanes[turn].missed.get(peer)
+    source = state.training.lanes[turn].missed.get(peer)
     require(source and source.step == deferral.step, "a deferral of no unused gradient")
     view.check_signed(signed)
-    state.lanes = (*state.lanes[:turn], state.lanes[turn].deferring(peer), *state.lanes[turn + 1 :])
+    state.training.lanes = (
+        *state.training.lanes[:turn],
+        state.training.lanes[turn].deferring(peer),
+        *state.training.lanes[turn + 1 :],
+    )
     return []
 
 
@@ -158,7 +170,7 @@ def priority(view: View, entry: Entry) -> tuple[int, int]:
     if isinstance(entry, Application):
         return 2, 0
     if isinstance(read(entry), Presence | Effort | Deferral | Fitness):
-        return 2, view.state.announced.get(entry.signer, 0)
+        return 2, view.state.membership.announced.get(entry.signer, 0)
     return 1, len(entry.body)
 
 
@@ -195,7 +207,8 @@ def _check_parent(view: View, block: Block, *, vouched: bool) -> None:
     if certificate and not vouched and (Phase.PRECOMMIT, state.tip, certificate) not in view.parent_proofs:
         signers = bitmap.unpack(certificate.signers)
         require(
-            len(signers) >= state.quorum and signers[-1] < len(state.members), "a thin parent certificate"
+            len(signers) >= state.quorum and signers[-1] < len(state.membership.members),
+            "a thin parent certificate",
         )
         message = view.domain.vote(state.height, certificate.round, Phase.PRECOMMIT, state.tip)
         view.certificates.check_bls(signers, message, certificate.signature)
@@ -224,23 +237,32 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     require(sum(note.target in grid.voters for note in notes) <= MAX_REQUIRED_AUDITS, "too many audits")
     targets = {note.target for note in notes}
     if view.lineup:
-        require(confirmations.cover(view, state.rounds, work.slices, state_hash), "an unconfirmed round")
+        require(
+            confirmations.cover(view, state.training.rounds, work.slices, state_hash), "an unconfirmed round"
+        )
         targets = set(view.lineup.trainers)
 
-    state.radii = radius.follow(view.gauges, calibration, view.sampled, work.slices, state.beacon)
-    state.step, state.redraws, state.vetoes = state.step + 1, 0, 0
-    state.carries = state.carries.after(grid, state.step, work)
+    state.training.radii = radius.follow(view.gauges, calibration, view.sampled, work.slices, state.beacon)
+    state.training.step, state.membership.redraws, state.trials.vetoes = state.training.step + 1, 0, 0
+    state.training.carries = state.training.carries.after(grid, state.training.step, work)
     turnout = sum(bitmap.count(result.contributors) for result in work.slices) / grid.columns
     usual = view.usual_inputs(round(turnout))
-    state.turnout = usual + (turnout - usual) / min(state.step - view.run.start, TURNOUT_STEPS)
-    unconfirmed = confirmations.lacking(view, state.rounds, state_hash)
-    settled, waived = view.dues.settle(work, state_hash, view.effort, state.waivers, unconfirmed)
-    state.lanes, state.draw = (*state.lanes[1:], settled), state.beacon[:DRAW_BYTES]
-    forfeits.count(state.waivers, sorted(waived))
+    state.training.turnout = usual + (turnout - usual) / min(
+        state.training.step - view.run.start, TURNOUT_STEPS
+    )
+    unconfirmed = confirmations.lacking(view, state.training.rounds, state_hash)
+    settled, waived = view.dues.settle(work, state_hash, view.effort, state.training.waivers, unconfirmed)
+    state.training.lanes, state.training.draw = (
+        (*state.training.lanes[1:], settled),
+        state.beacon[:DRAW_BYTES],
+    )
+    forfeits.count(state.training.waivers, sorted(waived))
     batches.strike_off(view.run, state, view.picks)
     confirmations.prune(state, work)
     excused = view.audits.on_duty | view.benched
-    state.speeds = state.speeds.after(state.step, state.step - view.run.start, view.dues, work, excused)
+    state.training.speeds = state.training.speeds.after(
+        state.training.step, state.training.step - view.run.start, view.dues, work, excused
+    )
     resting.note_deliveries(view, state, work)
     return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
 
@@ -271,10 +293,10 @@ def sealed(view: View, draft: Block, *, vouched: bool = False) -> bytes:
 
 def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
     state = _draft(view)
-    require(block.height == view.height and block.hashed_step == state.step, "a block out of order")
+    require(block.height == view.height and block.hashed_step == state.training.step, "a block out of order")
     handing_over = block.handover or (view.handing_over and not block.work)
     require((block.state_hash is None) == handing_over, "a misplaced state hash")
-    due = checkpoint_is_due(view.run, state.step) and not handing_over
+    due = checkpoint_is_due(view.run, state.training.step) and not handing_over
     require((block.checkpoint is not None) == due, "a misplaced checkpoint")
     require(not block.redraw or (block.work is None and block.round >= REDRAW_ROUND), "a premature redraw")
     require(not block.handover or not (block.work or block.redraw), "a handover in a block with another use")
@@ -286,32 +308,35 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
 
     state.tip, state.beacon, state.quorum = tip, digest(block.beacon), view.quorum
     if block.state_hash:
-        state.hashed_step, state.recent_hashes[state.step] = state.step, block.state_hash
-        state.recent_hashes.pop(state.step - cases.LIMITATION_BLOCKS - 2, None)
+        state.training.hashed_step, state.training.recent_hashes[state.training.step] = (
+            state.training.step,
+            block.state_hash,
+        )
+        state.training.recent_hashes.pop(state.training.step - cases.LIMITATION_BLOCKS - 2, None)
     clock.advance(state, block)
     forfeits.count(state.lost_turns, map(view.leader, range(min(block.round, FAVOURED_ROUNDS))))
     if block.checkpoint:
-        state.checkpoint = state.step, block.checkpoint
+        state.training.checkpoint = state.training.step, block.checkpoint
     if block.parent_certificate:
         membership.note_signers(state, block.parent_certificate.signers)
     news = [news for entry in block.entries for news in _enter(view, state, entry)]
     checked = block.state_hash or all(cases.fits_hash(entry, state, None) for entry in block.entries)
     require(checked, "an accusation of a gradient at unpublished parameters")
     veto = not block.work and cases.justifies_veto(view, news)
-    state.vetoes += veto
+    state.trials.vetoes += veto
     if block.work:
         news += _do_work(view, state, block, block.work, vouched=vouched)
         state.first_step = state.first_step or tip
     if block.redraw:
         # What is owed may be why no step is possible: a batch that fails, or slices lost in a general crash.
         batches.take_back(state)
-        state.lanes, state.draw = NOTHING_OWED, state.beacon[:DRAW_BYTES]
+        state.training.lanes, state.training.draw = NOTHING_OWED, state.beacon[:DRAW_BYTES]
     idle = not (block.work or block.redraw or handing_over or veto)
     news += cases.summon(view, state, redraw=block.redraw, idle=idle, handover=handing_over)
     news += membership.reseat(view, state, block)
     batches.deal(view.run, state)
-    if state.layout_since == state.height:
-        state.carries = Carries() if block.redraw else state.carries.for_new_layout()
+    if state.membership.layout_since == state.height:
+        state.training.carries = Carries() if block.redraw else state.training.carries.for_new_layout()
     return View(
         view.run, view.domain, view.verifier, state, tuple(news), parent_proofs=view.certificates.proven
     )

@@ -168,7 +168,9 @@ class Audit:
         if not self._withheld:
             return
         ctx, challenge = self._stage.ctx, next(iter(self._withheld.values()))
-        open_ones = (case for case in ctx.view.state.cases.values() if case.charge is Charge.WITHHOLDING)
+        open_ones = (
+            case for case in ctx.view.state.trials.cases.values() if case.charge is Charge.WITHHOLDING
+        )
         faced = any(challenge.statement.signer in case.accused for case in open_ones)
         if not faced or ctx.random.random() < SECONDING_CHANCE:
             self._challenged = True

@@ -104,20 +104,20 @@ def audit_plan(view: View, me: Circumstances) -> AuditPlan:
     # Secret draws among a few could leave too few to contribute. After two redraws in a row, so could any.
     costs_gradient = (
         keeps_to_one
-        and view.state.redraws < 2
+        and view.state.membership.redraws < 2
         and _can_spare_auditors(view)
         and (counted_on or unannounced)
         and len(voters) > (3 if view.meshed else 3 * MIN_EXPECTED_AUDITS)
     )
     # A late gradient would make its peer late for the next few as well. But an alert makes everybody late.
-    behind_others = me.overran and view.state.height > view.state.alert_until
+    behind_others = me.overran and view.state.height > view.state.trials.alert_until
     too_late = behind_others and keeps_to_one and not view.redoing and len(voters) > 3 * MIN_EXPECTED_AUDITS
     replaces_gradient = (costs_gradient and starts_early) or too_late
 
     # Whether it audits.
     duty_is_safe = len(view.audits.on_duty) >= SAFE_DUTY
     # A trial that has just begun takes the time that its judges had to spare.
-    called = any(case.age < 2 and me.peer in juries.called(case) for case in view.state.cases.values())
+    called = any(case.age < 2 and me.peer in juries.called(case) for case in view.state.trials.cases.values())
     volunteers = idle and not called and me.peer in voters and me.lot < _volunteer_share(view)
     reinforces = may_overrun and is_drawn(me.failed_rounds) and bool(
         not (duty_is_safe or called) or view.audits.alert or me.failed_rounds
@@ -157,7 +157,7 @@ def _can_spare_auditors(view: View) -> bool:
 
 def _volunteer_share(view: View) -> float:
     voters = len(view.grid.voters)
-    if any(juries.is_urgent(view.state, case) for case in view.state.cases.values()):
+    if any(juries.is_urgent(view.state, case) for case in view.state.trials.cases.values()):
         return 1.0
     if view.audits.watching:
         return WATCHFUL_VOLUNTEER_SHARE

@@ -132,7 +132,7 @@ class Auditor:
         # A laggard is usually in time after all, and its audit would then be a second gradient.
         # But a lone auditor whose target is late costs the step a round.
         alone = stage.view.audits.on_duty == {stage.ctx.me}
-        unlikely |= stage.view.state.speeds.laggards if self.may_overrun or alone else set()
+        unlikely |= stage.view.state.training.speeds.laggards if self.may_overrun or alone else set()
         unlikely |= stage.view.audits.on_duty if self.plan.replaces_gradient else set()
         target = self._choose(peers)
         if target is not None and target in unlikely:
@@ -146,7 +146,7 @@ class Auditor:
         stage, me = self._stage, self._stage.ctx.me
         choices = sorted(peers if stage.view.audits.allows_self_audit and peers == {me} else peers - {me})
         secret = derive("target", self._secret, len(self._audits))
-        newcomers = [peer for peer in choices if peer in stage.view.state.probation]
+        newcomers = [peer for peer in choices if peer in stage.view.state.membership.probation]
         doubted = sorted(self._court.doubted.intersection(choices))
         if newcomers and draws.below(2, derive("newcomer", secret)):
             choices = newcomers

@@ -42,7 +42,7 @@ class Checker:
         self._after_a_round: Callable[[], None] | None = None
 
         self.confirmed: dict[PeerId, Confirmed] = {}
-        self._known = dict(stage.view.state.rounds)
+        self._known = dict(stage.view.state.training.rounds)
         self._in_ledger = {
             trainer for trainer in lineup.trainers if self._known and self._name(trainer) in self._known
         }

@@ -67,7 +67,9 @@ def well_formed(stage: Stage, signed: Signed, tile: Tile) -> bool:
     if not on_grid or signed.signer != grid.owner(tile.row, tile.column):
         return False
     keeps = (tile.outcome.residue is not None) == carries.are_kept(grid.columns)
-    if not (keeps and stage.view.state.carries.admits(signed.signer, tile.row, tile.column, tile.carry)):
+    if not (
+        keeps and stage.view.state.training.carries.admits(signed.signer, tile.row, tile.column, tile.carry)
+    ):
         return False
     if len(tile.timings) != bounds.TIMING_BYTES * len(tile.inputs) or not bounds.is_lean(stage.view, tile):
         return False
@@ -124,7 +126,7 @@ class Column:
         """The members that have asked me so."""
         self._carry: Blob | None = None
         """The last slice's residue, once the fetcher has checked its size."""
-        if stage.training and (carry := stage.view.state.carries.of_slice(self.index)):
+        if stage.training and (carry := stage.view.state.training.carries.of_slice(self.index)):
             members, size = grid.column_members[self.index], stage.codec.size("remainder")
             fetcher.get(carry, size, stage.scope, self._on_carry, members, exclusive=True)
 
@@ -269,7 +271,7 @@ class Column:
 
     def _refresh_report(self) -> None:
         stage = self._stage
-        carry = stage.view.state.carries.of_slice(self.index)
+        carry = stage.view.state.training.carries.of_slice(self.index)
         lacking = bool(carry and not self._carry)
         stage.outbox.tell_leader(Holdings(stage.height, self.index, self._holdings, lacking), self.index)
         self._compute()
@@ -284,7 +286,7 @@ class Column:
         rows = [row for row, _ in plan]
         if not rows or rows != sorted(set(rows)) or rows[-1] >= stage.grid.rows:
             return
-        if order.afresh and not stage.view.state.carries.may_lose(carries.COLUMNS):
+        if order.afresh and not stage.view.state.training.carries.may_lose(carries.COLUMNS):
             return
         self._order = order
         if plan == self._plan:

@@ -57,7 +57,7 @@ class Deliveries:
 
     def _speed(self, owner: PeerId) -> Duty:
         """One that has to serve on after a lapse starts a new count."""
-        return Duty(owner, ("speed", self._stage.view.state.lapses.get(owner)), telling=False)
+        return Duty(owner, ("speed", self._stage.view.state.training.lapses.get(owner)), telling=False)
 
     def _keeps(self, failing: Duty, often: tuple[int, int]) -> bool:
         return self._stage.ctx.detector.count(failing, self._stage.height - often[1]) >= often[0]
@@ -82,7 +82,7 @@ class Deliveries:
         stage, ctx, view, grid = self._stage, self._stage.ctx, self._stage.view, self._stage.grid
         viable = self._inputs.total() >= view.min_contributors
         # Judges may give up their gradients, and then with the auditors are most of some rows.
-        judges = {peer for case in view.state.cases.values() for peer in juries.called(case)}
+        judges = {peer for case in view.state.trials.cases.values() for peer in juries.called(case)}
         excused = view.benched.union(view.quiet, ctx.down, judges, view.audits.on_duty if judges else ())
         short = self._falling_short(excused if viable else view.benched)
         if viable and not self._scarce:

@@ -142,7 +142,9 @@ class Contributor:
         if self.last and (self.last.spec, len(self.last.inputs)) == (due, len(columns)):
             # The step is being redone, and the model's queue may be taken for as long as a round.
             return computed(replace(self.last, seconds=0))
-        job = Contribute(view, ctx.me, due.effort, lambda: ctx.view.state.draw == view.state.draw)
+        job = Contribute(
+            view, ctx.me, due.effort, lambda: ctx.view.state.training.draw == view.state.training.draw
+        )
         return stage.scope.run(job, computed, even_if_closed=True)
 
     def _rests(self, stage: Stage) -> bool:
@@ -155,7 +157,7 @@ class Contributor:
     def _debts(self, stage: Stage) -> Slices:
         """Those that this step accepts and that I still hold. I forget whatever is owed no longer."""
         view, me = stage.view, self._ctx.me
-        owed = unpaid(view.state.lanes, me)
+        owed = unpaid(view.state.training.lanes, me)
         self._sent = {
             (spec, column): blob
             for (spec, column), blob in self._sent.items()
@@ -186,7 +188,7 @@ class Contributor:
     def _deposit(self) -> bool:
         """Upload what I will owe to its owners. True if a whole gradient is still on its way."""
         view, me = self._ctx.view, self._ctx.me
-        grid, now, owed = view.grid, view.state.step, unpaid(view.state.lanes, me)
+        grid, now, owed = view.grid, view.state.training.step, unpaid(view.state.training.lanes, me)
         self.deposits.sweep(self._sent.values())
         under_way = Counter[int]()
         for (spec, column), blob in self._sent.items() if me in grid.place else ():
@@ -202,7 +204,7 @@ class Contributor:
 
     def _defer(self, work: Work) -> None:
         """If my uplink is at fault, the batch would miss again. So I ask to owe its gradient instead."""
-        ctx, step = self._ctx, self._ctx.view.state.step
+        ctx, step = self._ctx, self._ctx.view.state.training.step
         self._deferred = {old for old in self._deferred if old + LANES > step}
         if step == self._timely[0]:
             used = any(

@@ -62,7 +62,7 @@ class Deposits:
     def keep(self, sender: PeerId, blob: Blob) -> None:
         """Only for a member whose inputs or debts may come to my tiles."""
         ctx, view, grid = self._ctx, self._ctx.view, self._ctx.view.grid
-        reach = onward(0, RESEND_STEPS) if unpaid(view.state.lanes, sender) else 0
+        reach = onward(0, RESEND_STEPS) if unpaid(view.state.training.lanes, sender) else 0
         rows = [row for row, _ in grid.tiles_owned(ctx.me)] if sender in grid.place else []
         tiles = sum((row - grid.place[sender][0]) % grid.rows <= reach for row in rows)
         room = Counter(self._kept.values())[sender] < tiles * KEPT_HEIGHTS

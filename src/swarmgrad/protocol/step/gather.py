@@ -81,7 +81,7 @@ class Gather:
         """The outstanding parts that are worth waiting for."""
         self._count = len(self.outstanding)
         self._trusted = len(self.awaited - self._suspects)
-        absent = stage.view.state.speeds.laggards | {ctx.me}
+        absent = stage.view.state.training.speeds.laggards | {ctx.me}
         self._others = {part for part in self.outstanding if part.peer not in absent}
         """Those whose arrival tells the time."""
         self._alone = stage.grid.voters == {ctx.me}

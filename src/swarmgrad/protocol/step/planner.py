@@ -108,7 +108,7 @@ class Planner:
     def doubts_residues(self) -> bool:
         """Half of some column's reports lack its residue, as after a general crash."""
         lost = any(2 * len(peers) >= self._reports[column] for column, peers in self._lacking.items())
-        return lost and self._stage.view.state.carries.may_lose(COLUMNS)
+        return lost and self._stage.view.state.training.carries.may_lose(COLUMNS)
 
     def _row_share(self, column: int) -> float:
         """Scarce inputs take more tiles, for as long as more may be reported."""

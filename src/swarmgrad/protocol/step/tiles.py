@@ -50,7 +50,7 @@ class TileOwner:
         """Of each input, unless it had no way to go or set out early."""
         earliest = ctx.pace.typical(f"inputs to {column}", 0)
         # A slice needs over a third of the inputs. A redraw may have been for lack of them.
-        fewest = len(awaited) // (2 if stage.view.state.redraws else 3) + 1
+        fewest = len(awaited) // (2 if stage.view.state.membership.redraws else 3) + 1
         if stage.view.inputs_are_scarce:
             likely = len(awaited & stage.view.likely_contributors)
             fewest = max(fewest, ceil(stage.view.share_of_inputs * likely))
@@ -62,7 +62,7 @@ class TileOwner:
         self._tile: Signed | None = None
         self._unsent: Blob | None = None
         self._attestations: dict[PeerId, Signed] = {}
-        carries = stage.view.state.carries
+        carries = stage.view.state.training.carries
         due = carries.of_tile(ctx.me, row, column)
         self._carry = ctx.blobs.held(due) if due else None
         self._barred = not (self._carry or carries.admits(ctx.me, row, column, None))
@@ -174,7 +174,7 @@ class TileOwner:
             # Its attester clips it anyway, and what that saves pays for the carry in the bundle.
             members = [peer for peer in stage.grid.column_members[self._column] if peer not in self._asked]
             # The quickest serve most copies of the slice, so they need the tile first.
-            members.sort(key=stage.view.state.speeds.of, reverse=True)
+            members.sort(key=stage.view.state.training.speeds.of, reverse=True)
             stage.outbox.post(members, tile, result.blob)
         else:
             self._unsent = result.blob

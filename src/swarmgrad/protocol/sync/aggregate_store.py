@@ -51,7 +51,7 @@ class AggregateStore:
 
         def collect(blob: Blob) -> None:
             deposit.blobs[blob.digest] = blob
-            if step >= ctx.view.state.step:
+            if step >= ctx.view.state.training.step:
                 ctx.blobs.hold(blob, ctx.view.height + 1)
             if len(deposit.blobs) == len(columns):
                 deposit.scope.run(SaveBlobs("aggregate", step, list(deposit.blobs.values())), finish)
@@ -61,7 +61,7 @@ class AggregateStore:
             deposit.blobs = {b.digest: b for b in stored if b and b.digest in columns and b.size == size}
             if len(deposit.blobs) == len(columns):
                 return finish(None)
-            behind = step <= ctx.view.state.step
+            behind = step <= ctx.view.state.training.step
             for digest in [digest for digest in columns if digest not in deposit.blobs]:
                 sources, delay = (
                     hint(columns[digest], digest) if hint and not ctx.blobs.held(digest) else ([], 0)

@@ -66,7 +66,7 @@ class Chain:
         """Accept commits up to the first that is not valid. Returns whether there were any."""
         ctx, accepted = self._ctx, []
         for commit in commits[: self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height]:
-            known = len(ctx.view.state.members)
+            known = len(ctx.view.state.membership.members)
             foreign = self.mending and commits is not self._stored
             if foreign and not self._gaps.is_filled_by(ctx.view.height, commit):
                 break
@@ -117,7 +117,7 @@ class Chain:
             ctx.note(news.event, peer=news.peer, reason=news.reason, **place, jury=jury)
 
     def _find_myself(self, start: int) -> None:
-        ctx, members = self._ctx, self._ctx.view.state.members
+        ctx, members = self._ctx, self._ctx.view.state.membership.members
         if ctx.me == NOBODY:
             mine = (
                 peer for peer in range(start, len(members)) if members[peer].key == ctx.options.identity.key

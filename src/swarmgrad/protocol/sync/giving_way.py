@@ -17,8 +17,8 @@ def rest_seconds(view: View) -> float:
     have yet to answer. Attackers who can bring that about could as well stop the swarm.
     """
     state, voters = view.state, view.grid.voters
-    absent = state.away | (state.unanswered - voters)
+    absent = state.membership.away | (state.membership.unanswered - voters)
     if not absent or view.handing_over:
         return 0
-    seats = set((state.next_layout or state.layout).seats) - state.banned
+    seats = set((state.membership.next_layout or state.membership.layout).seats) - state.membership.banned
     return REST_SECONDS if len(seats - absent) < quorum(len(seats)) else 0

@@ -159,7 +159,7 @@ class Recovery:
         elif self._trusted:
             fault = "those who may have taken over have lost their ledgers"
         # A step would not do, since a handover's blocks hold none.
-        last = f"block {self._ctx.view.state.height:,} (step {self._ctx.view.state.step:,})"
+        last = f"block {self._ctx.view.state.height:,} (step {self._ctx.view.state.training.step:,})"
         return (
             f"{fault}: check that no other copy of this folder has run since and that no member, awake or "
             f"not, is past {last}, then stop this peer and join with --moved"
@@ -257,7 +257,7 @@ class Recovery:
         if self._enough(voters, level, sound, () if undecided or excused else coming):
             reached = max((said.height for peer, said in level.items() if peer in voters), default=0)
             # These voters cannot speak for heights before their layout.
-            reached = max(reached, view.state.layout_since)
+            reached = max(reached, view.state.membership.layout_since)
             if ctx.membership.in_ledger or (self._vouched and voters == {ctx.me}):
                 self._lost_disk = self._suspect = False
             self._doubt = reached + 1 if self._suspect or self._boot_height < reached else 0
@@ -326,7 +326,9 @@ class Recovery:
     ) -> bool:
         count, missing = len(group), len(group.difference(heard, [self._ctx.me]))
         witnesses, state = self._witnesses(group, sound), self._ctx.view.state
-        layout = state.layout if seated else state.next_layout or state.layout
+        layout = (
+            state.membership.layout if seated else state.membership.next_layout or state.membership.layout
+        )
         needed = quorum(count) if patient and missing else fewest_witnesses(count, tolerated(layout.hostile))
         if layout.hostile and self._ctx.me in group and not (self._trusted or self._lost_disk):
             # The faulty that are allowed for include an old disk. If mine is one, the others have one fewer.

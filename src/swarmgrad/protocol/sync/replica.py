@@ -67,22 +67,22 @@ class Replica:
         self._kept_up = False
         for block in tail:
             self.learn(block)
-        self._load(self._saved.checkpoint)
+        self._load(self._saved.training.checkpoint)
         # My disk probably has what my ledger names. Loading and applying will tell, so nothing is read twice.
-        self._held = self._saved.step
+        self._held = self._saved.training.step
 
     @property
     def current(self) -> ModelState | None:
-        return self.model if self.model and self.model.step == self._ctx.view.state.step else None
+        return self.model if self.model and self.model.step == self._ctx.view.state.training.step else None
 
     @property
     def nearly_current(self) -> bool:
-        return self.model is not None and self.model.step + self._window >= self._ctx.view.state.step
+        return self.model is not None and self.model.step + self._window >= self._ctx.view.state.training.step
 
     @property
     def stocked(self) -> bool:
         """I hold every aggregate that my model lacks, so only my own work keeps it from being current."""
-        return self.model is not None and self._held >= self._ctx.view.state.step
+        return self.model is not None and self._held >= self._ctx.view.state.training.step
 
     def keeps_up(self) -> bool:
         """Call now and then while my ledger is abreast. A lap ends where the ledger stood as it began.
@@ -92,7 +92,7 @@ class Replica:
         if self.model is None or not self.nearly_current:
             self._lap, self._kept_up = None, False
             return False
-        step = self._ctx.view.state.step
+        step = self._ctx.view.state.training.step
         if self._lap is None or self.model.step >= self._lap[0]:
             gap = step - self.model.step
             self._kept_up = self._lap is not None and step > self._lap[0] and gap <= self._lap[1]
@@ -111,7 +111,7 @@ class Replica:
 
     def saved(self, state: State) -> None:
         """The ledger is durable up to this state."""
-        if self._held >= self._saved.step:
+        if self._held >= self._saved.training.step:
             self._held_at = self._ctx.now
         self._saved = state
         self.advance()
@@ -122,7 +122,7 @@ class Replica:
             return False
         self._rebuilt = self.model.step
         self._ctx.note("rebuilding", step=self.model.step)
-        self._load(self._saved.checkpoint)
+        self._load(self._saved.training.checkpoint)
         self.advance()
         return True
 
@@ -131,17 +131,17 @@ class Replica:
             self._ctx.note("diverged", step=self.model.step)
             self.model = None
         if self.model is None and self._download is None:
-            self._load(self._saved.checkpoint)
+            self._load(self._saved.training.checkpoint)
         self._count_held()
         if not self._busy and (checkpoint := self._better_checkpoint()):
             self._load(checkpoint)
-            self._reached = self._saved.step
+            self._reached = self._saved.training.step
         self._collect()
         free = not self._busy and not self._tidying
         if download := self._download:
             if free and download.idle and self._held >= download.step:
                 self._restore(download)
-            elif self._held + self._window >= self._saved.step:
+            elif self._held + self._window >= self._saved.training.step:
                 download.pump()
         elif self.model and free and self.model.step < self._held:
             self._apply_held(self.model.step + 1)
@@ -149,38 +149,43 @@ class Replica:
             self._on_current()
 
     def _holds(self, step: int) -> bool:
-        return step <= self._saved.step and self._aggregate_store.saved(step, self._works[step])
+        return step <= self._saved.training.step and self._aggregate_store.saved(step, self._works[step])
 
     def _count_held(self) -> None:
         while self._holds(self._held + 1):
             self._held, self._held_at = self._held + 1, self._ctx.now
 
     def _collect(self) -> None:
-        lacking = (step for step in range(self._held + 1, self._saved.step + 1) if not self._holds(step))
+        lacking = (
+            step for step in range(self._held + 1, self._saved.training.step + 1) if not self._holds(step)
+        )
         for step in list(islice(lacking, self._window)):
             self._aggregate_store.secure(step, self._works[step], self.advance)
 
     def _better_checkpoint(self) -> tuple[int, bytes] | None:
         """Work in hand is given up only if it is stuck, or hopelessly far behind."""
         ctx, state, download, run = self._ctx, self._saved, self._download, self._ctx.view.run
-        if state.checkpoint[0] <= (download.step if download else self._held):
+        if state.training.checkpoint[0] <= (download.step if download else self._held):
             return None
         patience = max(STALLED_SECONDS, 2 * ctx.step_seconds, 2 * self._fetcher.bulk_patience())
-        if stripes.first_step(run, state.checkpoint[0]) > self._held:
-            behind = state.step - max(self._held, self._reached)
+        if stripes.first_step(run, state.training.checkpoint[0]) > self._held:
+            behind = state.training.step - max(self._held, self._reached)
             # Once I have begun to follow the swarm, a window of its aggregates may always be on the way.
             on_the_way = self._window if self._reached else 0
             far = behind - on_the_way > max(LIMITATION_BLOCKS, run.rules.checkpoint_steps)
             if (far and self._has_the_ledger()) or ctx.now - self._held_at > patience:
-                return state.checkpoint
+                return state.training.checkpoint
         if download and download.stuck_for(patience):
-            steps = range(min(self._held, state.checkpoint[0]), download.step, -1)
+            steps = range(min(self._held, state.training.checkpoint[0]), download.step, -1)
             return next(((step, name) for step in steps if (name := self._published[step].checkpoint)), None)
         return None
 
     def _has_the_ledger(self) -> bool:
         """Until then, each page of blocks names another checkpoint, which others may have pruned long ago."""
-        return self._saved.step + self._window >= self._ctx.view.state.step and self._is_abreast()
+        return (
+            self._saved.training.step + self._window >= self._ctx.view.state.training.step
+            and self._is_abreast()
+        )
 
     def _load(self, checkpoint: tuple[int, bytes]) -> None:
         ctx, first = self._ctx, stripes.first_step(self._ctx.view.run, checkpoint[0])
@@ -248,7 +253,7 @@ class Replica:
             Milestone.APPLIED, step, state_hash=name, gradients=used, share=share, radius=max(work.radii)
         )
         self._aggregate_store.forget(lambda old, _: old <= step)
-        self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))
+        self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.training.checkpoint[0])))
         if stripes.due(ctx.view.run, step):
             self._tidy(step)
         return self.advance()
@@ -259,8 +264,10 @@ class Replica:
             self.advance()
 
         # A challenge needs no parameters, and may wait for its owner until the run ends.
-        disputed = [c.step - 1 for c in self._saved.cases.values() if c.charge is not Charge.WITHHOLDING]
+        disputed = [
+            c.step - 1 for c in self._saved.trials.cases.values() if c.charge is not Charge.WITHHOLDING
+        ]
         self._tidying = True
         self._ctx.forever.run(
-            Tidy(min([step - LIMITATION_BLOCKS, self._saved.checkpoint[0], *disputed])), done
+            Tidy(min([step - LIMITATION_BLOCKS, self._saved.training.checkpoint[0], *disputed])), done
         )

@@ -83,7 +83,7 @@ class Rivals:
             if foreign and view.certificates.verify_bls(signers, vote, certificate.signature):
                 ctx.refused(VOTED_ELSEWHERE)
 
-        if ctx.me in signers and signers[-1] < len(view.state.members):
+        if ctx.me in signers and signers[-1] < len(view.state.membership.members):
             self._read(peer, block.height - 1, judge, judging=True)
 
     def _read(self, peer: PeerId, height: int, then: Callable[[Commit], None], judging: bool = False) -> None:

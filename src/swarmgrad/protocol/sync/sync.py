@@ -169,7 +169,7 @@ class Sync:
     def _send(self, peer: PeerId, start: int, commits: list[Commit]) -> Urgency:
         """A short request draws a long answer, so only a member's first for the last blocks is urgent."""
         ctx = self._ctx
-        if (ban := ctx.view.state.banned_at.get(peer)) is not None:
+        if (ban := ctx.view.state.membership.banned_at.get(peer)) is not None:
             commits = commits[: max(0, ban + 1 - start)]
         urgent = peer >= 0 and start >= max(ctx.view.height - NEAR_BLOCKS, self._served.get(peer, 0))
         urgency: Urgency = "control" if urgent else "background"

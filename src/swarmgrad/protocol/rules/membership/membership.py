@@ -51,8 +51,12 @@ class _Seating(NamedTuple):
 
 def _active(state: State) -> list[PeerId]:
     """Until the first step, those who wait have nothing to do, and need not show that they are there."""
-    gone = state.banned | state.away | (set() if state.first_step else state.waiting)
-    return [PeerId(peer) for peer in range(len(state.members)) if peer not in gone]
+    gone = (
+        state.membership.banned
+        | state.membership.away
+        | (set() if state.first_step else state.membership.waiting)
+    )
+    return [PeerId(peer) for peer in range(len(state.membership.members)) if peer not in gone]
 
 
 def _room_without_votes(seats: Sequence[PeerId]) -> int:
@@ -61,7 +65,9 @@ def _room_without_votes(seats: Sequence[PeerId]) -> int:
 
 
 def _has_room_on_probation(state: State) -> bool:
-    return len(state.probation.keys() - state.away - state.banned) < _room_without_votes(state.layout.seats)
+    return len(
+        state.membership.probation.keys() - state.membership.away - state.membership.banned
+    ) < _room_without_votes(state.membership.layout.seats)
 
 
 def check_room_on_probation(state: State) -> None:
@@ -71,13 +77,16 @@ def check_room_on_probation(state: State) -> None:
 def announce(view: View, state: State, signed: Signed, presence: Presence) -> list[LedgerEvent]:
     """It need hold no news, since a lost disk has only its nonce to tell. Each height allows a member one."""
     peer, rules = signed.signer, view.run.rules
-    require(peer < len(state.members) and peer not in state.banned, "a presence from a non-member")
-    oldest = max(state.announced.get(peer, 0) + 1, state.height - rules.absence_blocks)
+    require(
+        peer < len(state.membership.members) and peer not in state.membership.banned,
+        "a presence from a non-member",
+    )
+    oldest = max(state.membership.announced.get(peer, 0) + 1, state.height - rules.absence_blocks)
     require(oldest <= presence.height <= state.height, "a stale presence")
-    member, moves = state.members[peer], changes_standing(state, peer, presence)
+    member, moves = state.membership.members[peer], changes_standing(state, peer, presence)
     if moves and not presence.leaving:
         require(not (view.handing_over and roll.is_fickle(state, peer)), "another return during a handover")
-        if peer in state.probation:
+        if peer in state.membership.probation:
             check_room_on_probation(state)
             require(peer not in state.suspended("probationer"), "it is the turn of other applicants")
     if presence.leaving and presence.for_good:
@@ -85,13 +94,13 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
     view.check_signed(signed)
 
     # A leaver that is behind may have signed later presences in a past life, which must not bring it back.
-    state.announced[peer] = state.height if presence.for_good else presence.height
-    state.seen[peer] = state.height
-    state.members[peer] = Member(member.key, member.bls_key, member.bls_proof, presence.address)
-    (state.offering.add if presence.offering else state.offering.discard)(peer)
-    if presence.name or peer in state.names:
-        state.names[peer] = presence.name
-    state.unanswered.discard(peer)
+    state.membership.announced[peer] = state.height if presence.for_good else presence.height
+    state.membership.seen[peer] = state.height
+    state.membership.members[peer] = Member(member.key, member.bls_key, member.bls_proof, presence.address)
+    (state.membership.offering.add if presence.offering else state.membership.offering.discard)(peer)
+    if presence.name or peer in state.membership.names:
+        state.membership.names[peer] = presence.name
+    state.membership.unanswered.discard(peer)
     if not moves:
         return []
     if presence.leaving:
@@ -102,23 +111,27 @@ def announce(view: View, state: State, signed: Signed, presence: Presence) -> li
 
 
 def changes_terms(state: State, peer: PeerId, presence: Presence) -> bool:
-    recorded = state.members[peer].address, peer in state.offering, state.names.get(peer, "")
+    recorded = (
+        state.membership.members[peer].address,
+        peer in state.membership.offering,
+        state.membership.names.get(peer, ""),
+    )
     return (presence.address, presence.offering, presence.name) != recorded
 
 
 def changes_standing(state: State, peer: PeerId, presence: Presence) -> bool:
-    if presence.leaving and presence.for_good and peer in state.away_since:
+    if presence.leaving and presence.for_good and peer in state.membership.away_since:
         return True
-    return presence.leaving != (peer in state.away)
+    return presence.leaving != (peer in state.membership.away)
 
 
 def count_audit(state: State, target: PeerId, work: Work) -> list[LedgerEvent]:
     """An ally will vouch for anything, so the newcomer must also have put work before the honest auditors."""
-    if target not in state.probation or work.share_of(target) < 0.5:
+    if target not in state.membership.probation or work.share_of(target) < 0.5:
         return []
-    state.probation[target] -= 1
-    state.unproven_steps.pop(target, None)
-    if state.probation[target]:
+    state.membership.probation[target] -= 1
+    state.membership.unproven_steps.pop(target, None)
+    if state.membership.probation[target]:
         return []
     roll.promote(state, target)
     return [LedgerEvent("promoted", target)]
@@ -126,12 +139,16 @@ def count_audit(state: State, target: PeerId, work: Work) -> list[LedgerEvent]:
 
 def _end_probations(state: State) -> list[LedgerEvent]:
     """Call at each step. Whoever passes no audit must not keep others out, so it waits ever longer."""
-    term, news = PROBATION_STEPS + _room_without_votes(state.layout.seats) - 1, []
-    for peer in state.layout.probationers:
-        if peer in state.probation and peer not in state.away and peer not in state.banned:
-            state.unproven_steps[peer] = steps = state.unproven_steps.get(peer, 0) + 1
+    term, news = PROBATION_STEPS + _room_without_votes(state.membership.layout.seats) - 1, []
+    for peer in state.membership.layout.probationers:
+        if (
+            peer in state.membership.probation
+            and peer not in state.membership.away
+            and peer not in state.membership.banned
+        ):
+            state.membership.unproven_steps[peer] = steps = state.membership.unproven_steps.get(peer, 0) + 1
             if steps > term and not _has_room_on_probation(state):
-                del state.unproven_steps[peer]
+                del state.membership.unproven_steps[peer]
                 roll.mark_away(state, peer)
                 state.suspend(peer, "probationer")
                 news.append(LedgerEvent("suspended", peer, "probationer"))
@@ -140,9 +157,9 @@ def _end_probations(state: State) -> list[LedgerEvent]:
 
 def note_signers(state: State, signers: bytes) -> None:
     peers = bitmap.unpack(signers)
-    state.unanswered.difference_update(peers)
+    state.membership.unanswered.difference_update(peers)
     for peer in peers:
-        state.seen[peer] = state.height
+        state.membership.seen[peer] = state.height
 
 
 def first_layout(rules: Rules, state: State) -> Layout:
@@ -160,34 +177,34 @@ def reseat(view: View, state: State, block: Block) -> list[LedgerEvent]:
     roll.enrol(rules, state)
     # A handover's blocks come too fast to tell who is absent. Its roll call does that.
     absent = [] if view.handing_over else _absentees(rules, state)
-    if state.next_layout:
-        absent = sorted({*absent, *_call_roll(view, state, state.next_layout, block)})
+    if state.membership.next_layout:
+        absent = sorted({*absent, *_call_roll(view, state, state.membership.next_layout, block)})
     for peer in absent:
         roll.mark_away(state, peer)
     if block.work:
         news += _end_probations(state)
 
     if block.redraw:
-        state.layout = narrowed(state, _draw(state, _seated(state), state.redraws))
-        state.layout_since = state.height
-        state.redraws += 1
+        state.membership.layout = narrowed(state, _draw(state, _seated(state), state.membership.redraws))
+        state.membership.layout_since = state.height
+        state.membership.redraws += 1
     # One more place redraws the trainers and their checkers, so a leader may add it only if no draw can harm.
     if block.work and (view.lineup is None or view.lineup.is_certain):
         _add_contributors(rules, state)
-    if state.next_layout is None:
+    if state.membership.next_layout is None:
         _prepare_layout(view, state, block)
-    if block.handover and state.height > state.handover_until:
-        state.handover_until = state.height + HANDOVER_BLOCKS
-    if state.height < state.handover_until and not needs_handover(rules, state):
-        state.handover_until = state.height
+    if block.handover and state.height > state.membership.handover_until:
+        state.membership.handover_until = state.height + HANDOVER_BLOCKS
+    if state.height < state.membership.handover_until and not needs_handover(rules, state):
+        state.membership.handover_until = state.height
     return [*news, *(LedgerEvent("evicted", peer) for peer in absent)]
 
 
 def _add_contributors(rules: Rules, state: State) -> None:
     """A member's gradients count at once. Only its vote must wait for a layout that nobody could steer."""
-    layout = state.layout
+    layout = state.membership.layout
     if (added := _contributors(rules, state, layout.seats, layout.probationers)) != layout.probationers:
-        state.layout = replace(layout, probationers=added)
+        state.membership.layout = replace(layout, probationers=added)
 
 
 def _contributors(
@@ -198,15 +215,20 @@ def _contributors(
     The wait for a vote may have no end, so the room is spent only on those who may be hostile: all on
     probation, and the hostile share of the others. Probation goes first, since nothing else ends it.
     """
-    if len(state.members) == len(seats):
+    if len(state.membership.members) == len(seats):
         return tuple(kept)
     added, placed, room = list(kept), {*seats, *kept}, _room_without_votes(seats)
     hostile, planned = roll.hostile(rules, state), roll.planned_hostile(rules, state)
-    untried, unenrolled = len(state.probation.keys() & kept), not state.waiting.isdisjoint(kept)
+    untried, unenrolled = (
+        len(state.membership.probation.keys() & kept),
+        not state.membership.waiting.isdisjoint(kept),
+    )
     others = (peer for peer in _active(state) if peer not in placed)
-    for peer in sorted(others, key=lambda peer: (peer not in state.probation, peer in state.waiting)):
-        doubted, most = untried + (peer in state.probation), hostile
-        if unenrolled or peer in state.waiting:
+    for peer in sorted(
+        others, key=lambda peer: (peer not in state.membership.probation, peer in state.membership.waiting)
+    ):
+        doubted, most = untried + (peer in state.membership.probation), hostile
+        if unenrolled or peer in state.membership.waiting:
             most = planned
         if doubted + min(len(added) + 1 - doubted, most) <= room:
             added.append(peer)
@@ -216,19 +238,25 @@ def _contributors(
 
 def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[PeerId]:
     """Begin the coming layout, give it up, or wait. Returns those whose silence has made it fail."""
-    if len(state.unanswered) < len(view.state.unanswered):
-        state.answered_at = state.height
-    voters, due = view.grid.voters, block.redraw or state.height >= state.next_layout_at
+    if len(state.membership.unanswered) < len(view.state.membership.unanswered):
+        state.membership.answered_at = state.height
+    voters, due = view.grid.voters, block.redraw or state.height >= state.membership.next_layout_at
     # A voter that is leaving stays until its seat goes, but nobody else that is away will come.
-    gone = {peer for peer in state.away if peer not in voters or peer in state.unanswered}
-    ready = _has_quorum(view.state, layout.seats, gone | state.unanswered | _too_late(view, block.redraw))
-    overdue = not ready and state.height >= state.answered_at + ROLL_CALL_BLOCKS
-    silent = state.unanswered - state.away - state.banned if overdue else set()
+    gone = {
+        peer for peer in state.membership.away if peer not in voters or peer in state.membership.unanswered
+    }
+    ready = _has_quorum(
+        view.state, layout.seats, gone | state.membership.unanswered | _too_late(view, block.redraw)
+    )
+    overdue = not ready and state.height >= state.membership.answered_at + ROLL_CALL_BLOCKS
+    silent = (
+        state.membership.unanswered - state.membership.away - state.membership.banned if overdue else set()
+    )
     if due and ready:
-        state.layout, state.layout_since = layout, state.height
-        state.uncounted -= state.counted_next
+        state.membership.layout, state.membership.layout_since = layout, state.height
+        state.membership.uncounted -= state.membership.counted_next
     if due and (ready or overdue or not _has_quorum(state, layout.seats, gone)):
-        state.next_layout, state.unanswered = None, set()
+        state.membership.next_layout, state.membership.unanswered = None, set()
     return silent
 
 
@@ -238,49 +266,59 @@ def _too_late(view: View, redraw: bool) -> set[PeerId]:
     A redraw is in a hurry, and takes the answers of voters that the last block has shown to be alive.
     """
     state, prompt = view.state, view.grid.voters if redraw else ()
-    return {peer for peer in state.unanswered if peer not in prompt or state.seen[peer] < state.height}
+    return {
+        peer
+        for peer in state.membership.unanswered
+        if peer not in prompt or state.membership.seen[peer] < state.height
+    }
 
 
 def _absentees(rules: Rules, state: State) -> list[PeerId]:
     limit = state.height - clock.absence_blocks(rules, state)
-    return [peer for peer in _active(state) if state.seen[peer] < limit] if min(state.seen) < limit else []
+    return (
+        [peer for peer in _active(state) if state.membership.seen[peer] < limit]
+        if min(state.membership.seen) < limit
+        else []
+    )
 
 
 def _prepare_layout(view: View, state: State, block: Block) -> None:
-    if state.roster is None and _layout_is_due(view, state, block):
-        state.roster = _roster(view.run.rules, state)
-        state.counted_next = set(state.uncounted) if _seating(view.run.rules, state).whole else set()
-    if state.roster and state.roster.deal_at <= state.height:
-        state.next_layout = layout = _draw(state, state.roster, 0)
-        state.roster, state.answered_at = None, state.height
-        state.next_layout_at = state.height + NOTICE_BLOCKS
+    if state.membership.roster is None and _layout_is_due(view, state, block):
+        state.membership.roster = _roster(view.run.rules, state)
+        state.membership.counted_next = (
+            set(state.membership.uncounted) if _seating(view.run.rules, state).whole else set()
+        )
+    if state.membership.roster and state.membership.roster.deal_at <= state.height:
+        state.membership.next_layout = layout = _draw(state, state.membership.roster, 0)
+        state.membership.roster, state.membership.answered_at = None, state.height
+        state.membership.next_layout_at = state.height + NOTICE_BLOCKS
         # An entry in this very block is an answer, unless it may have waited until its author went.
         fresh = not block.seconds and block.state_hash
-        heard = {peer for peer in layout.seats if state.seen[peer] == state.height and fresh}
-        state.unanswered = set(layout.seats) - (heard - view.grid.voters)
+        heard = {peer for peer in layout.seats if state.membership.seen[peer] == state.height and fresh}
+        state.membership.unanswered = set(layout.seats) - (heard - view.grid.voters)
 
 
 def _has_quorum(state: State, seats: Collection[PeerId], unanswered: set[PeerId]) -> bool:
-    voters = set(seats) - state.banned
+    voters = set(seats) - state.membership.banned
     return len(voters - unanswered) >= quorum(len(voters))
 
 
 def owes_answer(view: View, peer: PeerId) -> bool:
     """The coming layout waits for a presence of this peer's. A voter's vote usually makes that needless."""
     state = view.state
-    if not state.next_layout or peer not in state.unanswered:
+    if not state.membership.next_layout or peer not in state.membership.unanswered:
         return False
-    due = peer not in view.grid.voters or view.height >= state.next_layout_at
-    return due and not _has_quorum(state, state.next_layout.seats, state.unanswered)
+    due = peer not in view.grid.voters or view.height >= state.membership.next_layout_at
+    return due and not _has_quorum(state, state.membership.next_layout.seats, state.membership.unanswered)
 
 
 def coming_voters(view: View, *, redraw: bool) -> list[frozenset[PeerId]]:
     """The other set of voters that the next block may seat, if there is one."""
     if redraw not in view.coming:
-        state, layout = view.state, view.state.next_layout
+        state, layout = view.state, view.state.membership.next_layout
         view.coming[redraw] = []
-        if layout and (redraw or view.height >= state.next_layout_at):
-            voters = frozenset(layout.seats) - state.banned
+        if layout and (redraw or view.height >= state.membership.next_layout_at):
+            voters = frozenset(layout.seats) - state.membership.banned
             if voters != view.grid.voters and _has_quorum(state, voters, _too_late(view, redraw)):
                 view.coming[redraw] = [voters]
     return view.coming[redraw]
@@ -288,30 +326,37 @@ def coming_voters(view: View, *, redraw: bool) -> list[frozenset[PeerId]]:
 
 def is_due_a_seat(state: State, peer: PeerId) -> bool:
     """A roster or a layout that is already fixed will make it a voter, even if it has left since."""
-    dealt = state.next_layout.seats if state.next_layout else ()
-    return peer not in state.banned and peer in (*dealt, *(state.roster.voters if state.roster else ()))
+    dealt = state.membership.next_layout.seats if state.membership.next_layout else ()
+    return peer not in state.membership.banned and peer in (
+        *dealt,
+        *(state.membership.roster.voters if state.membership.roster else ()),
+    )
 
 
 def can_spare(state: State, peer: PeerId) -> bool:
     """No layout that is already dealt needs its vote, even if none of those who have left ever comes back."""
     layouts = (
-        layout.seats for layout in (state.layout, state.next_layout) if layout and peer in layout.seats
+        layout.seats
+        for layout in (state.membership.layout, state.membership.next_layout)
+        if layout and peer in layout.seats
     )
     return all(_has_quorum(state, seats, {p for p in seats if roll.has_left(state, p)}) for seats in layouts)
 
 
 def _layout_is_due(view: View, state: State, block: Block) -> bool:
-    rules, age = view.run.rules, state.height - state.layout_since
+    rules, age = view.run.rules, state.height - state.membership.layout_since
     if age + NOTICE_BLOCKS >= rules.layout_blocks:
         return True
     # New links cost more in a large swarm, so it gathers changes for longer.
-    gathered = age >= len(state.layout.seats) // 32 or age * clock.pace(state) >= GATHERING_SECONDS
+    gathered = age >= len(state.membership.layout.seats) // 32 or age * clock.pace(state) >= GATHERING_SECONDS
     urgent = block.redraw or block.handover or view.handing_over
-    return (gathered or urgent) and (seating_is_outdated(rules, state) or lacks_owners(state, state.layout))
+    return (gathered or urgent) and (
+        seating_is_outdated(rules, state) or lacks_owners(state, state.membership.layout)
+    )
 
 
 def seating_is_outdated(rules: Rules, state: State) -> bool:
-    voters, layout = _seating(rules, state).voters, state.layout
+    voters, layout = _seating(rules, state).voters, state.membership.layout
     if set(voters) != set(layout.seats):
         return True
     return set(_contributors(rules, state, voters)) != set(layout.probationers)
@@ -321,23 +366,25 @@ def needs_handover(rules: Rules, state: State) -> bool:
     """Whether a later layout would depend less on members that are away than an earlier one does."""
 
     def dependence(seats: Collection[PeerId]) -> tuple[bool, int]:
-        return not _has_quorum(state, seats, state.away), len(state.away.intersection(seats) - state.banned)
+        return not _has_quorum(state, seats, state.membership.away), len(
+            state.membership.away.intersection(seats) - state.membership.banned
+        )
 
-    now, fresh = dependence(state.layout.seats), dependence(_seating(rules, state).voters)
-    coming = dependence(state.next_layout.seats) if state.next_layout else now
+    now, fresh = dependence(state.membership.layout.seats), dependence(_seating(rules, state).voters)
+    coming = dependence(state.membership.next_layout.seats) if state.membership.next_layout else now
     return coming < now or fresh < max(now, coming)
 
 
 def awaits_layout(view: View) -> bool:
     """Whether more blocks would change the seats by themselves."""
     rules, state = view.run.rules, view.state
-    changing = state.roster or state.next_layout or seating_is_outdated(rules, state)
-    return bool(changing) and _has_quorum(state, _seating(rules, state).voters, state.away)
+    changing = state.membership.roster or state.membership.next_layout or seating_is_outdated(rules, state)
+    return bool(changing) and _has_quorum(state, _seating(rules, state).voters, state.membership.away)
 
 
 def could_go_on(rules: Rules, state: State, gone: set[PeerId]) -> bool:
     """Whether a new layout would have a quorum without these, and without those who are away."""
-    return _has_quorum(state, _seating(rules, state).voters, state.away | gone)
+    return _has_quorum(state, _seating(rules, state).voters, state.membership.away | gone)
 
 
 def cause_of_wait(view: View) -> str:
@@ -345,8 +392,11 @@ def cause_of_wait(view: View) -> str:
     rules, state = view.run.rules, view.state
     if not len(view.grid.voters) < view.voters_to_begin <= roll.size(state):
         return ""
-    seats, absent = _seating(rules, state).voters, state.away_since.keys() - state.banned
-    if absent and (len(seats) < view.voters_to_begin or not _has_quorum(state, seats, state.away)):
+    seats, absent = (
+        _seating(rules, state).voters,
+        state.membership.away_since.keys() - state.membership.banned,
+    )
+    if absent and (len(seats) < view.voters_to_begin or not _has_quorum(state, seats, state.membership.away)):
         return f"too few members are awake for the first step; missing: {name_peers(absent)}"
     return ""
 
@@ -357,28 +407,33 @@ def _seating(rules: Rules, state: State) -> _Seating:
     The roll may have grown while too few are awake for its new floor. Until they are, the seats still pass
     among those whom the present layout has counted. Its bound on the hostile holds for any choice of them.
     """
-    hostile, seated = roll.hostile(rules, state), set(state.layout.seats)
+    hostile, seated = roll.hostile(rules, state), set(state.membership.layout.seats)
     voters = _fill_floor(state, hostile, set())
-    if state.uncounted and not _has_quorum(state, voters, state.away):
-        former, bound = state.away - state.away_since.keys(), min(hostile, state.layout.hostile)
-        counted = _fill_floor(state, bound, (state.uncounted | former) - seated)
-        if len(counted) >= fewest_voters(bound) and _has_quorum(state, counted, state.away):
+    if state.membership.uncounted and not _has_quorum(state, voters, state.membership.away):
+        former, bound = (
+            state.membership.away - state.membership.away_since.keys(),
+            min(hostile, state.membership.layout.hostile),
+        )
+        counted = _fill_floor(state, bound, (state.membership.uncounted | former) - seated)
+        if len(counted) >= fewest_voters(bound) and _has_quorum(state, counted, state.membership.away):
             return _Seating(counted, bound, whole=False)
     return _Seating(voters, hostile, whole=True)
 
 
 def _fill_floor(state: State, hostile: int, barred: set[PeerId]) -> list[PeerId]:
     """Those present, and enough of the latest absentees for the floor."""
-    seated = set(state.layout.seats)
-    voteless = barred.union(state.probation, state.waiting)
+    seated = set(state.membership.layout.seats)
+    voteless = barred.union(state.membership.probation, state.membership.waiting)
     voters = [peer for peer in _active(state) if peer not in voteless]
-    absent = (state.away - voteless) | (seated - set(voters))
+    absent = (state.membership.away - voteless) | (seated - set(voters))
     # Those who are off the roll come last. They are needed only while unused invitations swell it.
-    reserves = roll.latest_first(absent - state.banned, state.away_since, seated)
+    reserves = roll.latest_first(absent - state.membership.banned, state.membership.away_since, seated)
     if len(voters) < quorum(floor := fewest_voters(hostile)):
         # Only leavers can begin such a layout. The dead may have lost their seats later, but will not answer.
         oldest = state.height - ROLL_CALL_BLOCKS
-        reserves.sort(key=lambda peer: peer not in state.away_since or state.seen[peer] <= oldest)
+        reserves.sort(
+            key=lambda peer: peer not in state.membership.away_since or state.membership.seen[peer] <= oldest
+        )
     return sorted(voters + reserves[: max(0, floor - len(voters))])
 
 
@@ -386,14 +441,14 @@ def _roster(rules: Rules, state: State) -> Roster:
     voters, hostile, _ = _seating(rules, state)
     probationers = _contributors(rules, state, voters)
     willing = preferred_owners(state, voters)
-    dialable = tuple(peer for peer in willing if state.members[peer].address)
+    dialable = tuple(peer for peer in willing if state.membership.members[peer].address)
     capturable = capture_odds(len(voters), committee_count(len(voters), len(voters), hostile), hostile) > 0
     wait = min(ROSTER_BLOCKS, len(voters) // 16) if capturable else 0
     return Roster(tuple(voters), willing, dialable, probationers, hostile, state.height + wait)
 
 
 def _seated(state: State) -> Roster:
-    layout = state.layout
+    layout = state.membership.layout
     # Not today's addresses: a leader's allies could hide theirs to steer the deal.
     willing, dialable = layout.seats[: layout.willing], layout.seats[: layout.dialable]
     return Roster(

@@ -35,26 +35,29 @@ def certifies(grid: Grid, owner: PeerId, signers: set[PeerId]) -> bool:
 def lapse(view: View, state: State, entry: Lapse) -> None:
     owner, signers = entry.owner, set(bitmap.unpack(entry.certificate.signers))
     require(owner in view.grid.voters and view.grid.tiles_owned(owner), "a lapse of a peer that owns nothing")
-    last = view.state.lapses.get(owner)
-    require(state.lapses.get(owner) is last, "a repeated lapse")
+    last = view.state.training.lapses.get(owner)
+    require(state.training.lapses.get(owner) is last, "a repeated lapse")
     require(certifies(view.grid, owner, signers), "a lapse without a majority of its column")
     view.certificates.check_bls(signers, view.domain.lapse(view.height, owner), entry.certificate.signature)
     count = last.count + 1 if last and state.height < last.until + FORGIVEN_BLOCKS else 1
     blocks = LAPSE_BLOCKS * LAPSE_GROWTH ** (min(count, MAX_LAPSES) - 1)
-    state.lapses[owner] = Suspension(state.height + blocks, count)
+    state.training.lapses[owner] = Suspension(state.height + blocks, count)
 
 
 def preferred_owners(state: State, voters: Iterable[PeerId]) -> tuple[PeerId, ...]:
     """The voters of whom each column of a new layout should get its share."""
     willing = list(filter(state.is_willing, voters))
-    willing, lapsed = [peer for peer in willing if peer not in state.away] or willing, state.lapsed()
+    willing, lapsed = (
+        [peer for peer in willing if peer not in state.membership.away] or willing,
+        state.lapsed(),
+    )
     fewest = min((lapsed.get(peer, 0) for peer in willing), default=0)
     return tuple(peer for peer in willing if lapsed.get(peer, 0) == fewest)
 
 
 def lacks_owners(state: State, layout: Layout) -> bool:
     """A column has none of the preferred owners, as each would after a deal from a new roster."""
-    preferred = set(preferred_owners(state, set(layout.seats) - state.banned))
+    preferred = set(preferred_owners(state, set(layout.seats) - state.membership.banned))
     committees = (layout.seats[first :: layout.committees] for first in range(layout.committees))
     return bool(preferred) and any(map(preferred.isdisjoint, committees))
 
@@ -72,19 +75,24 @@ def narrowed(state: State, layout: Layout) -> Layout:
 
 def note_deliveries(view: View, state: State, work: Work) -> None:
     grid = view.grid
-    state.resting = {peer: until for peer, until in state.resting.items() if until > state.height}
-    missed, state.missed = state.missed, {}
+    state.training.resting = {
+        peer: until for peer, until in state.training.resting.items() if until > state.height
+    }
+    missed, state.training.missed = state.training.missed, {}
     for column, result in enumerate(work.slices):
         if bitmap.count(result.rows) == grid.rows:
             continue
         owners = [peer for peer in grid.column_voters[column] if peer in view.willing]
         delivered = {grid.owner(row, column) for row in bitmap.unpack(result.rows)}
         # A stand-in uploads more, which among few owners would make it late in turn.
-        room = (len(owners) - 2) // 3 - sum(peer in state.resting for peer in owners)
+        room = (len(owners) - 2) // 3 - sum(peer in state.training.resting for peer in owners)
         due = {owner for row, owner in enumerate(grid.owners(column)) if view.dues.senders(row, column)}
         for owner in sorted(due - delivered):
-            state.missed[owner] = missed.get(owner, 0) + 1
-            dead = state.missed[owner] >= SILENT_MISSES and state.seen[owner] <= state.height - SILENT_MISSES
-            if state.missed[owner] >= MISSES_BEFORE_REST and room + dead > 0:
-                state.resting[owner] = state.height + REST_BLOCKS
+            state.training.missed[owner] = missed.get(owner, 0) + 1
+            dead = (
+                state.training.missed[owner] >= SILENT_MISSES
+                and state.membership.seen[owner] <= state.height - SILENT_MISSES
+            )
+            if state.training.missed[owner] >= MISSES_BEFORE_REST and room + dead > 0:
+                state.training.resting[owner] = state.height + REST_BLOCKS
                 room -= 1

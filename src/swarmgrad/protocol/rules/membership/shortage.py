@@ -12,12 +12,16 @@ FAILED_ATTEMPTS = 3
 def too_many_unfit(view: View) -> bool:
     """The others could not convict a liar. A quorum can spare more voters than can be hostile."""
     voters = view.grid.voters
-    return len(voters.intersection(view.state.unfit) - view.state.away) > max(1, len(voters) - view.quorum)
+    return len(voters.intersection(view.state.trials.unfit) - view.state.membership.away) > max(
+        1, len(voters) - view.quorum
+    )
 
 
 def awaits_restarts(view: View) -> bool:
     """No step can come until people have acted."""
-    return too_many_unfit(view) or len(view.grid.place.keys() - view.state.unfit) < view.min_contributors
+    return (
+        too_many_unfit(view) or len(view.grid.place.keys() - view.state.trials.unfit) < view.min_contributors
+    )
 
 
 def is_hopeless(view: View, down: Collection[PeerId] = ()) -> bool:
@@ -32,7 +36,7 @@ def is_short(view: View) -> bool:
 def cause_of_shortage(view: View, down: Collection[PeerId]) -> str:
     """A sentence for a person, or nothing if steps may go on. `down` are those that I have lost."""
     state, seated = view.state, view.grid.place.keys()
-    unfit = state.unfit.intersection(seated)
+    unfit = state.trials.unfit.intersection(seated)
     if too_many_unfit(view):
         return (
             f"{len(unfit)} of the members cannot be trusted with gradients: {name_peers(unfit)}. "
@@ -42,7 +46,7 @@ def cause_of_shortage(view: View, down: Collection[PeerId]) -> str:
     absent = view.quiet.union(down).intersection(seated) - view.benched
     if not is_short(view):
         able = len(seated - view.benched - absent)
-        if state.redraws < (1 if able < view.min_contributors else FAILED_ATTEMPTS):
+        if state.membership.redraws < (1 if able < view.min_contributors else FAILED_ATTEMPTS):
             return ""
     groups = {"unfit": unfit, "accused or suspended": view.benched & seated - unfit, "missing": absent}
     names = "".join(f"; {name}: {name_peers(peers)}" for name, peers in groups.items() if peers)

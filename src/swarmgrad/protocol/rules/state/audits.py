@@ -38,12 +38,12 @@ class AuditRules:
     @property
     def alert(self) -> bool:
         """Every voter audits, for a few blocks after a heeded accusation or a conviction."""
-        return self._view.state.height < self._view.state.alert_until
+        return self._view.state.height < self._view.state.trials.alert_until
 
     @property
     def watching(self) -> bool:
         """More voters audit than usual, for a long time after a conviction."""
-        return self._view.state.height < self._view.state.watch_until
+        return self._view.state.height < self._view.state.trials.watch_until
 
     @property
     def allows_self_audit(self) -> bool:
@@ -63,7 +63,9 @@ class AuditRules:
     @cached_property
     def _able(self) -> frozenset[PeerId]:
         view = self._view
-        return view.grid.voters.difference(view.state.speeds.laggards, view.quiet, view.state.unfit)
+        return view.grid.voters.difference(
+            view.state.training.speeds.laggards, view.quiet, view.state.trials.unfit
+        )
 
     @cached_property
     def most_are_slow(self) -> bool:
@@ -85,7 +87,9 @@ class AuditRules:
             slow = self._view.effort(peer) < FULL_EFFORT and not self.most_are_slow
             unable = slow or peer not in self._able
             # A lone auditor has no substitute. Leaders choose who is seen, but here none can be hostile.
-            unseen = 0 if self._view.hostile else self._view.state.height - self._view.state.seen[peer]
+            unseen = (
+                0 if self._view.hostile else self._view.state.height - self._view.state.membership.seen[peer]
+            )
             return unable, unseen, digest(seed + peer.to_bytes(8))
 
         return frozenset(sorted(voters, key=rank)[: self._places])
@@ -116,7 +120,7 @@ class AuditRules:
             require(note.target != signed.signer or self.allows_self_audit, "a self-audit")
             require(self.is_drawn(signed.signer, note.ticket, round), "an audit by a peer that was not drawn")
             self._view.check_signed(signed)
-        keys = [self._view.state.members[signed.signer].bls_key for signed in audits]
+        keys = [self._view.state.membership.members[signed.signer].bls_key for signed in audits]
         tickets = [note.ticket for note in notes]
         if keys and not self._view.verifier.bls_verify_each(keys, self.ticket_message, tickets):
             raise Forged("a bad BLS signature")

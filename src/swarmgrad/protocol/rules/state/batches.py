@@ -68,8 +68,8 @@ def shards_of(dataset: Dataset, hand: bytes) -> list[int]:
 
 def in_buffer(run: Run, state: State, peer: PeerId) -> list[int]:
     """The batches of a member's hand that the beacon may draw now."""
-    size = buffer_size(run, run.task.dataset, state.step) if run.task.dataset else 0
-    numbers: list[int] = np.frombuffer(state.hands[peer], _NUMBER)[:size].tolist()
+    size = buffer_size(run, run.task.dataset, state.training.step) if run.task.dataset else 0
+    numbers: list[int] = np.frombuffer(state.training.hands[peer], _NUMBER)[:size].tolist()
     return numbers
 
 
@@ -86,22 +86,24 @@ def draw(run: Run, state: State, dues: Dues) -> dict[PeerId, Pick]:
     """The batch of each member that needs a new one for the coming step."""
     if (dataset := run.task.dataset) is None:
         return {}
-    size, width = buffer_size(run, dataset, state.step), _NUMBER.itemsize
+    size, width = buffer_size(run, dataset, state.training.step), _NUMBER.itemsize
     most = size + _in_rounds(run, NOTICE_BATCHES)
-    reach = {peer: min(len(hand) // width, most) for peer, hand in sorted(state.hands.items()) if hand}
+    reach = {
+        peer: min(len(hand) // width, most) for peer, hand in sorted(state.training.hands.items()) if hand
+    }
     holders, supply = list(reach), sum(reach.values())
     following = dict(zip(holders, holders[1:] + holders[:1], strict=True))
-    spares = (number for turn in count(state.dealt) for number in _shard_in_turn(run, dataset, turn))
+    spares = (number for turn in count(state.training.dealt) for number in _shard_in_turn(run, dataset, turn))
     picks: dict[PeerId, Pick] = {}
     taken: set[tuple[PeerId, int]] = set()
-    for peer in sorted(state.hands.keys() & dues.members - dues.idle):
-        if dues.batch(peer).step <= state.step:
+    for peer in sorted(state.training.hands.keys() & dues.members - dues.idle):
+        if dues.batch(peer).step <= state.training.step:
             continue
         if len(taken) == supply:
             picks[peer] = Pick(None, 0, next(spares).to_bytes(BATCH_NUMBER_BYTES))
             continue
-        lot = int.from_bytes(derive("next batch", state.draw, peer))
-        borrows = peer in state.lanes[0].debts or peer not in reach
+        lot = int.from_bytes(derive("next batch", state.training.draw, peer))
+        borrows = peer in state.training.lanes[0].debts or peer not in reach
         holder = holders[lot // size % len(holders)] if borrows else peer
         place = lot % min(size, reach[holder])
         while (holder, place) in taken:
@@ -109,7 +111,7 @@ def draw(run: Run, state: State, dues: Dues) -> dict[PeerId, Pick]:
             if place == reach[holder]:
                 holder, place = following[holder], 0
         taken.add((holder, place))
-        number = state.hands[holder][place * width : (place + 1) * width]
+        number = state.training.hands[holder][place * width : (place + 1) * width]
         picks[peer] = Pick(holder, place, number.rjust(BATCH_NUMBER_BYTES, b"\0"))
     return picks
 
@@ -119,25 +121,25 @@ def strike_off(run: Run, state: State, picks: dict[PeerId, Pick]) -> None:
     width, coming = _NUMBER.itemsize, b""
     held = [(holder, place) for holder, place, _ in picks.values() if holder is not None]
     for holder, place in sorted(held, reverse=True):
-        hand, at = state.hands[holder], place * width
-        state.hands[holder] = hand[:at] + hand[at + width :]
+        hand, at = state.training.hands[holder], place * width
+        state.training.hands[holder] = hand[:at] + hand[at + width :]
     spares = (len(picks) - len(held)) * width
     while run.task.dataset and len(coming) < spares:
         coming += _next_shard(run, run.task.dataset, state)
-    state.returned += coming[spares:]
+    state.training.returned += coming[spares:]
 
 
 def take_back(state: State) -> None:
     """Deal the unused batches again, as their members are excused from them."""
-    unused = (batch.draw for lane in state.lanes for _, batch in sorted(lane.kept.items()))
-    state.returned += b"".join(each[DRAW_BYTES:][-_NUMBER.itemsize :] for each in unused)
+    unused = (batch.draw for lane in state.training.lanes for _, batch in sorted(lane.kept.items()))
+    state.training.returned += b"".join(each[DRAW_BYTES:][-_NUMBER.itemsize :] for each in unused)
 
 
 def unused(state: State) -> bytes:
     """All that was dealt and not used, for a successor."""
     state = state.draft()
     take_back(state)
-    return pack([state.returned, *state.hands.values()])
+    return pack([state.training.returned, *state.training.hands.values()])
 
 
 def pack(hands: Iterable[bytes]) -> bytes:
@@ -161,30 +163,34 @@ def deal(run: Run, state: State) -> None:
     """Take back the hands of those who have lost their places, and fill those of all who have or get one."""
     if (dataset := run.task.dataset) is None:
         return
-    layouts = filter(None, (state.layout, state.next_layout))
-    seated = {peer for layout in layouts for peer in layout.seats + layout.probationers} - state.banned
-    for peer in sorted(state.hands.keys() - seated):
-        state.returned += state.hands.pop(peer)
-    length = (buffer_size(run, dataset, state.step) + _in_rounds(run, NOTICE_BATCHES)) * _NUMBER.itemsize
+    layouts = filter(None, (state.membership.layout, state.membership.next_layout))
+    seated = {
+        peer for layout in layouts for peer in layout.seats + layout.probationers
+    } - state.membership.banned
+    for peer in sorted(state.training.hands.keys() - seated):
+        state.training.returned += state.training.hands.pop(peer)
+    length = (
+        buffer_size(run, dataset, state.training.step) + _in_rounds(run, NOTICE_BATCHES)
+    ) * _NUMBER.itemsize
     for peer in sorted(seated):
-        while len(hand := state.hands.setdefault(peer, b"")) < length:
+        while len(hand := state.training.hands.setdefault(peer, b"")) < length:
             if not (more := _next_batches(run, dataset, state)):
                 break
-            state.hands[peer] = hand + more
+            state.training.hands[peer] = hand + more
 
 
 def _next_batches(run: Run, dataset: Dataset, state: State) -> bytes:
     """A shard's worth, or nothing while an epoch ends. What departed members have left goes first."""
-    if batches := state.returned[: _NUMBER.itemsize << dataset.shard_level]:
-        state.returned = state.returned[len(batches) :]
+    if batches := state.training.returned[: _NUMBER.itemsize << dataset.shard_level]:
+        state.training.returned = state.training.returned[len(batches) :]
         return batches
-    ending = state.dealt % dataset.shards == 0 and any(state.hands.values())
+    ending = state.training.dealt % dataset.shards == 0 and any(state.training.hands.values())
     return b"" if ending else _next_shard(run, dataset, state)
 
 
 def _next_shard(run: Run, dataset: Dataset, state: State) -> bytes:
-    state.dealt += 1
-    return np.array(_shard_in_turn(run, dataset, state.dealt - 1), _NUMBER).tobytes()
+    state.training.dealt += 1
+    return np.array(_shard_in_turn(run, dataset, state.training.dealt - 1), _NUMBER).tobytes()
 
 
 def _shard_in_turn(run: Run, dataset: Dataset, turn: int) -> range:

@@ -39,7 +39,7 @@ def absence_blocks(rules: Rules, state: State) -> int:
     """A member loses its seat after so many blocks unheard: fewer where they would take over half an hour."""
     if not (seconds := pace(state)):
         return rules.absence_blocks
-    fewest = MIN_ABSENCE_BLOCKS + len(state.layout.seats) // PRESENCES_PER_BLOCK
+    fewest = MIN_ABSENCE_BLOCKS + len(state.membership.layout.seats) // PRESENCES_PER_BLOCK
     return min(rules.absence_blocks, max(fewest, ABSENCE_SECONDS // seconds))
 
 

@@ -34,14 +34,16 @@ def leader_order(state: State, voters: frozenset[PeerId], *, owners_are_scarce: 
     # The last leader knew the beacon as it chose its block. So each peer has a rank of its own, which
     # no change to the list can move, and being left out of a few certificates costs it no turn.
     seed = derive("leaders", state.beacon)
-    everybody = sorted(voters, key=lambda peer: (peer in state.away, digest(seed + peer.to_bytes(8))))
-    able = [peer for peer in everybody if peer not in state.away] or everybody
+    everybody = sorted(
+        voters, key=lambda peer: (peer in state.membership.away, digest(seed + peer.to_bytes(8)))
+    )
+    able = [peer for peer in everybody if peer not in state.membership.away] or everybody
     oldest = max(0, state.height - LIVELY_BLOCKS)
     # A leader knows its beacon first, and could give up each turn whose beacon it dislikes.
     failing = forfeits.excess(state.lost_turns, voters)
     unreliable = {peer for peer, turns in failing.items() if turns > SPARE_TURNS}
     # A rest counts from its second block, since the last leader may have chosen to cause it.
-    unreliable.update(state.resting.keys() - state.missed.keys(), state.lapsed())
-    unreliable.update(() if owners_are_scarce else state.speeds.laggards)
-    alive = (peer for peer in able if state.seen[peer] > oldest and peer not in unreliable)
+    unreliable.update(state.training.resting.keys() - state.training.missed.keys(), state.lapsed())
+    unreliable.update(() if owners_are_scarce else state.training.speeds.laggards)
+    alive = (peer for peer in able if state.membership.seen[peer] > oldest and peer not in unreliable)
     return LeaderOrder(list(islice(alive, FAVOURED_ROUNDS)) or able[:FAVOURED_ROUNDS], everybody)

@@ -20,24 +20,28 @@ FICKLE_STEPS = 16
 
 
 def _outsiders(state: State) -> set[PeerId]:
-    former = state.away - state.away_since.keys()
-    return state.banned.union(former, state.waiting, state.probation)
+    former = state.membership.away - state.membership.away_since.keys()
+    return state.membership.banned.union(former, state.membership.waiting, state.membership.probation)
 
 
 def size(state: State) -> int:
-    return len(state.members) - len(_outsiders(state))
+    return len(state.membership.members) - len(_outsiders(state))
 
 
 def hostile(rules: Rules, state: State) -> int:
     """The most hostile members. They may all have come first, so the invited who are still to come count."""
     return most_hostile(
-        min(size(state) + state.counted_invitations, planned_size(state)), rules.hostile_percent
+        min(size(state) + state.membership.counted_invitations, planned_size(state)), rules.hostile_percent
     )
 
 
 def planned_size(state: State) -> int:
     """The roll once everybody who has been invited is on it."""
-    return size(state) + len(state.waiting - state.banned) + state.unused_invitations
+    return (
+        size(state)
+        + len(state.membership.waiting - state.membership.banned)
+        + state.membership.unused_invitations
+    )
 
 
 def planned_hostile(rules: Rules, state: State) -> int:
@@ -51,25 +55,33 @@ def planned_voters(rules: Rules, state: State) -> int:
 
 def enrol(rules: Rules, state: State) -> None:
     """Put the waiting members on the roll, all together, once it is then large enough for the planned one."""
-    if state.waiting and planned_size(state) - state.unused_invitations >= planned_voters(rules, state):
-        for peer in state.waiting:
-            state.seen[peer] = state.height
-        state.uncounted |= state.waiting
-        state.waiting, state.counted_invitations = set(), state.unused_invitations
+    if state.membership.waiting and planned_size(
+        state
+    ) - state.membership.unused_invitations >= planned_voters(rules, state):
+        for peer in state.membership.waiting:
+            state.membership.seen[peer] = state.height
+        state.membership.uncounted |= state.membership.waiting
+        state.membership.waiting, state.membership.counted_invitations = (
+            set(),
+            state.membership.unused_invitations,
+        )
 
 
 def promote(state: State, peer: PeerId) -> None:
-    del state.probation[peer]
-    state.uncounted.add(peer)
+    del state.membership.probation[peer]
+    state.membership.uncounted.add(peer)
 
 
 def is_fickle(state: State, peer: PeerId) -> bool:
-    return peer in state.returned_at and state.step < state.returned_at[peer] + FICKLE_STEPS
+    return (
+        peer in state.membership.returned_at
+        and state.training.step < state.membership.returned_at[peer] + FICKLE_STEPS
+    )
 
 
 def has_left(state: State, peer: PeerId) -> bool:
     """For good, or by expiry."""
-    return peer in state.away and peer not in state.away_since
+    return peer in state.membership.away and peer not in state.membership.away_since
 
 
 def latest_first(peers: Iterable[P], since: Mapping[P, int], seated: Collection[P]) -> list[P]:
@@ -83,24 +95,24 @@ def is_indispensable(rules: Rules, state: State, peer: PeerId) -> bool:
     Nothing could then end the pause, since it takes a block to withdraw an invitation or to use one.
     """
     others = size(state) - 1
-    counted = min(others + state.counted_invitations, planned_size(state) - 1)
+    counted = min(others + state.membership.counted_invitations, planned_size(state) - 1)
     seats = fewest_voters(most_hostile(counted, rules.hostile_percent))
     short = others < seats and others - most_hostile(others, rules.hostile_percent) < quorum(seats)
     return short and counted > others and peer not in _outsiders(state)
 
 
 def mark_away(state: State, peer: PeerId, *, for_good: bool = False) -> None:
-    state.away.add(peer)
-    state.away_since[peer] = state.clock
+    state.membership.away.add(peer)
+    state.membership.away_since[peer] = state.clock
     if for_good:
         _strike_off(state, peer)
 
 
 def mark_back(state: State, peer: PeerId) -> None:
-    state.away.remove(peer)
-    state.returned_at[peer] = state.step
-    if state.away_since.pop(peer, None) is None and peer not in state.probation:
-        state.waiting.add(peer)
+    state.membership.away.remove(peer)
+    state.membership.returned_at[peer] = state.training.step
+    if state.membership.away_since.pop(peer, None) is None and peer not in state.membership.probation:
+        state.membership.waiting.add(peer)
 
 
 def imagine(
@@ -111,16 +123,18 @@ def imagine(
         mark_back(state, peer)
     for peer in promoted:
         promote(state, peer)
-    state.waiting.update(map(PeerId, range(len(state.members), len(state.members) + invited)))
-    state.members += state.members[:1] * invited
-    state.seen += [state.height] * invited
-    state.unused_invitations = max(0, state.unused_invitations - invited)
+    state.membership.waiting.update(
+        map(PeerId, range(len(state.membership.members), len(state.membership.members) + invited))
+    )
+    state.membership.members += state.membership.members[:1] * invited
+    state.membership.seen += [state.height] * invited
+    state.membership.unused_invitations = max(0, state.membership.unused_invitations - invited)
     enrol(rules, state)
 
 
 def _strike_off(state: State, peer: PeerId) -> None:
-    del state.away_since[peer]
-    state.waiting.discard(peer)
+    del state.membership.away_since[peer]
+    state.membership.waiting.discard(peer)
 
 
 def expire(rules: Rules, state: State) -> list[LedgerEvent]:
@@ -130,10 +144,10 @@ def expire(rules: Rules, state: State) -> list[LedgerEvent]:
     oldest = state.clock - rules.expiry_days * DAY_SECONDS
     if not state.first_step:
         # Whoever came first must not get the run by waiting out the others' invitations.
-        state.invited_at = state.clock
-    elif state.invited_at < oldest:
-        state.unused_invitations = state.counted_invitations = 0
-    expired = [peer for peer, since in state.away_since.items() if since < oldest]
+        state.membership.invited_at = state.clock
+    elif state.membership.invited_at < oldest:
+        state.membership.unused_invitations = state.membership.counted_invitations = 0
+    expired = [peer for peer, since in state.membership.away_since.items() if since < oldest]
     for peer in expired:
         _strike_off(state, peer)
-    return [LedgerEvent("expired", peer) for peer in expired if peer not in state.banned]
+    return [LedgerEvent("expired", peer) for peer in expired if peer not in state.membership.banned]

@@ -12,5 +12,5 @@ from swarmgrad.protocol.types.canonical import canonical
 def seal_of(state: State) -> Seal:
     """A block cannot hold its own digest, so wherever the state has that, it is hashed as nil."""
     hashed = replace(state, tip=None, first_step=None if state.first_step == state.tip else state.first_step)
-    voters = set(state.layout.seats) - state.banned
-    return Seal(bitmap.pack(voters), bitmap.pack(state.banned), digest(canonical(hashed)))
+    voters = set(state.membership.layout.seats) - state.membership.banned
+    return Seal(bitmap.pack(voters), bitmap.pack(state.membership.banned), digest(canonical(hashed)))

@@ -124,24 +124,20 @@ class LedgerEvent(Struct, frozen=True):
     case: Case | None = None
 
 
-class State(Struct, kw_only=True):
-    height: int = 0
-    tip: bytes
-    beacon: bytes
-    quorum: int = 0
-    """The size of a quorum at `height`."""
-    step: int = 0
-    clock: int = 0
-    """Seconds for which the swarm has been making blocks."""
-    recent_ticks: list[int] = []
-    first_step: bytes = b""
-    """The digest of the block with the first step. Two ledgers of one run file differ in it."""
-    radii: Radii
-    hashed_step: int = -1
-    recent_hashes: dict[int, bytes] = {}
-    """By step, the published hashes of the parameters at which a gradient may still be disputed."""
-    checkpoint: tuple[int, bytes]
-    """The latest step with a published checkpoint, and the digest of its manifest."""
+class _Part(Struct, kw_only=True):
+    def draft(self) -> Self:
+        """A copy that the next block may change."""
+        twin = copy.copy(self)
+        for name in self.__struct_fields__:
+            if isinstance(value := getattr(self, name), list | dict | set):
+                setattr(twin, name, value.copy())
+            elif isinstance(value, _Part):
+                setattr(twin, name, value.draft())
+        return twin
+
+
+class Membership(_Part, kw_only=True):
+    """Who belongs to the run, and who sits where."""
 
     members: list[Member]
     seen: list[int]
@@ -167,6 +163,7 @@ class State(Struct, kw_only=True):
     """How many more audits each probationer must pass."""
     unproven_steps: dict[PeerId, int] = {}
     """The steps in which each of them has had a place since it last passed one."""
+
     invitations: set[bytes] = set()
     """The keys of those that have been used."""
     withdrawn: set[bytes] = set()
@@ -178,6 +175,36 @@ class State(Struct, kw_only=True):
     unused_invitations: int = 0
     counted_invitations: int = 0
     """How many were unused when the roll last grew."""
+
+    layout: Layout
+    layout_since: int = 0
+    roster: Roster | None = None
+    next_layout: Layout | None = None
+    next_layout_at: int = 0
+    """The first block that may begin it."""
+    unanswered: set[PeerId] = set()
+    """Its voters that have not been heard since it was dealt."""
+    answered_at: int = 0
+    handover_until: int = 0
+    redraws: int = 0
+    """Forced redraws since the last step."""
+
+    banned: set[PeerId] = set()
+    banned_at: dict[PeerId, int] = {}
+    """The block of each ban in this ledger, which is the last that its member may read."""
+
+
+class Training(_Part, kw_only=True):
+    """How far the model has come, and what each member owes to the next steps."""
+
+    step: int = 0
+    radii: Radii
+    hashed_step: int = -1
+    recent_hashes: dict[int, bytes] = {}
+    """By step, the published hashes of the parameters at which a gradient may still be disputed."""
+    checkpoint: tuple[int, bytes]
+    """The latest step with a published checkpoint, and the digest of its manifest."""
+
     efforts: dict[PeerId, tuple[int, int]] = {}
     growths: dict[PeerId, int] = {}
     """How often each member has raised its effort."""
@@ -187,8 +214,6 @@ class State(Struct, kw_only=True):
     """What is still owed to the next step, and to each of those after it."""
     waivers: dict[PeerId, int] = {}
     """How often a batch or a debt of each member has been waived."""
-    lost_turns: dict[PeerId, int] = {}
-    """How often each member has led a round whose block did not commit."""
     carries: Carries = Carries()
     rounds: dict[bytes, TrueRound] = {}
     """By name, the confirmed rounds that no step has used in full."""
@@ -203,19 +228,6 @@ class State(Struct, kw_only=True):
     returned: bytes = b""
     """The hands of departed members, until they are dealt again."""
 
-    layout: Layout
-    layout_since: int = 0
-    roster: Roster | None = None
-    next_layout: Layout | None = None
-    next_layout_at: int = 0
-    """The first block that may begin it."""
-    unanswered: set[PeerId] = set()
-    """Its voters that have not been heard since it was dealt."""
-    answered_at: int = 0
-    handover_until: int = 0
-    redraws: int = 0
-    """Forced redraws since the last step."""
-    recent_columns: list[int] = []
     missed: dict[PeerId, int] = {}
     """Steps in a row at which each owner delivered no tile."""
     resting: dict[PeerId, int] = {}
@@ -223,9 +235,11 @@ class State(Struct, kw_only=True):
     lapses: dict[PeerId, Suspension] = {}
     """The last rest of each owner that its column has certified as failing."""
 
-    banned: set[PeerId] = set()
-    banned_at: dict[PeerId, int] = {}
-    """The block of each ban in this ledger, which is the last that its member may read."""
+
+class Trials(_Part, kw_only=True):
+    """The open cases, and what earlier ones still cost."""
+
+    recent_columns: list[int] = []
     suspensions: dict[Role, dict[PeerId, Suspension]] = {}
     cases: Annotated[dict[bytes, Case], ORDERED] = {}
     """The oldest first. No rule may depend on the order of another dictionary, which a snapshot loses."""
@@ -252,31 +266,45 @@ class State(Struct, kw_only=True):
     idle_blocks: int = 0
     """How many blocks in a row have been made while the swarm did not train."""
 
-    def draft(self) -> Self:
-        """A copy that the next block may change."""
-        twin = copy.copy(self)
-        for name in self.__struct_fields__:
-            if isinstance(value := getattr(self, name), list | dict | set):
-                setattr(twin, name, value.copy())
-        return twin
+
+class State(_Part, kw_only=True):
+    """The chain's own fields, and three parts. Readers of old folders find the first ones by name."""
+
+    height: int = 0
+    tip: bytes
+    beacon: bytes
+    quorum: int = 0
+    """The size of a quorum at `height`."""
+    clock: int = 0
+    """Seconds for which the swarm has been making blocks."""
+    recent_ticks: list[int] = []
+    first_step: bytes = b""
+    """The digest of the block with the first step. Two ledgers of one run file differ in it."""
+    lost_turns: dict[PeerId, int] = {}
+    """How often each member has led a round whose block did not commit."""
+    membership: Membership
+    training: Training
+    trials: Trials
 
     def effort_of(self, peer: PeerId) -> tuple[int, int]:
         """The eighths of a batch that a peer computes, and the block that last changed that."""
-        return self.efforts.get(peer, (FULL_EFFORT, 0))
+        return self.training.efforts.get(peer, (FULL_EFFORT, 0))
 
     def is_willing(self, peer: PeerId) -> bool:
         """To announce an address is to offer to own tiles."""
-        return bool(self.members[peer].address) or peer in self.offering
+        return bool(self.membership.members[peer].address) or peer in self.membership.offering
 
     def lapsed(self) -> dict[PeerId, int]:
         """Those that rest for a lapse, with how many they have had in a row."""
-        return {peer: term.count for peer, term in self.lapses.items() if term.until > self.height}
+        return {peer: term.count for peer, term in self.training.lapses.items() if term.until > self.height}
 
     def suspended(self, role: Role) -> set[PeerId]:
-        return {peer for peer, term in self.suspensions.get(role, {}).items() if term.until > self.height}
+        return {
+            peer for peer, term in self.trials.suspensions.get(role, {}).items() if term.until > self.height
+        }
 
     def suspend(self, peer: PeerId, role: Role, *, doubling: bool = True) -> None:
-        terms = self.suspensions.get(role, {})
+        terms = self.trials.suspensions.get(role, {})
         count = terms[peer].count + 1 if doubling and peer in terms else 1
         until = self.height + (FIRST_SUSPENSION_BLOCKS << min(count - 1, 30))
-        self.suspensions[role] = terms | {peer: Suspension(until, count)}
+        self.trials.suspensions[role] = terms | {peer: Suspension(until, count)}

@@ -57,18 +57,20 @@ class View:
 
     @cached_property
     def grid(self) -> Grid:
-        return self.grid_for(self.state.layout)
+        return self.grid_for(self.state.membership.layout)
 
     @cached_property
     def dialable(self) -> frozenset[PeerId]:
         return frozenset(
-            compress(cast(Iterable[PeerId], count()), map(attrgetter("address"), self.state.members))
+            compress(
+                cast(Iterable[PeerId], count()), map(attrgetter("address"), self.state.membership.members)
+            )
         )
 
     @cached_property
     def willing(self) -> frozenset[PeerId]:
         """Members that offer to own tiles. An offer earns an equal share, and owners that fail rest."""
-        return self.dialable | self.state.offering
+        return self.dialable | self.state.membership.offering
 
     @property
     def owners_are_scarce(self) -> bool:
@@ -78,27 +80,32 @@ class View:
     def grid_for(self, layout: Layout) -> Grid:
         """A committee's tiles go to its fittest voters, even if all have some fault."""
         state, lapsed = self.state, self.state.lapsed()
-        doubted = state.suspended("owner") | state.resting.keys() | self._upheld(Charge.TILE)
+        doubted = state.suspended("owner") | state.training.resting.keys() | self._upheld(Charge.TILE)
 
         def faults(peer: PeerId) -> tuple[bool, bool, int, bool]:
-            return peer not in self.willing, peer in state.away, lapsed.get(peer, 0), peer in doubted
+            return (
+                peer not in self.willing,
+                peer in state.membership.away,
+                lapsed.get(peer, 0),
+                peer in doubted,
+            )
 
         unwilling = set(layout.seats) - self.willing
-        flawed, unfit = unwilling.union(state.away, lapsed, doubted), set[PeerId]()
+        flawed, unfit = unwilling.union(state.membership.away, lapsed, doubted), set[PeerId]()
         for first in range(layout.committees):
-            voters = set(layout.seats[first :: layout.committees]) - state.banned
+            voters = set(layout.seats[first :: layout.committees]) - state.membership.banned
             if voters <= flawed:
                 fewest = min(map(faults, voters), default=None)
                 unfit.update(peer for peer in voters if faults(peer) != fewest)
             else:
                 unfit |= voters & flawed
-        speeds = tuple(map(state.speeds.of, layout.seats))
+        speeds = tuple(map(state.training.speeds.of, layout.seats))
         if unwilling:
             # Members that cannot punch a link depend on the dialable, which leaves those less to spare.
             dialable, burden = self.dialable, 1 + len(unwilling) / max(len(self.dialable), 1)
             pairs = zip(layout.seats, speeds, strict=True)
             speeds = tuple(int(speed / burden) if peer in dialable else speed for peer, speed in pairs)
-        return grid_of(layout, frozenset(state.banned), frozenset(unfit), speeds)
+        return grid_of(layout, frozenset(state.membership.banned), frozenset(unfit), speeds)
 
     @property
     def quorum(self) -> int:
@@ -107,7 +114,7 @@ class View:
     @property
     def hostile(self) -> int:
         """The most hostile voters: the hostile share of the whole roll, however few of it are seated."""
-        return self.state.layout.hostile
+        return self.state.membership.layout.hostile
 
     @property
     def tolerated(self) -> int:
@@ -117,13 +124,13 @@ class View:
     @cached_property
     def voters_to_begin(self) -> int:
         """The first step waits for so many voters. It is 0 once that step has been taken."""
-        rules, begun = self.run.rules, self.state.step > self.run.start
+        rules, begun = self.run.rules, self.state.training.step > self.run.start
         return 0 if begun else max(rules.min_peers, roll.planned_voters(rules, self.state))
 
     @property
     def handing_over(self) -> bool:
         """Steps wait until a layout without the leavers has begun."""
-        return self.state.height < self.state.handover_until
+        return self.state.height < self.state.membership.handover_until
 
     @property
     def meshed(self) -> bool:
@@ -131,7 +138,11 @@ class View:
 
     def awaits_seat(self, peer: PeerId) -> bool:
         state = self.state
-        member = 0 <= peer < len(state.members) and peer not in state.away and peer not in state.banned
+        member = (
+            0 <= peer < len(state.membership.members)
+            and peer not in state.membership.away
+            and peer not in state.membership.banned
+        )
         return member and peer not in self.grid.place
 
     def codec(self, columns: int | None = None) -> Codec:
@@ -140,7 +151,9 @@ class View:
 
     @cached_property
     def gauges(self) -> radius.Radii:
-        return radius.for_layout(self.state.radii, self.grid.columns, self.state.layout_since)
+        return radius.for_layout(
+            self.state.training.radii, self.grid.columns, self.state.membership.layout_since
+        )
 
     @cached_property
     def radii(self) -> tuple[float, ...]:
@@ -160,34 +173,36 @@ class View:
     @property
     def settled(self) -> bool:
         """Nothing is left for an empty block to do."""
-        return self.state.hashed_step == self.state.step and not self.state.cases
+        return self.state.training.hashed_step == self.state.training.step and not self.state.trials.cases
 
     @property
     def trusting(self) -> bool:
         """Accusations act before their trial, unless one has lately proved empty."""
-        return self.state.height >= self.state.distrust_until
+        return self.state.height >= self.state.trials.distrust_until
 
     @property
     def redoing(self) -> bool:
         """A veto has dropped this step, so most of its gradients are ready and it will be quick."""
-        return self.state.vetoes > 0 and not self.state.redraws
+        return self.state.trials.vetoes > 0 and not self.state.membership.redraws
 
     @cached_property
     def benched(self) -> frozenset[PeerId]:
         """Seated peers whose gradients are not wanted."""
         presumed = {
             case.accused[0]
-            for case in self.state.cases.values()
+            for case in self.state.trials.cases.values()
             if case.benches
             and ((case.acted_on and self.trusting) or self.height <= case.opened + BRIEF_BENCH_BLOCKS)
         }
         suspended = self.state.suspended("contributor")
-        return frozenset(presumed | self._upheld(Charge.GRADIENT) | suspended | self.state.unfit)
+        return frozenset(presumed | self._upheld(Charge.GRADIENT) | suspended | self.state.trials.unfit)
 
     def _upheld(self, charge: Charge) -> set[PeerId]:
         """Those whom examiners have found against. They lose the role until their trial."""
         return {
-            case.accused[0] for case in self.state.cases.values() if case.upheld and case.charge is charge
+            case.accused[0]
+            for case in self.state.trials.cases.values()
+            if case.upheld and case.charge is charge
         }
 
     @cached_property
@@ -197,18 +212,18 @@ class View:
         if not run.task.has_rounds:
             return None
         return Lineup(
-            state.layout,
-            state.draw,
+            state.membership.layout,
+            state.training.draw,
             limit=run.rules.trainers,
-            steps=max(run.steps, state.step + 1) - run.start,
-            unable=state.banned | state.unfit,
+            steps=max(run.steps, state.training.step + 1) - run.start,
+            unable=state.membership.banned | state.trials.unfit,
             benched=self.benched,
-            away=state.away,
+            away=state.membership.away,
         )
 
     @cached_property
     def picks(self) -> dict[PeerId, batches.Pick]:
-        return batches.draw(self.run, self.state, self._dues({})) if self.state.hands else {}
+        return batches.draw(self.run, self.state, self._dues({})) if self.state.training.hands else {}
 
     @cached_property
     def dues(self) -> Dues:
@@ -216,17 +231,24 @@ class View:
 
     def _dues(self, numbers: dict[PeerId, bytes]) -> Dues:
         idle = frozenset(self.grid.place.keys() - self.lineup.trainers if self.lineup else ())
-        return Dues(self.state.lanes[0], self.state.step + 1, self.state.draw, self.grid, numbers, idle)
+        return Dues(
+            self.state.training.lanes[0],
+            self.state.training.step + 1,
+            self.state.training.draw,
+            self.grid,
+            numbers,
+            idle,
+        )
 
     @cached_property
     def later_dues(self) -> Dues:
         """Those of the step after, as far as they are known: its new batches are not drawn yet."""
-        return Dues(self.state.lanes[1], self.state.step + 2, b"", self.grid)
+        return Dues(self.state.training.lanes[1], self.state.training.step + 2, b"", self.grid)
 
     def usual_inputs(self, inputs: int) -> float:
         """What a slice's inputs count as. A plain mean would favour what attackers put in thin steps."""
         most = self.lineup.size if self.lineup else len(self.grid.place)
-        return float(min(max(self.state.turnout or most, inputs / MAX_STEP_GAIN), most))
+        return float(min(max(self.state.training.turnout or most, inputs / MAX_STEP_GAIN), most))
 
     def divisor(self, inputs: int) -> float:
         """Of a slice's sum. A shorter round is scaled by its share of the tokens, and counts as that."""
@@ -271,7 +293,9 @@ class View:
     def quiet(self) -> frozenset[PeerId]:
         """Voters that have left, or have signed no certificate lately."""
         state, oldest = self.state, self.state.height - LIVELY_BLOCKS
-        return frozenset(p for p in self.grid.voters if p in state.away or state.seen[p] <= oldest)
+        return frozenset(
+            p for p in self.grid.voters if p in state.membership.away or state.membership.seen[p] <= oldest
+        )
 
     @cached_property
     def _leaders(self) -> LeaderOrder:
@@ -286,9 +310,9 @@ class View:
 
     @cached_property
     def certificates(self) -> Certificates:
-        return Certificates(self.domain, self.verifier, self.state.members, self.grid, self.height)
+        return Certificates(self.domain, self.verifier, self.state.membership.members, self.grid, self.height)
 
     def check_signed(self, signed: Signed) -> None:
-        require(signed.signer < len(self.state.members), "an unknown signer")
-        key = self.state.members[signed.signer].key
+        require(signed.signer < len(self.state.membership.members), "an unknown signer")
+        key = self.state.membership.members[signed.signer].key
         require(self.verifier.verify(key, self.domain.statement(signed), signed.signature), "a bad signature")

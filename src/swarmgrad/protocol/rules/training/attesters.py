@@ -23,7 +23,7 @@ class Attesters:
         if view.lineup:
             self._standard = view.lineup.standard
             # It lasts as long as the layout, so that its first members have the tile's last residue.
-            seats, count = view.state.layout.seats, len(grid.committees)
+            seats, count = view.state.membership.layout.seats, len(grid.committees)
             served, committee = divmod(column, count)
             ring = draws.shuffled(seats[committee::count], derive("attesters", encode(seats), committee))
             # Each tile starts at another place of one ring, so that no member attests far more than another.
@@ -31,7 +31,7 @@ class Attesters:
             drawn = (peer for peer in ring[start:] + ring[:start] if peer in grid.voters)
             self.line = [peer for peer in drawn if peer != self._owner] or [self._owner]
         else:
-            steps = max(view.run.steps, view.state.step + 1) - view.run.start
+            steps = max(view.run.steps, view.state.training.step + 1) - view.run.start
             self._standard = Standard.of(len(grid.voters), view.hostile, grid.rows * grid.columns, steps)
             order = draws.shuffled(self._committee, derive("attesters", beacon, row, column))
             self.line = [peer for peer in order if peer != self._owner] or [self._owner]

@@ -16,7 +16,7 @@ TIMING_BYTES = len(Timing._fields)
 
 def is_lean(view: View, statement: Statement) -> bool:
     """Whether no field is longer than an honest peer's could be. Only a plan needs the view of its height."""
-    members = len(view.state.members)
+    members = len(view.state.membership.members)
     match statement:
         case Tile(inputs=inputs):
             return (

@@ -36,13 +36,13 @@ def check(view: View, entry: Confirmed) -> Known:
             signers, view.domain.round(name, entry.digests), entry.certificate.signature
         )
         view.certificates.proven_rounds.add(entry)
-    return {name: TrueRound(entry.trainer, view.state.step + 1, entry.digests)}
+    return {name: TrueRound(entry.trainer, view.state.training.step + 1, entry.digests)}
 
 
 def enter(view: View, state: State, entry: Confirmed) -> None:
     proven = check(view, entry)
-    require(state.rounds.keys().isdisjoint(proven), "a round that is confirmed already")
-    state.rounds.update(proven)
+    require(state.training.rounds.keys().isdisjoint(proven), "a round that is confirmed already")
+    state.training.rounds.update(proven)
 
 
 def true_digest(known: Known, spec: GradientSpec, column: int, columns: int) -> bytes | None:
@@ -88,7 +88,7 @@ def allow_step(
     view: View, entries: Iterable[Entry], slices: Sequence[SliceResult], state_hash: bytes
 ) -> bool | None:
     """`cover` for a block with these entries, which are valid. Always true in a run without rounds."""
-    known = dict(view.state.rounds)
+    known = dict(view.state.training.rounds)
     for entry in entries:
         known.update(check(view, entry) if isinstance(entry, Confirmed) else {})
     return not view.run.task.has_rounds or cover(view, known, slices, state_hash)
@@ -96,10 +96,10 @@ def allow_step(
 
 def prune(state: State, work: Work) -> None:
     """Keep the rounds of which a slice may yet be sent, or an input be accused."""
-    spent = (found for found in state.rounds.values() if found.step == state.step)
+    spent = (found for found in state.training.rounds.values() if found.step == state.training.step)
     whole = {found for found in spent if work.share_of(found.trainer) == 1}
-    state.rounds = {
+    state.training.rounds = {
         name: found
-        for name, found in state.rounds.items()
-        if state.step - found.step < RESEND_STEPS and found not in whole
+        for name, found in state.training.rounds.items()
+        if state.training.step - found.step < RESEND_STEPS and found not in whole
     }

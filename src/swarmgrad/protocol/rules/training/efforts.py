@@ -24,7 +24,7 @@ FRESH_BLOCKS = 16
 
 def may_change(state: State, peer: PeerId, effort: int) -> bool:
     current, since = state.effort_of(peer)
-    wait = SETTLING_BLOCKS * (1 + state.growths.get(peer, 0))
+    wait = SETTLING_BLOCKS * (1 + state.training.growths.get(peer, 0))
     return effort < current or (effort > current and state.height >= since + wait)
 
 
@@ -36,6 +36,6 @@ def announce(view: View, state: State, signed: Signed, wish: Effort) -> list[Led
     require(wish.effort in LEVELS and may_change(state, peer, wish.effort), "an effort out of turn")
     view.check_signed(signed)
     if wish.effort > state.effort_of(peer)[0]:
-        state.growths[peer] = state.growths.get(peer, 0) + 1
-    state.efforts[peer] = wish.effort, state.height
+        state.training.growths[peer] = state.training.growths.get(peer, 0) + 1
+    state.training.efforts[peer] = wish.effort, state.height
     return []

@@ -44,7 +44,7 @@ class GradientSpec(Struct, frozen=True, gc=False):
 
 def due(view: View, peer: PeerId, state_hash: bytes, effort: int | None = None) -> GradientSpec:
     """The gradient that a peer computes for the step being decided, by default at the ledger's effort."""
-    step, draw = view.state.step + 1, view.dues.batch(peer).draw
+    step, draw = view.state.training.step + 1, view.dues.batch(peer).draw
     return GradientSpec(peer, step, state_hash, effort or view.effort(peer), draw)
 
 
@@ -54,7 +54,7 @@ def owed(view: View, peer: PeerId, column: int, state_hash: bytes) -> GradientSp
         return GradientSpec(peer, debt.step, debt.state_hash, debt.effort, debt.draw)
     if column in (batch := view.dues.batch(peer)).displaced:
         return None
-    return GradientSpec(peer, view.state.step + 1, state_hash, view.effort(peer), batch.draw)
+    return GradientSpec(peer, view.state.training.step + 1, state_hash, view.effort(peer), batch.draw)
 
 
 def signed(view: View, statement: Signed) -> GradientSpec:
@@ -94,7 +94,9 @@ class OwedInputs:
 
     def __init__(self, view: View, state_hash: bytes) -> None:
         self._view, self._state_hash, state = view, state_hash, view.state
-        self._unusual = view.dues.members if state.hands else view.dues.unusual | state.efforts.keys()
+        self._unusual = (
+            view.dues.members if state.training.hands else view.dues.unusual | state.training.efforts.keys()
+        )
         self._heads: defaultdict[int, dict[PeerId | None, bytes | None]] = defaultdict(dict)
         """By column and member. All the usual members share one, under None."""
 

@@ -62,5 +62,5 @@ _ring = lru_cache(maxsize=4)(Ring)
 
 
 def ring(view: View) -> Ring:
-    members, sources = view.state.members, view.run.rules.sources
+    members, sources = view.state.membership.members, view.run.rules.sources
     return _ring(frozenset(p for p in view.grid.voters if members[p].address and p not in sources))

@@ -73,9 +73,14 @@ def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
     if isinstance(subject, Tile):
         require(accusation.suspect < len(subject.inputs) <= 3 * subject.columns + 3, "an impossible tile")
         # Otherwise the tile would be wrong today and right after a join, which would frame its accuser.
-        require(all(given.signer < len(view.state.members) for given in subject.inputs), "a stranger's input")
+        require(
+            all(given.signer < len(view.state.membership.members) for given in subject.inputs),
+            "a stranger's input",
+        )
     if isinstance(subject, Recipe):
-        require(len(subject.tiles) * subject.columns <= len(view.state.members), "an impossible slice")
+        require(
+            len(subject.tiles) * subject.columns <= len(view.state.membership.members), "an impossible slice"
+        )
         needed = set(exhibits(view, accusation))
         require(len(needed) == len(dict(needed)), "one exhibit of two sizes")
     require(bounds.is_lean(view, read(signed)), "an oversized statement")
@@ -173,7 +178,7 @@ def recipe_for(view: View, tiles: Sequence[Tile], *, afresh: bool) -> Recipe:
     """How one column's tiles make a slice of the step being decided."""
     first, weights = tiles[0], tuple(len(tile.inputs) for tile in tiles)
     digests = tuple(tile.outcome.digest for tile in tiles)
-    carry = None if afresh else view.state.carries.of_slice(first.column)
+    carry = None if afresh else view.state.training.carries.of_slice(first.column)
     return Recipe(
         first.height,
         first.column,

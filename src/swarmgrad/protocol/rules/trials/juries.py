@@ -78,7 +78,7 @@ def _has_votes(signers: set[PeerId], panel: tuple[PeerId, ...], needs: Threshold
 
 def is_urgent(state: State, case: Case) -> bool:
     """The swarm acts on this accusation alone, so it must soon learn whether that is right."""
-    return case.acted_on and case.hearing is None and state.height >= state.distrust_until
+    return case.acted_on and case.hearing is None and state.height >= state.trials.distrust_until
 
 
 def is_hung(state: State, case: Case) -> bool:
@@ -123,7 +123,7 @@ def with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
         panel = _challenge_panel(state, case, voters)
         needs = Threshold((len(panel) + 1) // 2, len(panel) + 1)
     else:
-        faulty = tolerated(state.layout.hostile)
+        faulty = tolerated(state.membership.layout.hostile)
         # Too few honest jurors may be awake for a small panel's votes, so a hung one doubles.
         doublings = len(case.panels) if _is_thinned(len(voters), faulty) else min(len(case.panels), 1)
         panel = _draw(state, case, voters, JURY_SIZE << doublings, "jury")
@@ -138,48 +138,50 @@ def with_new_panel(state: State, case: Case, voters: list[PeerId]) -> Case:
 
 def start_challenges(state: State, voters: list[PeerId]) -> None:
     def is_due(case: Case) -> bool:
-        present = not case.adjourned or state.seen[case.accused[0]] == state.height
+        present = not case.adjourned or state.membership.seen[case.accused[0]] == state.height
         return case.charge is Charge.WITHHOLDING and not case.panels and present
 
-    waiting = [key for key, case in state.cases.items() if is_due(case)]
+    waiting = [key for key, case in state.trials.cases.items() if is_due(case)]
     for key in waiting[: max(2, len(voters) // VOTERS_PER_TRIAL)]:
-        state.cases[key] = with_new_panel(state, state.cases[key], voters)
+        state.trials.cases[key] = with_new_panel(state, state.trials.cases[key], voters)
 
 
 def start_trials(state: State, voters: list[PeerId], *, idle: bool) -> None:
     """Cases wait in one queue: an urgent one, then those that examiners have upheld, and then by age."""
-    trials = {key: case for key, case in state.cases.items() if case.charge is not Charge.WITHHOLDING}
+    trials = {key: case for key, case in state.trials.cases.items() if case.charge is not Charge.WITHHOLDING}
     sitting = [case for case in trials.values() if case.panels and not is_hung(state, case)]
     waiting = [key for key, case in trials.items() if not case.panels]
     allowance, seats = (max(1, len(voters) // each) for each in (VOTERS_PER_JUROR, VOTERS_PER_TRIAL))
-    state.juror_debt = max(0, state.juror_debt - allowance)
+    state.trials.juror_debt = max(0, state.trials.juror_debt - allowance)
 
     def jumps(case: Case) -> bool:
         """One urgent case at a time is tried at once, however many juries sit."""
-        tried = (other for other in state.cases.values() if other.panels)
+        tried = (other for other in state.trials.cases.values() if other.panels)
         return is_urgent(state, case) and not any(is_urgent(state, other) for other in tried)
 
     for key in sorted(waiting, key=lambda key: (not jumps(trials[key]), not trials[key].upheld)):
         case = trials[key]
-        affordable = case.upheld or idle or (state.juror_debt < allowance and not _needs_hearing(state, case))
+        affordable = (
+            case.upheld or idle or (state.trials.juror_debt < allowance and not _needs_hearing(state, case))
+        )
         # A conviction closes the other cases against the same peer, so they wait for it.
         free = all(other.accused[0] != case.accused[0] for other in sitting)
         if free and (jumps(case) or (affordable and len(sitting) < seats)):
-            case = state.cases[key] = with_new_panel(state, case, voters)
+            case = state.trials.cases[key] = with_new_panel(state, case, voters)
             sitting.append(case)
-            state.juror_debt += case.sitting
+            state.trials.juror_debt += case.sitting
 
 
 def call_examiners(state: State, voters: list[PeerId]) -> None:
     """For each case that must wait, unless they have upheld the same charge against the same peer."""
-    trials = {key: case for key, case in state.cases.items() if case.charge is not Charge.WITHHOLDING}
+    trials = {key: case for key, case in state.trials.cases.items() if case.charge is not Charge.WITHHOLDING}
     upheld = {case.matter for case in trials.values() if case.upheld}
     in_hand = {(c.matter, c.credible) for c in trials.values() if called(c) and _is_new(state, c)}
     for key, case in trials.items():
         # A like case holds this one back, but may be an ally's sham. So it must be new, and as credible.
         held = _is_new(state, case) and in_hand & {(case.matter, True), (case.matter, case.credible)}
         if case.matter in upheld:
-            state.cases[key] = replace(case, examiners=())
+            state.trials.cases[key] = replace(case, examiners=())
         elif not held and not called(case) and case.hearing is None:
-            state.cases[key] = replace(case, examiners=_examiners(state, case, voters))
+            state.trials.cases[key] = replace(case, examiners=_examiners(state, case, voters))
             in_hand.add((case.matter, case.credible))
