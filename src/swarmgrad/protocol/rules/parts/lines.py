@@ -28,9 +28,9 @@ NEWCOMER_SHARE = 4
 
 
 def step_odds(planned: int, step: int = 1) -> Fraction:
-    """One step's part of `RUN_ODDS`. The planned steps get half, and each doubling under half of the rest."""
+    """One step's part of `RUN_ODDS`. A tenth is kept back, and each doubling of the run halves that."""
     doublings = ((step - 1) // max(planned, 1)).bit_length()
-    return RUN_ODDS / (2 * max(planned, 1) << 2 * doublings)
+    return RUN_ODDS / (10 * max(planned, 1)) * (Fraction(2, 4**doublings) if doublings else 9)
 
 
 def capture(seats: int, allies: int, lead: int) -> Fraction:
