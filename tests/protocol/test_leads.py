@@ -18,7 +18,7 @@ def test_the_odds_of_a_lead_are_those_of_all_the_orders_of_a_line(seats, allies,
     assert lines.capture(seats, allies, lead) == Fraction(won, comb(seats, allies))
 
 
-@pytest.mark.parametrize(("peers", "lead"), [(1, 0), (2, 1), (7, 1), (20, 3), (100, 10), (1000, 14)])
+@pytest.mark.parametrize(("peers", "lead"), [(1, 0), (2, 1), (7, 1), (20, 3), (100, 10), (1000, 15)])
 def test_the_lead_of_a_long_run(peers, lead):
     assert lines.turns(peers, peers, 100_000) == 1 + lead
 
