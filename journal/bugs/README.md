@@ -30,7 +30,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A migrated folder goes over `--disk-gb` until its first checkpoint](migration-exceeds-the-disk-limit.md)
 - [Quantization-aware training crashed `init`, and a fused quantizer can still stop a run](quantizer-crashes-init.md)
 - [A calm swarm learns rare classes worse than one process](rare-classes-are-clipped.md)
-- [A command that read a folder deleted the log of a peer that was starting](reader-deletes-the-log.md)
 - [A record's aggregate is up to twice what braking SGD took](records-ignore-the-brakes.md)
 - [Rounds that have all shrunk grow back only to half](rounds-stay-halved.md)
 - [A schedule for accumulated gradients ended after a quarter of the run](schedule-ends-early.md)

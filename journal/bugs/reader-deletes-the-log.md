@@ -5,8 +5,10 @@
 **Cause.** A starting peer makes its log a moment before the log's index. A reader that finds no index opens the database without locks, so as to leave a copied folder untouched.
 As it closes, SQLite takes it for the last connection, finds nothing to copy from the log, and deletes it. The peer then writes its blocks and votes to a file without a name. Release 0.2.0 has the same reader.
 
-**Fix.** A log that is shorter than its header is not opened at all. The reader connects again once it has changed.
+**Fix.** SQLite never opens a peer's own log without locks. A reader that finds a log and no index reads a private copy of both files, and copies again once either has changed.
 
-**Open.** The same still happens to a longer log without one whole commit, if its index is missing too and a peer starts during the read. A copy of a folder after a power cut could be like that.
+**The first fix** only left a log alone that was shorter than its header. That missed a longer log without one whole commit. SQLite's switch against the deletion needs Python 3.12.
 
-**Test.** `test_a_reader_does_not_delete_the_log_of_a_peer_that_is_starting` in `tests/node/test_records.py`. Its last case is a strict expected failure.
+**Cost.** Reading a folder that was copied without its index takes temporary room for its database.
+
+**Tests.** `test_a_reader_does_not_delete_the_log_of_a_peer_that_is_starting` and the test after it in `tests/node/test_records.py`.

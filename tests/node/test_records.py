@@ -67,10 +67,7 @@ def test_a_peer_that_starts_during_an_offline_read_does_not_look_damaged(crashed
         assert reader.records(601, 3000) == RECORDS[600:]
 
 
-TORN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reader without locks deletes it")
-
-
-@pytest.mark.parametrize("size", [0, 20, 32, pytest.param(100, marks=TORN)])
+@pytest.mark.parametrize("size", [0, 20, 32, 100, 5000])
 def test_a_reader_does_not_delete_the_log_of_a_peer_that_is_starting(tmp_path, size):
     """A starting peer makes its log a moment before the log's index."""
     Store(home := tmp_path / "live").close()

@@ -2,12 +2,13 @@
 
 import errno
 import os
+import shutil
 import sqlite3
 import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -138,7 +139,8 @@ class Records:
         """Two connections, so that a read never waits for a write's fsync."""
         options, self._unlocked = _untouching(self._path) if self._readonly else ("mode=rwc", [])
         self._stamps = _stamps(self._unlocked)
-        self._writer, self._reader = (_connection(self._path, options) for _ in range(2))
+        with _private_copy(self._path) if _NO_LOCKS in options else nullcontext(self._path) as path:
+            self._writer, self._reader = (_connection(path, options) for _ in range(2))
 
     def _prepare(self) -> bool:
         """Lay the database out if it is empty. Returns whether it was."""
@@ -284,14 +286,28 @@ def _untouching(path: Path) -> tuple[str, list[Path]]:
 
     Even with `mode=ro`, SQLite creates and writes a log's index file unless told otherwise.
     """
-    log = _beside(path, "-wal")
+    log, size = _beside(path, "-wal"), None
+    with suppress(FileNotFoundError):
+        size = log.stat().st_size
     # A power cut can leave a log with only its header, on which a reader that may not write spins in vain.
-    if not log.exists() or (size := log.stat().st_size) == _LOG_HEADER_BYTES:
+    if size in (None, _LOG_HEADER_BYTES):
         return "mode=ro&immutable=1", [path]
     if _beside(path, "-shm").exists():
         return "mode=ro&readonly_shm=1", []
-    # Without locks SQLite deletes an empty log as it closes, although a starting peer has just made it.
-    return f"mode=ro&{'immutable=1' if size < _LOG_HEADER_BYTES else _NO_LOCKS}", [path, log]
+    return f"mode=ro&{_NO_LOCKS}", [path, log]
+
+
+@contextmanager
+def _private_copy(path: Path) -> Iterator[Path]:
+    """Without locks, SQLite deletes a log with no commit as it closes, even if a peer has begun to write it.
+
+    A connection keeps the copy open after it has lost its name.
+    """
+    with tempfile.TemporaryDirectory() as folder:
+        copy = Path(folder, path.name)
+        with suppress(FileNotFoundError):  # A peer that was stopping has moved it into the database.
+            shutil.copyfile(_beside(path, "-wal"), _beside(copy, "-wal"))
+        yield shutil.copyfile(path, copy)
 
 
 def _stamps(paths: list[Path]) -> list[tuple[int, int]]:
