@@ -7,7 +7,7 @@ from typing import ClassVar, Generic, TypeVar
 
 from swarmgrad.crypto.hashing import Blob, Buffer
 from swarmgrad.numeric.codec import Clipped
-from swarmgrad.protocol.rules.state.state import Case
+from swarmgrad.protocol.rules.state.state import Case, State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials.claims import Claim, Expected, Failure
@@ -261,6 +261,8 @@ class SaveCommits(Job[None]):
     commits: list[Commit]
     view: View
     """After the last of them."""
+    bases: Sequence[State] = ()
+    """The state after each of them that is the first to publish a checkpoint."""
 
 
 @dataclass(frozen=True)
@@ -328,7 +330,10 @@ class FindGaps(Job[list[tuple[int, Work]]]):
 
 @dataclass(frozen=True)
 class FindBans(Job[tuple[View, list[Case]] | None]):
-    """Replay up to block `last` or a damaged one, for the bans whose exhibits I lack. None if stuck."""
+    """Replay up to block `last` or a damaged one, for the bans whose exhibits I lack. None if stuck.
+
+    At a pruned block it goes on from the oldest stored state.
+    """
 
     queue = Queue.CHORES
     view: View

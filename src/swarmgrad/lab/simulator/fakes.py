@@ -2,9 +2,10 @@
 
 import errno
 import random
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Container, Iterable, Sequence
 from functools import lru_cache
 from hashlib import blake2b
+from itertools import takewhile
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob
@@ -75,13 +76,17 @@ class MemoryStore(Store):
         self.mapper = self.bundles = Mapper(Path(), 0)
         self.full = False
         """Every write fails."""
-        self._rows: list[bytes] = []
+        self._rows: dict[int, bytes] = {}
+        """By the number of blocks before each."""
+        self._first = 1
+        self._height = 0
         self._named: dict[str, bytes] = {}
         self._blobs: dict[tuple[str, int], dict[bytes, Blob]] = {}
 
     def copy(self) -> "MemoryStore":
         twin = MemoryStore()
         twin._rows, twin._named = self._rows.copy(), self._named.copy()
+        twin._first, twin._height = self._first, self._height
         twin._blobs = {name: pack.copy() for name, pack in self._blobs.items()}
         return twin
 
@@ -91,7 +96,7 @@ class MemoryStore(Store):
             for digest in [digest for digest in pack if chance.random() < 0.3]:
                 del pack[digest]
         if self._rows:
-            self._rows[chance.randrange(len(self._rows))] = _DAMAGED
+            self._rows[chance.choice(sorted(self._rows))] = _DAMAGED
 
     def _require_writable(self) -> None:
         if self.full:
@@ -100,23 +105,43 @@ class MemoryStore(Store):
     def append_many(self, first_height: int, records: Iterable[bytes]) -> None:
         self._require_writable()
         rows = list(map(_shared, records))
-        self._rows[first_height - 1 : first_height - 1 + len(rows)] = rows
+        self._rows.update(enumerate(rows, first_height - 1))
+        self._height = max(self._height, first_height - 1 + len(rows))
         self._fill(range(first_height, first_height + len(rows)))
 
+    def begin_at(self, first_height: int, records: Collection[bytes] = ()) -> None:
+        self.append_many(first_height, records)
+        self._first = first_height
+        self._fill(range(first_height))
+
+    def prune(self, below: int, kept: Collection[int] = ()) -> None:
+        self._require_writable()
+        self._rows = {at: row for at, row in self._rows.items() if at + 1 >= below or at + 1 in kept}
+        self._first = max(self._first, below)
+
+    def first(self) -> int:
+        return self._first
+
+    def kept(self) -> list[int]:
+        return sorted(at + 1 for at in self._rows if at + 1 < self._first)
+
     def height(self) -> int:
-        return self._before_gap(1, len(self._rows))
+        return self._before_gap(1, self._height)
 
     def sound_heights(self) -> set[int]:
-        return {height for height, row in enumerate(self._rows, 1) if row != _DAMAGED}
+        return {at + 1 for at, row in self._rows.items() if row != _DAMAGED}
 
     def records(self, start: int, limit: int) -> list[bytes]:
-        rows = self._rows[start - 1 : start - 1 + self._before_gap(start, limit)]
+        places = range(start - 1, min(start - 1 + self._before_gap(start, limit), self._height))
+        unpruned = takewhile(lambda at: at in self._rows or at + 1 >= self._first, places)
+        rows = [self._rows.get(at, _DAMAGED) for at in unpruned]
         if _DAMAGED in rows:
             raise Invalid("a simulated record is damaged")
         return rows
 
     def truncate(self, from_height: int) -> None:
-        del self._rows[from_height - 1 :]
+        self._rows = {at: row for at, row in self._rows.items() if at + 1 < from_height}
+        self._height = max(self._rows, default=-1) + 1
 
     def put(self, name: str, value: bytes) -> None:
         self._require_writable()
@@ -128,6 +153,8 @@ class MemoryStore(Store):
     def write_pack(self, kind: str, number: int, blobs: Iterable[Blob]) -> None:
         self._require_writable()
         live = kind in ("checkpoint", "initial")
+        if kind == "state":
+            blobs = [Blob(blob.digest, _shared(bytes(blob.data))) for blob in blobs]
         pack = self._blobs.setdefault((kind, number), {})
         pack.update((blob.digest, Blob(blob.digest, bytes(blob.data)) if live else blob) for blob in blobs)
 
@@ -144,7 +171,7 @@ class MemoryStore(Store):
     def pack_digests(self, kind: str, number: int) -> list[bytes]:
         return list(self._blobs.get((kind, number), ()))
 
-    def delete_packs(self, kind: str, below: int, kept: range = range(0)) -> None:
+    def delete_packs(self, kind: str, below: int, kept: Container[int] = ()) -> None:
         self._blobs = {
             name: pack
             for name, pack in self._blobs.items()

@@ -13,7 +13,7 @@ import numpy as np
 
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid, UserError, is_machines_fault
-from swarmgrad.node.compute import checkpoints
+from swarmgrad.node.compute import bases, checkpoints
 from swarmgrad.node.compute.accuracy import AccuracyCheck
 from swarmgrad.node.compute.calculator import Calculator, NoGradient, Unrepeatable
 from swarmgrad.node.compute.divergence import is_finite
@@ -368,9 +368,12 @@ class Engine:
     def _save_commits(self, job: jobs.SaveCommits) -> None:
         state = job.view.state
         before = state.height - len(job.commits)
+        for base in job.bases:
+            bases.save(self.store, base)
         self.store.append_many(before + 1, [encode(commit) for commit in job.commits])
         if before // SNAPSHOT_BLOCKS != state.height // SNAPSHOT_BLOCKS:
             self.store.put(SNAPSHOT, canonical(state))
+        self._keeper.saved = job.view
 
     @perform.register
     def _save_blobs(self, job: jobs.SaveBlobs) -> None:
@@ -397,12 +400,9 @@ class Engine:
 
     @perform.register
     def _find_gaps(self, job: jobs.FindGaps) -> list[tuple[int, Work]]:
-        gaps = []
-        with suppress(Invalid):
-            for block in islice(self.history.blocks(job.heights.start), len(job.heights)):
-                if block.work and not all(map(self.store.has, block.work.digests)):
-                    gaps.append((block.step, block.work))
-        return gaps
+        blocks = sound_blocks(self.store, job.heights.start, job.heights.stop - 1)
+        works = ((block.step, block.work) for block in blocks if block.work)
+        return [(step, work) for step, work in works if not all(map(self.store.has, work.digests))]
 
     @perform.register
     def _find_bans(self, job: jobs.FindBans) -> tuple[View, list[Case]] | None:
@@ -414,6 +414,8 @@ class Engine:
                     wanted = evidence.exhibits(view, cases.accusation_of(case))
                     if not all(self.store.has(name) for name, _ in wanted):
                         lacking.append(case)
+        if view is job.view and view.height < self.store.first() and (state := bases.oldest(self.store)):
+            view = View(view.run, view.domain, view.verifier, state)
         return (view, lacking) if view is not job.view else None
 
     @perform.register

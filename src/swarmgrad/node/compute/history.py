@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from itertools import takewhile, zip_longest
+from itertools import chain, islice, zip_longest
 
 import msgspec
 import numpy as np
@@ -11,8 +11,9 @@ import numpy as np
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.checkpoints import Checkpoint
-from swarmgrad.node.storage.records import CACHE
+from swarmgrad.node.storage.records import CACHE, RECENT
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
@@ -44,8 +45,11 @@ WAL_RECORD = "promises"
 PAGE = 256
 LATER_CONTACTS = 8
 
-_STATE = msgspec.msgpack.Decoder(State)
 _WAL_RECORD = msgspec.msgpack.Decoder(WalRecord)
+
+
+class Pruned(Invalid):
+    """The block has been deleted on purpose, or is from before its peer joined."""
 
 
 class History:
@@ -55,20 +59,44 @@ class History:
         self.mapper = store.mapper
 
     def block(self, height: int) -> Block:
-        return decode_block(next(commits(self._store, height, 1)).block)
+        for block in self.blocks(height, 1):
+            return block
+        raise Pruned(f"this peer does not hold block {height}")
 
     def height_of(self, step: int) -> int:
-        """The height of the block that committed `step`, or one past the last."""
-        end, reach = self._store.height() + 1, 1
+        if (height := self.find(step)) is None:
+            raise Pruned(f"this peer does not hold the block of step {step}")
+        return height
+
+    def find(self, step: int) -> int | None:
+        """The height of the block that committed `step`, or one past the last. None if that is pruned."""
+        first, end, reach = self._store.first(), self._store.height() + 1, 1
+        if step <= self._run.start:
+            return 1
         # From the tip, so that finding a recent step reads no old block, which a start has not checked.
-        while reach < end and self.block(end - reach).step >= step:
+        while end - reach >= first and self._step_at(end - reach) >= step:
             reach *= 2
-        start = max(1, end - reach)
-        return start + bisect_left(range(start, end), step, key=lambda height: self.block(height).step)
+        heights: Sequence[int] = range(max(first, end - reach), end)
+        if heights and first > 1 and end - reach < first and self._step_at(first) >= step:
+            heights = [*self._store.kept(), first]
+        if (place := bisect_left(heights, step, key=self._step_at)) == len(heights):
+            return end
+        found = next(self.blocks(heights[place], 1), None)
+        return found.height if found and found.work and found.step == step else None
+
+    def _step_at(self, height: int) -> int:
+        """A block that is pruned during a search counts as older than any."""
+        return next((block.step for block in self.blocks(height, 1)), -1)
 
     def publisher(self, step: int) -> Block | None:
         """The first block with the hash of the parameters after `step`, which a handover may put off."""
-        return next((b for b in self.blocks(self.height_of(step) + 1, page=1) if b.state_hash), None)
+        later = self.blocks(height + 1, page=1) if (height := self.find(step)) else ()
+        return next((block for block in later if block.state_hash), None)
+
+    def works(self, first: int, page: int = PAGE) -> Iterator[Work]:
+        """That of this step and of each later one, as far as their blocks are held."""
+        blocks = self.blocks(height, page) if (height := self.find(first)) else ()
+        return (block.work for block in blocks if block.work)
 
     def blocks(self, start: int, page: int = PAGE) -> Iterator[Block]:
         return (decode_block(commit.block) for commit in commits(self._store, start, page))
@@ -100,12 +128,12 @@ class History:
 
     def holds(self, first: int, last: int) -> bool:
         """Whether the store lists the aggregates of these steps."""
-        blocks = takewhile(lambda block: block.step <= last, self.blocks(self.height_of(first)))
-        return all(self._store.has(name) for block in blocks if block.work for name in block.work.digests)
+        works = islice(self.works(first), count := max(0, last + 1 - first))
+        return sum(all(map(self._store.has, work.digests)) for work in works) == count
 
     def replay(self, model: Model) -> bool:
         """Apply the next step from the store, which must have its block."""
-        work = self.block(self.height_of(model.step + 1)).work
+        work = next(self.works(model.step + 1, 1), None)
         return work is not None and self.advance(model, work) is not None
 
     def checkpoint_steps(self) -> list[int]:
@@ -123,8 +151,8 @@ class History:
         """Replay from the nearest checkpoint. Unless `exactly`, stop early where the stored steps end."""
         for start in reversed([start for start in self.checkpoint_steps() if start <= step]):
             if model := self.checkpoint(start):
-                for block in self.blocks(self.height_of(start + 1)):
-                    if model.step == step or (block.work and not self.advance(model, block.work)):
+                for work in self.works(start + 1):
+                    if model.step == step or not self.advance(model, work):
                         break
                 return model if model.step == step or not exactly else None
         return None
@@ -133,7 +161,7 @@ class History:
         """One model, at this step and then at each later one, as far as the stored steps reach."""
         if model := self.model_at(step):
             yield model
-            for work in filter(None, (block.work for block in self.blocks(self.height_of(step + 1), 1))):
+            for work in self.works(step + 1, 1):
                 if not self.advance(model, work):
                     return
                 yield model
@@ -154,38 +182,40 @@ def sound_blocks(store: Store, first: int, last: int) -> Iterator[Block]:
 
 def _snapshot(store: Store) -> State | None:
     """The cached state, unless it is ahead of the blocks. A bit may have flipped before it was written."""
-    if not (data := store.get(SNAPSHOT)) or (state := parse(_STATE, data)).height > store.height():
+    if not (data := store.get(SNAPSHOT)) or (state := bases.decode_state(data)).height > store.height():
         return None
     for block in sound_blocks(store, state.height, state.height):
         require(block.seal == seal_of(state), "a snapshot that its block does not name")
     return state
 
 
+def _stored_states(store: Store) -> Iterator[State]:
+    """Those of the unbroken ledger: the cached one, and then each base's from the last on."""
+    first, cached = store.first(), None
+    with suppress(Invalid):
+        cached = _snapshot(store)
+    based = (bases.state_at(store, height) for height in reversed(bases.heights(store)) if height >= first)
+    return (state for state in chain([cached], based) if state and state.height >= first)
+
+
 def latest_view(store: Store, first: View) -> View:
     """The view after the last stored block. Blocks since the last snapshot are checked again."""
     view = first
-    with suppress(Invalid):
-        if state := _snapshot(store):
-            view = View(first.run, first.domain, first.verifier, state)
+    if state := next(_stored_states(store), None):
+        view = View(first.run, first.domain, first.verifier, state)
     for commit in commits(store, view.height):
         view = ledger.accept(view, commit, vouched=True)[1]
+    require(view.height >= store.first(), "the ledger is pruned, and the state that it began with is lost")
     return view
 
 
 def later_addresses(store: Store) -> dict[bytes, str]:
     """A few members' addresses by key, from the cached state, which may lie beyond a damaged block."""
     with suppress(Invalid):
-        state = parse(_STATE, store.get(SNAPSHOT) or b"")
-        dialable = [
-            p
-            for p, member in enumerate(state.membership.members)
-            if member.address and p not in state.membership.banned
-        ]
-        dialable.sort(key=lambda peer: (peer in state.membership.away, -state.membership.seen[peer]))
-        return {
-            state.membership.members[peer].key: state.membership.members[peer].address
-            for peer in dialable[:LATER_CONTACTS]
-        }
+        roll = bases.decode_state(store.get(SNAPSHOT) or b"").membership
+        dialable = [p for p, member in enumerate(roll.members) if member.address and p not in roll.banned]
+        dialable.sort(key=lambda peer: (peer in roll.away, -roll.seen[peer]))
+        return {roll.members[peer].key: roll.members[peer].address for peer in dialable[:LATER_CONTACTS]}
     return {}
 
 
@@ -194,13 +224,13 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Recov
     if store.created:
         _mark_lost(store)
     store.gaps = ()
-    gaps = _find_damage(store) if store.suspect else Gaps()
+    gaps = _find_damage(store, run) if store.suspect else Gaps()
     first = ledger.genesis(run, run_id, verifier)
     try:
         try:
             view, tail = _view_and_tail(store, first)
         except Invalid:
-            gaps = _find_damage(store)
+            gaps = _find_damage(store, run)
             view, tail = _view_and_tail(store, first)
     except Invalid as error:
         # Its checksums hold, so the rules have changed. Cutting it back would erase every copy at an upgrade.
@@ -237,7 +267,20 @@ def _mark_lost(store: Store) -> WalRecord:
     return record
 
 
-def _find_damage(store: Store) -> Gaps:
+def _pass_old_damage(store: Store, run: Run, sound: set[int]) -> int:
+    """Others may have pruned a damaged block, so the ledger begins after it if it can. Returns where."""
+    store.begin_at(1)
+    for state in _stored_states(store):
+        first = next(height for height in range(state.height, -1, -1) if height not in sound) + 1
+        needed = stripes.first_step(run, state.training.checkpoint[0])
+        if any(block.hashed_step < needed for block in sound_blocks(store, first, min(first, state.height))):
+            store.put(SNAPSHOT, canonical(state))
+            store.prune(first, sound)
+            return first
+    return 1
+
+
+def _find_damage(store: Store, run: Run) -> Gaps:
     """No sound block is deleted, since nobody else may have it."""
     store.gaps, sound = (), store.sound_heights()
     end = max(sound, default=0)
@@ -246,9 +289,14 @@ def _find_damage(store: Store) -> Gaps:
         _mark_lost(store)
         store.truncate(end + 1)
 
+    first = store.first()
+    whole = sound.issuperset(range(first, end)) and any(_stored_states(store))
+    if not whole and (first > 1 or end - len(sound) > RECENT):
+        first = _pass_old_damage(store, run, sound)
+
     def parent_of(height: int) -> bytes | None:
         return decode_block(next(commits(store, height, 1)).block).parent if height in sound else None
 
-    blocks = {height: parent_of(height + 1) for height in range(1, end) if height not in sound}
+    blocks = {height: parent_of(height + 1) for height in range(first, end) if height not in sound}
     store.gaps = tuple(blocks)
     return Gaps(end, blocks) if blocks else Gaps()

@@ -1,18 +1,26 @@
 """Keeping a peer's history in order: writing checkpoints, completing them from older ones, and pruning."""
 
 from contextlib import suppress
-from math import isfinite
+from math import ceil, isfinite
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.errors import Invalid
 from swarmgrad.node.compute.checkpoints import Checkpoint, Cutter
 from swarmgrad.node.compute.history import History
+from swarmgrad.node.compute.horizon import Horizon
 from swarmgrad.node.compute.leftovers import Leftovers
 from swarmgrad.node.compute.lowest import Lowest, read_lowest, save_lowest
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.run import Run
+
+HISTORY_STEPS = 1024
+"""Older history goes even if there is room, since each pack costs memory, and time at a start."""
+PRUNES_LEDGER = False
+"""Bounds the ledger. It is off until a newcomer can join from a state: see journal/pruning.md."""
 
 
 def first_needed(run: Run, checkpoint: int) -> dict[str, int]:
@@ -26,6 +34,9 @@ class Keeper:
         self._store, self._run, self._history, self._disk_bytes = store, run, history, disk_bytes
         self._cutter = Cutter(run)
         self.leftovers = Leftovers(store)
+        self._horizon = Horizon(store, run, history)
+        self.saved: View | None = None
+        """After the last block that this process has stored."""
         self._unsaved: tuple[int, list[Blob]] | None = None
         self._latest = run.start
         """The checkpoint that I am writing or fetching."""
@@ -78,12 +89,19 @@ class Keeper:
             )
         if self._latest > run.start and store.size() + coming > self._disk_bytes:
             store.delete_earlier_history()
-        kept = self._lowest.packs(run)
-        for step, _ in store.packs("checkpoint"):
-            if step > keep_from or store.size() + coming <= self._disk_bytes:
+        kept, steps = self._lowest.packs(run), [step for step, _ in store.packs("checkpoint")]
+        # By count, so that a peer that returns keeps its old checkpoints until it has newer ones.
+        old = steps[: -max(2, ceil(HISTORY_STEPS / run.rules.checkpoint_steps))]
+        aged = max((step for step in old if step <= keep_from), default=-1)
+        for step in (step for step in steps if aged <= step <= keep_from):
+            if step > aged and store.size() + coming <= self._disk_bytes:
                 return
             for kind, below in first_needed(run, step).items():
                 self.leftovers.prune(kind, below, kept[kind])
+            if PRUNES_LEDGER and self.saved:
+                # On a full disk, the packs that go next make the room that this takes.
+                with suppress(OSError, Invalid):
+                    self._horizon.advance(self.saved, step, self._lowest)
 
     def _coming(self) -> int:
         """The bytes that will be written before the next pruning."""

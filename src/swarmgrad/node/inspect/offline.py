@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cached_property
+from itertools import count
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -74,7 +75,7 @@ class Reader:
 
     def saved_step(self) -> int:
         """That of the last block that can be read."""
-        for height in range(self.store.height(), 0, -1):
+        for height in range(self.store.height(), self.store.first() - 1, -1):
             with suppress(Invalid):
                 return self.history.block(height).step
         return self.run.start
@@ -95,7 +96,7 @@ class Reader:
             return read()
         except Invalid:
             sound = self.store.sound_heights()
-            gap = next(height for height in range(1, len(sound) + 2) if height not in sound)
+            gap = next(height for height in count(self.store.first()) if height not in sound)
             if gap > self.store.height():
                 raise
         self.store.gaps = (gap,)

@@ -18,7 +18,7 @@ import re
 import secrets
 import struct
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -165,7 +165,7 @@ class Packs:
         packs = (pack for pack in self._of_kind(kind) if pack.number == number)
         return list(dict.fromkeys(digest for pack in packs for digest in pack.extents))
 
-    def delete(self, kind: str, below: int, kept: range = range(0)) -> None:
+    def delete(self, kind: str, below: int, kept: Container[int] = ()) -> None:
         for pack in self._of_kind(kind):
             if pack.number < below and pack.number not in kept:
                 with self._lock:

@@ -7,9 +7,10 @@ import sqlite3
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import closing, contextmanager, nullcontext, suppress
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -25,6 +26,8 @@ RECENT = 1024
 CACHE = "state-"
 """A record whose name starts like this can be computed again, so its damage harms no other."""
 
+_FIRST = f"{CACHE}first".encode()
+
 _TABLES = (
     "CREATE TABLE ledger (height INTEGER PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL)",
     "CREATE TABLE named (name BLOB PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL) WITHOUT ROWID",
@@ -33,6 +36,7 @@ _SCHEMA = f"BEGIN; {'; '.join(_TABLES)}; PRAGMA user_version = {FORMAT}; COMMIT;
 _WRITER_SETTINGS = """
 PRAGMA synchronous = FULL;
 PRAGMA fullfsync = ON;
+PRAGMA secure_delete = OFF;
 PRAGMA journal_mode = WAL;
 PRAGMA wal_autocheckpoint = 256;
 PRAGMA journal_size_limit = 2097152;
@@ -40,6 +44,7 @@ PRAGMA journal_size_limit = 2097152;
 _NO_LOCKS = "vfs=unix-none"
 _SUSPECT = ".suspect"
 _CACHE_KIB = 256
+_FEW_PAGES = 256
 _LOG_HEADER_BYTES = 32
 _WRITE_VERSION_AT, _LAST_WRITE_VERSION = 18, 2
 _TRIAL_BYTES = 1 << 16
@@ -85,24 +90,50 @@ class Records:
             last = _height(database)
             if not 1 <= first_height <= last + 1:
                 raise ValueError(f"record {first_height} cannot follow record {last}")
-            rows = (_row(height, record) for height, record in enumerate(records, first_height))
-            database.executemany("INSERT OR REPLACE INTO ledger VALUES (?, ?, ?)", rows)
+            _insert(database, first_height, records)
+
+    def begin_at(self, first_height: int, records: Iterable[bytes]) -> None:
+        with self._writing() as database:
+            _insert(database, first_height, records)
+            _put(database, _FIRST, first_height.to_bytes(8))
+
+    def prune(self, below: int, kept: Collection[int]) -> None:
+        bounds = [0, *sorted(height for height in kept if height < below), below]
+        with self._writing() as database:
+            database.executemany("DELETE FROM ledger WHERE height > ? AND height < ?", pairwise(bounds))
+            _put(database, _FIRST, max(below, _first(database)).to_bytes(8))
+
+    def compact(self) -> None:
+        """New blocks reuse the pages of pruned ones, so the file shrinks only if most of it is unused."""
+        with self._write_lock, self._plain_errors():
+            query = "SELECT * FROM pragma_freelist_count, pragma_page_count"
+            unused, pages = self._writer.execute(query).fetchall()[0]
+            if unused > max(_FEW_PAGES, pages // 2):
+                self._writer.executescript("VACUUM; PRAGMA wal_checkpoint;")
 
     def height(self) -> int:
         return self._read(_height)
 
+    def first(self) -> int:
+        return self._read(_first)
+
+    def kept(self) -> list[int]:
+        query = "SELECT height FROM ledger WHERE height < ? ORDER BY height"
+        return self._read(lambda database: [row[0] for row in database.execute(query, (_first(database),))])
+
     def records(self, start: int, limit: int) -> list[bytes]:
         start = min(max(start, 1), _MAX_INTEGER)
 
-        def select(database: sqlite3.Connection) -> tuple[range, list[Any]]:
-            heights = range(start, min(start + max(limit, 0), _height(database) + 1))
-            query = "SELECT checksum, value FROM ledger WHERE height >= ? ORDER BY height LIMIT ?"
-            return heights, database.execute(query, (start, len(heights))).fetchall()
+        def select(database: sqlite3.Connection) -> list[Any]:
+            last = min(start + max(limit, 0) - 1, _height(database))
+            query = "SELECT height, checksum, value FROM ledger WHERE height BETWEEN ? AND ? ORDER BY height"
+            found = database.execute(query, (start, last)).fetchall()
+            rows = [row for height, row in enumerate(found, start) if row[0] == height]
+            if (lacking := start + len(rows)) <= last and lacking >= _first(database):
+                raise self._damage(f"{self._path} has lost records after {start}")
+            return rows
 
-        heights, rows = self._read(select)
-        if len(rows) != len(heights):
-            raise self._damage(f"{self._path} has lost records after {start}")
-        return [self._checked(height, *row) for height, row in zip(heights, rows, strict=True)]
+        return [self._checked(*row) for row in self._read(select)]
 
     def sound_heights(self) -> set[int]:
         def scan(database: sqlite3.Connection) -> set[int]:
@@ -123,7 +154,7 @@ class Records:
 
     def put(self, name: str, value: bytes) -> None:
         with self._writing() as database:
-            database.execute("INSERT OR REPLACE INTO named VALUES (?, ?, ?)", _row(name.encode(), value))
+            _put(database, name.encode(), value)
 
     def get(self, name: str) -> bytes | None:
         key, query = name.encode(), "SELECT checksum, value FROM named WHERE name = ?"
@@ -271,10 +302,14 @@ def _readable_rows(path: Path) -> Iterator[tuple[str, Any]]:
     ):
         yield from (("named", row) for row in sound("SELECT * FROM named") if _is_cache(row[0]))
         height = last = 0
-        while (height := height + 1) <= last + RECENT:
-            for row in sound("SELECT * FROM ledger WHERE height = ?", height):
-                last = height
-                yield "ledger", row
+        while height < _MAX_INTEGER // 4:
+            # Pruning leaves long holes, and damage may hide where one ends.
+            height += 1 + (height - last) // RECENT
+            for row in sound("SELECT * FROM ledger WHERE height >= ? LIMIT 1", height):
+                skipped = range(max(last, row[0] - RECENT) + 1, row[0])
+                rows = (old for at in skipped for old in sound("SELECT * FROM ledger WHERE height = ?", at))
+                yield from (("ledger", each) for each in (*rows, row))
+                height = last = max(height, row[0])
 
 
 def _beside(path: Path, suffix: str) -> Path:
@@ -343,6 +378,21 @@ def _outlasting_races(read: Callable[[], Result]) -> Result:
 
 def _height(database: sqlite3.Connection) -> int:
     return database.execute("SELECT max(height) FROM ledger").fetchone()[0] or 0
+
+
+def _first(database: sqlite3.Connection) -> int:
+    """Without a sound record of it, all that is missing counts as damage."""
+    rows = database.execute("SELECT name, checksum, value FROM named WHERE name = ?", (_FIRST,)).fetchall()
+    return int.from_bytes(rows[0][2]) if rows and _is_sound(*rows[0]) else 1
+
+
+def _insert(database: sqlite3.Connection, first_height: int, records: Iterable[bytes]) -> None:
+    rows = (_row(height, record) for height, record in enumerate(records, first_height))
+    database.executemany("INSERT OR REPLACE INTO ledger VALUES (?, ?, ?)", rows)
+
+
+def _put(database: sqlite3.Connection, name: bytes, value: bytes) -> None:
+    database.execute("INSERT OR REPLACE INTO named VALUES (?, ?, ?)", _row(name, value))
 
 
 def _is_cache(name: object) -> bool:

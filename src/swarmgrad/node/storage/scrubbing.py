@@ -38,7 +38,7 @@ class Scrubber:
             while self._unchecked:
                 if _unhurried(self._unchecked.popleft()[1]):
                     repaired()
-            for start in range(1, self._store.height() + 1, PAGE):
+            for start in range(self._store.first(), self._store.height() + 1, PAGE):
                 try:
                     _unhurried(partial(self._store.records, start, PAGE))
                 except Invalid:

@@ -1,6 +1,6 @@
 """Everything that a peer keeps on disk: records in SQLite, and tensors in pack files."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Container, Iterable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -71,6 +71,30 @@ class Store:
         self._records.append_many(first_height, rows)
         self._fill(range(first_height, first_height + len(rows)))
 
+    @disk_errors()
+    def begin_at(self, first_height: int, records: Collection[bytes] = ()) -> None:
+        """Make this the start of the unbroken ledger, under one fsync. Earlier records count as kept."""
+        self._require_writable()
+        self._records.begin_at(first_height, records)
+        self._fill(range(first_height + len(records)))
+
+    @disk_errors()
+    def prune(self, below: int, kept: Collection[int] = ()) -> None:
+        """Delete the earlier records but for those that are `kept`. All or nothing."""
+        self._require_writable()
+        self._records.prune(below, kept)
+        self._records.compact()
+
+    @disk_errors()
+    def first(self) -> int:
+        """Where the unbroken ledger starts. A missing record before it is pruned, and a later one is lost."""
+        return self._records.first()
+
+    @disk_errors()
+    def kept(self) -> list[int]:
+        """The heights of the records before `first`, ascending."""
+        return self._records.kept()
+
     def _fill(self, heights: range) -> None:
         self.gaps = tuple(height for height in self.gaps if height not in heights)
 
@@ -84,6 +108,7 @@ class Store:
 
     @disk_errors()
     def records(self, start: int, limit: int) -> list[bytes]:
+        """They end before the first that is pruned."""
         return self._records.records(start, self._before_gap(start, limit))
 
     @disk_errors()
@@ -131,7 +156,7 @@ class Store:
         return self._packs.digests(kind, number)
 
     @disk_errors()
-    def delete_packs(self, kind: str, below: int, kept: range = range(0)) -> None:
+    def delete_packs(self, kind: str, below: int, kept: Container[int] = ()) -> None:
         self._require_writable()
         mark_pruned(self._directory / DATABASE, kind, below)
         self._packs.delete(kind, below, kept)

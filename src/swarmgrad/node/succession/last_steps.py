@@ -67,7 +67,7 @@ class LastSteps:
         with suppress(Invalid, UserError, DiskError):
             if name.startswith(_TAG) and (store := self._store) and 1 <= height <= store.height():
                 if not part:
-                    return Blob.of(store.records(height, 1)[0])
+                    return next(map(Blob.of, store.records(height, 1)), None)
                 work = History(store, self._run, lambda: None).block(height).work
                 return store.read(work.digests[part - 1]) if work and part <= len(work.digests) else None
         return None

@@ -64,7 +64,7 @@ class Chain:
 
     def extend(self, commits: Sequence[Commit]) -> bool:
         """Accept commits up to the first that is not valid. Returns whether there were any."""
-        ctx, accepted = self._ctx, []
+        ctx, accepted, bases = self._ctx, [], []
         for commit in commits[: self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height]:
             known = len(ctx.view.state.membership.members)
             foreign = self.mending and commits is not self._stored
@@ -80,6 +80,8 @@ class Chain:
             if (anchor := ctx.options.anchor) and anchor[0] == block.height and anchor[1] != view.state.tip:
                 ctx.refused(SECOND_LEDGER)
                 break
+            if view.state.training.checkpoint != ctx.view.state.training.checkpoint:
+                bases.append(view.state)
             ctx.view = view
             accepted.append(commit)
             self.last = commit
@@ -94,7 +96,7 @@ class Chain:
                 ctx.forever.run(ReadCommits(ctx.view.height), partial(self._go_on, ctx.view.height))
 
         if accepted:
-            ctx.forever.run(SaveCommits(accepted, ctx.view), saved)
+            ctx.forever.run(SaveCommits(accepted, ctx.view, bases), saved)
         return bool(accepted)
 
     def _check_own_state(self) -> None:

@@ -44,12 +44,17 @@ class Mender:
             self._ctx.forever.run(FindBans(view, last), replayed)
 
     def _ask(self, view: View) -> None:
+        def looked(result: tuple[View, list[Case]] | None) -> None:
+            """I may have pruned the block meanwhile."""
+            self._view = None
+            return self._replay(result[0]) if result else self._ask(view)
+
         ctx = self._ctx
         self._view = view
         if sources := sorted(ctx.member_links - self._useless):
             ctx.send([ctx.random.choice(sources)], WantCommits(view.height))
         self._timer = ctx.forever.child()
-        self._timer.after(RETRY_SECONDS, lambda: self._ask(view))
+        self._timer.after(RETRY_SECONDS, lambda: self._timer.run(FindBans(view, view.height), looked))
 
     def offer(self, sender: PeerId, page: Commits) -> None:
         ctx, view = self._ctx, self._view

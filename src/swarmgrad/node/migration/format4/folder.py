@@ -30,9 +30,6 @@ def _commits(store: Store, start: int, page: int) -> Iterator[Commit]:
 class _History(History):
     """A history reads only a block's step, hashes, radii and slices, which the old records have too."""
 
-    def block(self, height: int) -> Block:
-        return next(self.blocks(height, 1))
-
     def blocks(self, start: int, page: int = PAGE) -> Iterator[Block]:
         commits = _commits(self._store, start, page)
         return (cast(Block, decode(commit.block, records.Block)) for commit in commits)

@@ -24,6 +24,10 @@ def _outsiders(state: State) -> set[PeerId]:
     return state.membership.banned.union(former, state.membership.waiting, state.membership.probation)
 
 
+def members(state: State) -> set[PeerId]:
+    return set(map(PeerId, range(len(state.membership.members)))) - _outsiders(state)
+
+
 def size(state: State) -> int:
     return len(state.membership.members) - len(_outsiders(state))
 

@@ -1,0 +1,74 @@
+"""The signed states that a peer stores. A base is the block that first publishes a checkpoint."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+
+import msgspec
+
+from swarmgrad.crypto.hashing import Blob, digest
+from swarmgrad.errors import Invalid
+from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.jobs import CHUNK_BYTES
+from swarmgrad.protocol.rules.state.seals import seal_of
+from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.types.blocks import Commit, decode_block, decode_commit, encode, parse
+from swarmgrad.protocol.types.canonical import canonical
+
+KIND = "state"
+"""Of the packs, whose numbers are heights."""
+_STATE = msgspec.msgpack.Decoder(State)
+
+
+def decode_state(data: bytes) -> State:
+    return parse(_STATE, data)
+
+
+def save(store: Store, state: State) -> None:
+    """Call before its block is stored."""
+    data = memoryview(canonical(state))
+    starts = range(0, len(data), CHUNK_BYTES)
+    store.write_pack(KIND, state.height, [Blob.of(data[start : start + CHUNK_BYTES]) for start in starts])
+
+
+def heights(store: Store) -> list[int]:
+    """Ascending. Those before the unbroken ledger are kept for returning members to hop by."""
+    return [height for height, _ in store.packs(KIND)]
+
+
+def pieces(store: Store, height: int) -> list[tuple[bytes, int]]:
+    """The digest and size of each, in order."""
+    return [(blob.digest, blob.size) for blob in _blobs(store, height)]
+
+
+def _blobs(store: Store, height: int) -> list[Blob]:
+    return list(filter(None, map(store.read, store.pack_digests(KIND, height))))
+
+
+def unchecked(store: Store, height: int) -> bytes:
+    return b"".join(blob.data for blob in _blobs(store, height))
+
+
+def read(store: Store, height: int) -> bytes | None:
+    return canonical(state) if (state := state_at(store, height)) else None
+
+
+def state_at(store: Store, height: int) -> State | None:
+    """None unless both it and the block that names it are whole."""
+    with suppress(Invalid):
+        for record in store.records(height, 1):
+            block, state = decode_commit(record).block, decode_state(unchecked(store, height))
+            if state.tip == digest(block) and decode_block(block).seal == seal_of(state):
+                return state
+    return None
+
+
+def oldest(store: Store) -> State | None:
+    """The first state of the unbroken ledger."""
+    first = store.first()
+    return next(filter(None, (state_at(store, height) for height in heights(store) if height >= first)), None)
+
+
+def begin_at(store: Store, commits: Sequence[Commit], state: State) -> None:
+    """Go on from a base. `commits` lead to it from the first step of its checkpoint. Nothing is deleted."""
+    save(store, state)
+    store.begin_at(decode_block(commits[0].block).height, [encode(commit) for commit in commits])

@@ -1,0 +1,129 @@
+"""Pruning the ledger: how far back it stays unbroken, and which older blocks, states and exhibits stay."""
+
+from contextlib import suppress
+from itertools import pairwise
+from typing import NamedTuple
+
+import msgspec
+
+from swarmgrad.errors import Invalid
+from swarmgrad.node.compute import bases
+from swarmgrad.node.compute.history import History, commits, sound_blocks
+from swarmgrad.node.compute.lowest import Lowest
+from swarmgrad.node.compute.sentences import Sentence, sentences
+from swarmgrad.node.storage.records import CACHE
+from swarmgrad.node.storage.store import Store
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.parts.grid import tolerated
+from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.trials import cases, evidence
+from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import parse
+from swarmgrad.protocol.types.run import Run
+
+RECENT_BLOCKS, RECENT_BYTES = 1024, 3 << 20
+"""So many stay without their aggregates, or a quick swarm would prune a state while a newcomer fetched it."""
+MOST_HOPS = 8
+HOP_SLACK = 1.25
+"""A returning member's state lies between two bases, so its roll may differ from both."""
+
+
+class _Trail(NamedTuple):
+    """The bases by which a member can return from any pruned one."""
+
+    through: int
+    """The last base that has been looked at."""
+    hops: tuple[tuple[int, int], ...]
+    """The height and the clock of each."""
+    known: frozenset[int]
+    """Who has been on every roll since the last hop."""
+    needed: int
+    """The most signers that any of those rolls asks for."""
+
+
+_TRAIL, _TRAIL_RECORD = msgspec.msgpack.Decoder(_Trail), f"{CACHE}hops"
+
+
+class Horizon:
+    def __init__(self, store: Store, run: Run, history: History) -> None:
+        self._store, self._run, self._history = store, run, history
+        self._sentences: dict[int, list[Sentence]] = {}
+        """By the height of each ban."""
+
+    def advance(self, view: View, checkpoint: int, lowest: Lowest) -> None:
+        """Delete what only checkpoints before this one need. `view` is that after a stored block."""
+        store, base = self._store, self._base(view.state.height, checkpoint)
+        step = stripes.first_step(self._run, self._history.block(base).hashed_step) if base else 0
+        first = self._history.find(step) if base else None
+        if store.gaps or not first or first <= store.first() or not bases.state_at(store, base):
+            return
+        hops = self._hops(view, base)
+        trials, exhibits = self._evidence(view)
+        store.prune(first, {*hops, *(hop + 1 for hop in hops), *trials, *self._island(lowest)})
+        store.delete_packs(bases.KIND, base, hops)
+        packs = (number for number, _ in store.packs("evidence"))
+        needed = {number for number in packs if exhibits.intersection(store.pack_digests("evidence", number))}
+        store.delete_packs("evidence", first - cases.LIMITATION_BLOCKS, needed)
+
+    def _base(self, tip: int, checkpoint: int) -> int:
+        """The latest that the ledger may begin with, or 0."""
+        store, first = self._store, self._store.first()
+        for height, size in reversed(store.packs(bases.KIND)):
+            if first <= height < tip:
+                each = len(store.records(height, 1)[0]) + size // self._run.rules.checkpoint_steps
+                recent = tip - height < min(RECENT_BLOCKS, RECENT_BYTES // each)
+                if not recent and self._history.block(height).hashed_step <= checkpoint:
+                    return height
+        return 0
+
+    def _island(self, lowest: Lowest) -> range:
+        """The blocks from which the step with the lowest loss is replayed and checked."""
+        history, steps = self._history, lowest.packs(self._run)["aggregate"]
+        first = history.find(steps.start - 1) if steps else None
+        last = history.publisher(lowest.step) if first else None
+        return range(first, (last.height if last else first) + 1) if first else range(0)
+
+    def _evidence(self, view: View) -> tuple[set[int], set[bytes]]:
+        """The heights and the exhibits of all bans and open cases."""
+        store, bans = self._store, set(view.state.membership.banned_at.values())
+        for height in bans - self._sentences.keys():
+            blocks = sound_blocks(store, height, height)
+            self._sentences[height] = [found for block in blocks for found in sentences(store, block)]
+        made = [(found.opened, found.accusation) for height in bans for found in self._sentences[height]]
+        made += [(case.opened, cases.accusation_of(case)) for case in view.state.trials.cases.values()]
+        names = {name for _, accusation in made for name, _ in evidence.exhibits(view, accusation)}
+        return bans.union(opened for opened, _ in made), names
+
+    def _hops(self, view: View, base: int) -> set[int]:
+        """A base is kept if the next would be out of reach of some state since the last that was kept."""
+        store, trail = self._store, self._trail(view)
+        passed = [height for height in bases.heights(store) if trail.through < height <= base]
+        for height, following in pairwise(passed):
+            if state := bases.state_at(store, height):
+                own = self._from(state, (*trail.hops, (height, state.clock)))
+                known, needed = trail.known & own.known, max(trail.needed, own.needed)
+                reached = len(known.intersection(self._signers(following + 1))) >= int(HOP_SLACK * needed)
+                trail = _Trail(height, trail.hops, known, needed) if reached else own
+        days = self._run.rules.expiry_days
+        fresh = [hop for hop in trail.hops if not days or hop[1] > view.state.clock - days * roll.DAY_SECONDS]
+        trail = trail._replace(hops=tuple(fresh[-MOST_HOPS:]))
+        store.put(_TRAIL_RECORD, msgspec.msgpack.encode(trail))
+        return {height for height, _ in trail.hops}
+
+    def _trail(self, view: View) -> _Trail:
+        with suppress(Invalid):
+            return parse(_TRAIL, self._store.get(_TRAIL_RECORD) or b"")
+        return self._from(ledger.genesis(self._run, view.domain.run_id, view.verifier).state, ())
+
+    def _from(self, state: State, hops: tuple[tuple[int, int], ...]) -> _Trail:
+        needed = tolerated(roll.hostile(self._run.rules, state)) + 1
+        return _Trail(state.height, hops, frozenset(roll.members(state)), needed)
+
+    def _signers(self, height: int) -> list[int]:
+        with suppress(Invalid):
+            for commit in commits(self._store, height, 1):
+                return list(bitmap.unpack(commit.certificate.signers))
+        return []
