@@ -3,7 +3,10 @@
 import signal
 import sys
 import time
+from contextlib import closing
 
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.protocol.consensus.departures import NOTICE_SECONDS, QUICK_SECONDS
 
 TASK = """
@@ -220,3 +223,44 @@ def test_the_last_voter_stays_until_its_heir_has_the_last_step(collective):
     (collective.folder / "leaving").touch()
     assert voter.wait() == 0 and voter.events("stopped")[-1]["seat_released"]
     heir.until(lambda: heir.step > voter.step + 1)
+
+
+LAGGING = """
+import sys
+from pathlib import Path
+
+from swarmgrad.cli.main import main
+from swarmgrad.node.shell import Shell
+from swarmgrad.protocol.jobs import Apply, SaveBlobs
+
+carry_out, lagging = Shell._carry_out, Path.home() / "lagging"
+
+
+def slowly(shell, effect):
+    job = getattr(effect, "job", None) if lagging.exists() else None
+    if isinstance(job, SaveBlobs):
+        shell._loop.call_later(1, carry_out, shell, effect)
+    elif not isinstance(job, Apply):
+        carry_out(shell, effect)
+
+
+Shell._carry_out = slowly
+sys.exit(main(sys.argv[4:]))
+"""
+"""Its model stands still, and each aggregate reaches its disk a second after the block."""
+
+
+def test_a_leaver_whose_model_lags_holds_every_step_of_its_ledger(collective):
+    collective.found(min_peers=4, checkpoint_steps=4096, task={"name": "synthetic", "floats": 2_000_000})
+    organizer = collective.join("organizer")
+    *others, last = collective.invite(3)
+    for name, invite in zip("ab", others, strict=True):
+        collective.join(name, invite, "--address", collective.address())
+    leaver = collective.join("leaver", last, prefix=[sys.executable, "-c", LAGGING])
+    leaver.takes_part().advances()
+    (collective.folder / "lagging").touch()
+    organizer.advances(8)
+    leaver.leave()
+    with closing(Reader(Home(leaver.home))) as reader:
+        _, model, saved_step = reader.latest()
+    assert model.step == saved_step > leaver.step + 4

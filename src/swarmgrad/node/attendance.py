@@ -27,8 +27,6 @@ from swarmgrad.protocol.types.run import PeerId
 POLL_SECONDS, BREAK_POLL_SECONDS = 0.05, 1.0
 LEAVE_SECONDS = 60.0
 """The longest that a leaver waits, which it does only while the others need its vote and fail to use it."""
-LAST_STEP_SECONDS = 10.0
-"""The longest that it then waits for the aggregates of its last blocks."""
 LINGER_SECONDS = 120.0
 """A finished peer waits this long for a neighbour that lacks the model and is fetching nothing from it."""
 ABSENT_SECONDS, LATELY_SECONDS = 90.0, 3600
@@ -245,8 +243,8 @@ class Attendance:
             await self._neighbours_reach(ctx.view.height, QUIET_SECONDS)
             await self._pass_on_the_last_step()
         self._peer.wind_down()
-        if (replica := self._peer.replica).nearly_current and not self._for_good:
-            await self._until(lambda: replica.stocked or not ctx.links, LAST_STEP_SECONDS)
+        if ((replica := self._peer.replica).model or self._peer.recovery.done) and not self._for_good:
+            await self._until(lambda: not replica.stocking, LEAVE_SECONDS)
         released = ctx.me not in ctx.view.grid.voters and not self._peer.awaits_heirs
         self.shell.note("stopped", seat_released=released, for_good=self._for_good, reason=self._break_reason)
 

@@ -84,6 +84,16 @@ class Replica:
         """I hold every aggregate that my model lacks, so only my own work keeps it from being current."""
         return self.model is not None and self._held >= self._ctx.view.state.training.step
 
+    @property
+    def stocking(self) -> bool:
+        """I lack some step of my ledger, and it may still come."""
+        ctx = self._ctx
+        return not self.stocked and bool(ctx.links) and ctx.now <= self._held_at + 2 * self._patience
+
+    @property
+    def _patience(self) -> float:
+        return max(STALLED_SECONDS, 2 * self._ctx.step_seconds, 2 * self._fetcher.bulk_patience())
+
     def keeps_up(self) -> bool:
         """Call now and then while my ledger is abreast. A lap ends where the ledger stood as it began.
 
@@ -167,7 +177,7 @@ class Replica:
         ctx, state, download, run = self._ctx, self._saved, self._download, self._ctx.view.run
         if state.training.checkpoint[0] <= (download.step if download else self._held):
             return None
-        patience = max(STALLED_SECONDS, 2 * ctx.step_seconds, 2 * self._fetcher.bulk_patience())
+        patience = self._patience
         if stripes.first_step(run, state.training.checkpoint[0]) > self._held:
             behind = state.training.step - max(self._held, self._reached)
             # Once I have begun to follow the swarm, a window of its aggregates may always be on the way.
