@@ -45,6 +45,8 @@ class Case:
     """The share that is killed and restarted, one after another over the whole run."""
     blackout: float = 0
     """The share that falls silent halfway through the run, as if a machine had lost its power."""
+    cores_per_peer: float = 4
+    """In the simulator. With 0, work and headers take no time."""
     seed: int = 0
 
     @property
@@ -98,7 +100,9 @@ class Case:
         return peers
 
 
-_FAR = Case(peers=1000, steps=30, mbit=(0, 0), delay_ms=(40, 40), gradient_seconds=(1.5, 2.5))
+_FAR = Case(
+    peers=1000, steps=30, mbit=(0, 0), delay_ms=(40, 40), gradient_seconds=(1.5, 2.5), cores_per_peer=0.128
+)
 CASES = {
     "home": Case(),
     "home-nat": Case(nat=0.85),

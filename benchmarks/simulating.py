@@ -1,7 +1,7 @@
 """Run a scenario in the simulator, and report on it as `swarmgrad local` would.
 
 The vector is short, and each blob takes as long to send as it would at full size. Uplinks and delays are
-simulated. Downlinks are unlimited, and clipping, signatures and the optimizer take next to no time.
+simulated. So are the cores, if their number is given. Downlinks are unlimited.
 """
 
 import sys
@@ -37,7 +37,7 @@ BLOB_THRESHOLDS = ("SMALL_TILE_BYTES", "SMALL_SLICE_BYTES", "ROUND_TRIP_BYTES")
 """The protocol's constants that it compares with a blob's size, so that they must shrink with the blobs."""
 
 
-def simulate(plan: Plan) -> tuple[Report, Simulation]:
+def simulate(plan: Plan, cores: float = 0) -> tuple[Report, Simulation]:
     """Raises `BrokenPromise` if the swarm breaks one."""
     columns = column_count(plan.peers, committee_count(plan.peers, plan.peers))
     local_steps = plan.scenario.task.get("local_steps", 1)
@@ -51,7 +51,7 @@ def simulate(plan: Plan) -> tuple[Report, Simulation]:
         simulation = Simulation(
             [_profile(plan, number) for number in range(plan.peers)], plan.seed, steps=steps,
             options={"floats": short.floats, "local_steps": min(local_steps, 2)}, scale=scale,
-            precision=precision, rules=plan.scenario.rules,
+            precision=precision, rules=plan.scenario.rules, cores=cores,
         )  # fmt: skip
         Checker(simulation, frozenset(plan.attackers()))
         trace = Trace(plan.attackers())
@@ -104,8 +104,12 @@ def _profile(plan: Plan, number: int) -> Profile:
 def _log(simulation: Simulation, trace: Trace, host: Host, effect: Effect) -> None:
     """Adds to a note what a real peer's shell would."""
     if isinstance(effect, Note):
-        unmeasured = dict.fromkeys(("cpu_seconds", "task_cpu_seconds", "peak_memory_bytes"), 0)
-        counters = {"uploaded_bytes": host.sent_bytes, "links": len(host.links)}
+        unmeasured = dict.fromkeys(("task_cpu_seconds", "peak_memory_bytes"), 0)
+        counters = {
+            "uploaded_bytes": host.sent_bytes,
+            "links": len(host.links),
+            "cpu_seconds": host.cpu_seconds,
+        }
         event = {"event": effect.event, "time": simulation.now}
         trace.take(host.number, effect.fields | unmeasured | counters | event)
 

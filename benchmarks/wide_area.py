@@ -117,7 +117,7 @@ def measure(options: argparse.Namespace, case: Case) -> Report:
     if options.command == "show":
         return json.loads(options.report.read_bytes())
     if options.command == "simulate":
-        return simulate(plan_of(case))[0]
+        return simulate(plan_of(case), case.peers * case.cores_per_peer)[0]
     with tempfile.TemporaryDirectory() as scratch:
         folder = options.dir or Path(scratch, "run")
         size = synthetic(case.peers, case.floats, case.steps)

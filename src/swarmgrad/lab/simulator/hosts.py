@@ -84,7 +84,12 @@ class Host:
     uploads: deque[Upload] = field(default_factory=deque)
     arrivals: dict[int, float] = field(default_factory=dict)
     tick_at: float | None = None
+    members_before: int = 0
+    """How many its ledger listed before the last event."""
     sent_bytes: float = 0
+    cpu_seconds: float = 0
+    headers_until: float = 0
+    """When the last message without a blob will have left."""
 
     @property
     def address(self) -> str:

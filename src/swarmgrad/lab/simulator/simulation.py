@@ -8,7 +8,7 @@ import tempfile
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -16,6 +16,7 @@ from unittest.mock import patch
 from msgspec import structs
 
 from swarmgrad.crypto.hashing import derive, digest
+from swarmgrad.lab.simulator.costs import Processors
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.lab.simulator.hosts import Action, Clock, Host, Profile
 from swarmgrad.lab.simulator.wires import Wires
@@ -63,8 +64,12 @@ class Simulation:
         archive: bool = False,
         precision: Precision = LARGE_MODEL_PRECISION,
         true_id: bool = False,
+        cores: float = 0,
     ) -> None:
         """`scale` makes each blob take as long to send as one that many times larger.
+
+        With `cores`, the hosts share so many, and pay for their jobs, messages and headers as real ones do.
+        That takes half as long again to simulate, so fault tests leave it out (journal/simulated-costs.md).
 
         Every draw follows from the run's id, so that is made of the seed alone, and a new field or library
         changes no draw. With `true_id` it is the run's hash, as commands that read a peer's folder expect.
@@ -74,7 +79,7 @@ class Simulation:
         self._job_order = itertools.count()
         shared = lru_cache(STATEMENTS_PER_HOST * len(profiles))
         self._read_sent, self._digest = shared(messages.read_sent), shared(vars(Signed)["digest"].fget)
-        self._wires = Wires(self._clock, self.random, self.feed, len(profiles), scale)
+        self._wires = Wires(self._clock, self.random, self.feed, len(profiles), scale, headers=cores > 0)
         self.hosts = self._wires.hosts
         self.notes: list[tuple[float, int, fx.Note]] = []
         self.observers: list[Callable[[Host, fx.Effect], None]] = []
@@ -98,6 +103,8 @@ class Simulation:
         if not self.run.task.shard_names:
             # Otherwise it goes at exit, which a pool's worker or a killed process never reaches.
             self._shards.cleanup()
+        floats = self.run.calibration.floats
+        self._processors = Processors(self._clock, cores, floats, scale) if cores else None
         # Peers that start together share their views, so each block is checked once and not n times.
         first = ledger.genesis(self.run, self.run_id, FakeVerifier())
         for host in self.hosts:
@@ -211,8 +218,20 @@ class Simulation:
     def feed(self, host: Host, event: fx.Event) -> None:
         if host.peer is None:
             return
-        members = len(host.peer.ctx.view.state.membership.members)
-        for effect in host.peer.handle(event, self.now):
+        if self._processors:
+            self._processors.feed(host, event, self._handle, self._react)
+        else:
+            self._react(host, self._handle(host, event))
+
+    def _handle(self, host: Host, event: fx.Event) -> list[fx.Effect]:
+        assert host.peer
+        host.members_before = len(host.peer.ctx.view.state.membership.members)
+        return host.peer.handle(event, self.now)
+
+    def _react(self, host: Host, effects: list[fx.Effect]) -> None:
+        assert host.peer
+        members = host.members_before
+        for effect in effects:
             for observer in self.observers:
                 observer(host, effect)
             self._carry_out(host, effect)
@@ -264,12 +283,18 @@ class Simulation:
         host.working[job.queue] = request
         seconds = host.profile.disk_seconds if job.queue is jobs.Queue.DISK else 0.001
         cached = isinstance(job, jobs.Contribute) and host.engine and host.engine.prepared(job)
+        gradient = False
         if isinstance(job, jobs.Contribute | jobs.Recompute | jobs.Confirm | jobs.Repeat) and not cached:
+            gradient = True
             effort = job.effort if isinstance(job, jobs.Contribute) else job.spec.effort
             seconds = host.profile.gradient_seconds * effort / FULL_EFFORT
         seconds *= self.random.uniform(0.9, 1.2)
         if isinstance(job, jobs.Contribute | jobs.Repeat) and self.run.task.has_rounds and not cached:
             self._go_on(host, request, job.wanted, seconds / ROUND_PARTS, 0)
+        elif self._processors:
+            then = partial(self._finish, host, request)
+            pay = partial(self._processors.perform, host, job, then, gradient=gradient)
+            self._clock.later(host, seconds if gradient or job.queue is jobs.Queue.DISK else 0, pay)
         else:
             self._clock.later(host, seconds, self._finish, host, request)
 

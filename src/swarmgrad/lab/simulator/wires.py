@@ -35,7 +35,11 @@ class Wires:
         feed: Callable[[Host, fx.Event], None],
         founders: int,
         scale: float,
+        *,
+        headers: bool = False,
     ) -> None:
+        """With `headers`, all of a message takes time on the uplink, and not only its blob."""
+        self._headers = headers
         self._clock, self._random, self._feed = clock, chance, feed
         self._founders, self._scale = founders, scale
         self.hosts: list[Host] = []
@@ -198,10 +202,16 @@ class Wires:
             if other is None or not (serial := host.links.get(other.number)):
                 continue
             host.sent_bytes += size
-            if send.blob is None:
-                self._transmit(host, other.number, serial, send)
+            if send.blob:
+                host.sent_bytes -= (header := size * self._headers)
+                upload = Upload(other.number, serial, send, header + send.blob.size * self._scale)
+                self._enqueue(host, upload)
+            elif self._headers:
+                start = max(host.headers_until, self._clock.now)
+                host.headers_until = start + size / host.profile.upload_bytes_per_second
+                self._transmit(host, other.number, serial, send, host.headers_until - self._clock.now)
             else:
-                self._enqueue(host, Upload(other.number, serial, send, send.blob.size * self._scale))
+                self._transmit(host, other.number, serial, send)
 
     def _enqueue(self, host: Host, upload: Upload) -> None:
         """It waits for the blob that is being sent, unless it is of a step and that one is not."""
@@ -242,8 +252,8 @@ class Wires:
             self._transmit(host, upload.to, upload.serial, upload.send)
             self._upload(host)
 
-    def _transmit(self, host: Host, number: int, serial: int, send: fx.Send) -> None:
-        now, delay = self._clock.now, host.profile.delay_seconds * self._random.uniform(1, 1.3)
+    def _transmit(self, host: Host, number: int, serial: int, send: fx.Send, wait: float = 0) -> None:
+        now, delay = self._clock.now, wait + host.profile.delay_seconds * self._random.uniform(1, 1.3)
         host.arrivals[number] = when = max(now + delay, host.arrivals.get(number, 0) + 1e-9)
         self._clock.at(when - now, self._arrive, host, self.hosts[number], serial, send)
 

@@ -1,0 +1,32 @@
+# What the simulator charges for
+
+The simulator gave a gradient its time, every other job a millisecond, and messages nothing but their delay. So it hid a second computation that cost real peers 40% of their goodput.
+For 40 peers with a small vector on three cores it foretold steps of 0.04 s, where real ones took 0.90.
+
+## The measurements
+
+Real peers timed each job and each event by their thread's clock, on 9001c29, with 16 x 8M and 40 x 20,000 floats. `lab/simulator/costs.py` has the fitted figures, for one computation of each result.
+
+| Work | Cost |
+|---|---|
+| Drawing, packing and hashing a synthetic gradient | 2 ns for a value |
+| A tile, attesting one, a slice, the optimizer | 1.25, 1.1, 0.9 and 3.3 ns for a packed byte that it reads |
+| A write | 1.2 ms, and 0.4 ns for a byte |
+| A message, at each end | 45 us, and 0.85 ns for a byte of its blob |
+| Handling it | 60 us, 75 for a signature, and 100 ns for a signed byte |
+| A certificate, a proposal | 2 and 4 ms |
+
+## The model
+
+Machines of about four cores share them evenly among all running tasks. A peer handles one event at a time, and its effects leave once that is paid for, so a busy leader falls behind as a real one does.
+Headers take their time on the uplink.
+
+Two other ways were passed over. Timing the simulator's own work would not repeat, and its vectors are short. Counting the fake signatures would miss most, since simulated peers share their views and check each block once for all.
+
+Fault tests keep free processors. They need many interleavings more than true times, and the charges take half as long again to simulate. `wide_area.py` has them on.
+
+## Against real peers
+
+| Swarm | Cores | CPU-s for a peer and step: real, simulated | Median step, s |
+|---|---|---|---|
+| 40 x 20,000, to which it was fitted | 3 | 0.054, 0.054 | 0.90, 0.74 |
