@@ -27,7 +27,7 @@ from swarmgrad.lab.attacks import Attack
 from swarmgrad.lab.attacks.accusers import CryWolf
 from swarmgrad.lab.attacks.gradients import Drift
 from swarmgrad.lab.attacks.skirmish import FIRST_STEP, Skirmish
-from swarmgrad.protocol import height, leader
+from swarmgrad.protocol import leader
 from swarmgrad.protocol.consensus import outbox
 from swarmgrad.protocol.disputes import juror
 from swarmgrad.protocol.net import courier, fetch, serving, sources
@@ -87,7 +87,7 @@ MECHANISMS: dict[str, tuple[list[str], list[Switch]]] = {
     "write-offs": (WAITS, [skip(column.Column, "write_off")]),
     "early-fallback": (WAITS, [edit(cell.Cell.review, "self._arm_fallback(0)", "pass")]),
     "suspect-attesters": (WAITS, [put(tiles, "SUSPECT_PATIENCE", tiles.ATTESTER_PATIENCE)]),
-    "kept-plans": ([*WAITS, "stall"], [skip(height.Height, "_flowing_plan")]),
+    "kept-plans": ([*WAITS, "stall"], [skip(cell.Cell, "flowing_plan")]),
     "relay-allowance": (["nat"], [skip(gather.Gather, "_detour", 0)]),
     "early-detours": (["nat"], [edit(outbox.Outbox._report, "detour or not any", "detour or False and any")]),
     "relay-failures": (

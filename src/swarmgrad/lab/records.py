@@ -168,7 +168,7 @@ class Records:
         for store in self._stores:
             for signed in _headers(store, view.state.training.step + 1):
                 tile = read_as(signed, Tile)
-                if tile.height == view.height and (bundle := store.read(tile.bundle)):
+                if tile.height == view.opened and (bundle := store.read(tile.bundle)):
                     parts, carry = evidence.split(codec, bundle.data, len(tile.inputs))
                     inputs = [InputRecord(codec, *pair) for pair in zip(tile.inputs, parts, strict=True)]
                     found[tile.row, tile.column].append(TileRecord(codec, signed, tile, inputs, carry))

@@ -71,6 +71,10 @@ class Context:
         self.me = NOBODY
         self.now = 0.0
         self.committed_at = 0.0
+        self.exchanges = view.height
+        """Rises with each block that is no interlude. What I remember of others ages by this."""
+        self.last_opened = view.opened - 1
+        """The height at which the exchange before this one was opened."""
         self.resumed_height = 0
         """The last block before I began to take part, or that was bound to fail for lack of members."""
         self.certified_at = 0.0
@@ -189,11 +193,11 @@ class Context:
         return sorted(peers, key=lambda peer: not self.is_lively(peer))[:count]
 
     def is_lively(self, peer: PeerId) -> bool:
-        return peer in self.links and self.heard.get(peer, -2) >= self.view.height - 1
+        return peer in self.links and self.heard.get(peer, -2) >= self.last_opened
 
     def has_spoken(self, peer: PeerId) -> bool:
-        """It has sent me something during this very height."""
-        return self.heard.get(peer, -1) >= self.view.height
+        """It has sent me something during this very exchange."""
+        return self.heard.get(peer, -1) >= self.view.opened
 
     def suspects(self, peer: PeerId) -> bool:
         """It has lately failed me more than once, or the ledger shows that it fails others."""
@@ -233,8 +237,8 @@ class Context:
     def sweep(self) -> None:
         """Forget what the last commit made useless."""
         self.committed_at = self.now
-        self.blobs.sweep(self.view.height, self._is_residue)
-        self.detector.forget(self.view.height)
+        self.blobs.sweep(self.view.opened, self._is_residue)
+        self.detector.forget(self.exchanges)
         for peer, (_, since) in self.view.state.training.efforts.items():
             if since == self.view.state.height:
                 # It was late with a batch of another size. The ledger allows few such changes.

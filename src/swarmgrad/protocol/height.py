@@ -1,10 +1,9 @@
-"""One attempt at one block: hands each message to its part, and moves the parts along together."""
+"""Agreement on one block: hands each message to its part, and moves the parts along together."""
 
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
-from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.agreement import Candidate
 from swarmgrad.protocol.consensus.departures import Departures
@@ -17,7 +16,6 @@ from swarmgrad.protocol.consensus.pacemaker import (
     SLICES,
     Pacemaker,
 )
-from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.consensus.voter import Voter
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.leader import Leader
@@ -28,42 +26,26 @@ from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.previewer import Previewer
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.recovery import Recovery
-from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Entry, Phase, Signed, require
+from swarmgrad.protocol.types.blocks import Certificate, Commit, Entry, Phase, Signed, require
 from swarmgrad.protocol.types.messages import (
-    Abstain,
-    Ask,
-    Inspect,
     Locked,
-    Offer,
-    Part,
-    Push,
     Status,
     Submit,
-    WantHeader,
-    WantTile,
 )
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
     AnyStatement,
-    Attestation,
-    AuditNote,
     Certified,
-    Checked,
-    Claim,
-    Complaint,
     Confirmations,
     EntryBatch,
-    Holdings,
-    Input,
     NewRound,
     Plan,
     Proposal,
-    Tile,
     Vote,
-    plan_digest,
 )
 
-StepMessage = Certified | Abstain | Ask | Inspect | Locked | Offer | Part | Push | WantTile | WantHeader
+OF_A_HEIGHT = Plan | Proposal | Vote | NewRound | EntryBatch | Confirmations | Certified | Locked
+"""These name the height being decided. Other work names the opening of its exchange, and is a `Cell`'s."""
 ROUNDS_AHEAD = 2
 """How far ahead of my round I keep a leader's messages."""
 
@@ -76,10 +58,9 @@ class ModelInDoubt:
 class Height:
     def __init__(
         self,
-        stage: Stage,
+        cell: Cell,
         record: WalRecord | None,
         parent: Certificate | None,
-        new_cell: Callable[[Callable[[], None]], Cell],
         aggregate_store: AggregateStore,
         recovery: Recovery,
         departures: Departures,
@@ -89,19 +70,19 @@ class Height:
         carry: Callable[[Signed], None],
         pending: Callable[[], list[Entry]],
     ) -> None:
-        """`new_cell` is given what to call on a change, and `sitting_out` names who may not vote in a round.
+        """`sitting_out` names who may not vote in a round.
 
         `ask` asks peers for what I lack, and `carry` keeps offering an accusation to later leaders.
         `pending` gives the entries that I hold for the next block, and `parent` committed the last one.
         """
+        self._cell, stage = cell, cell.stage
         self.stage, self._previewer, self._aggregate_store = stage, Previewer(stage), aggregate_store
         self._recovery, self._departures = recovery, departures
         self._sitting_out, self._ask, self._pending = sitting_out, ask, pending
         self._voter = Voter(stage, record, recovery.doubt, self._acceptable, self.touch)
         self.agreement = self._voter.agreement
         self._pacemaker = Pacemaker(stage, self.agreement, self._nudge, ask)
-        self._leader = Leader(stage, parent, self._voter, self._flowing_plan, carry)
-        self._cell = cell = new_cell(self.touch)
+        self._leader = Leader(stage, parent, self._voter, cell, carry)
         self._slices, self.auditor = cell.slices, cell.auditor
         self._plan: tuple[Signed, Plan] | None = None
         self._round, self._round_began = stage.round, stage.started
@@ -112,23 +93,17 @@ class Height:
         self._seconded = False
         """Another peer has proposed a block with my state hash."""
         self.dirty = True
-        cell.begin()
 
-    def close(self, block: Block | None = None) -> None:
-        """`block` is the one that was committed."""
-        if block and self._pacemaker.waiting == COMMIT:
+    def end(self) -> None:
+        """Call once a block has been committed."""
+        if self._pacemaker.waiting == COMMIT:
             self._pacemaker.expect(None, 0)
-        self._slices.close(block.work.digests if block and block.work else ())
-        self.stage.close()
-        self._cell.close()
 
     def touch(self) -> None:
         self.dirty = True
 
-    def on_statement(
-        self, sender: PeerId, signed: Signed, statement: AnyStatement, blob: Blob | None
-    ) -> None:
-        stage, planner = self.stage, self._leader.planner
+    def on_statement(self, sender: PeerId, signed: Signed, statement: AnyStatement) -> None:
+        stage = self.stage
         place = stage.grid.place.get(signed.signer)
         if place is None:
             return
@@ -136,9 +111,6 @@ class Height:
         match statement:
             case Plan() | Proposal() | Vote() if statement.round > stage.round:
                 self._keep_for_its_round(sender, signed, statement)
-            case Input() | Tile() | Attestation():
-                self._cell.on_statement(sender, signed, statement, blob)
-                self.dirty |= isinstance(statement, Tile) and self.auditor.active
             case Plan():
                 self._on_plan(signed, statement)
             case Proposal():
@@ -151,19 +123,8 @@ class Height:
                 self.dirty = True
             case _ if signed.signer not in stage.grid.voters:
                 return
-            case Holdings():
-                self.dirty |= planner.on_holdings(signed, statement)
-            case Complaint():
-                self._leader.on_complaint(signed, statement)
-                self.dirty = True
-            case Checked() | Confirmations() if self._cell.checker:
+            case Confirmations() if self._cell.checker:
                 self._cell.checker.hear(signed, statement)
-            case AuditNote():
-                self._leader.on_note(signed, statement)
-                self.dirty = True
-            case Claim():
-                self._cell.on_statement(sender, signed, statement, None)
-                self.dirty |= planner.on_claim(signed, statement)
             case Vote():
                 if statement.phase is Phase.TIMEOUT and (statement.round, signed.signer) == (
                     stage.round,
@@ -202,8 +163,7 @@ class Height:
             stage.view.check_signed(signed)
             self._ahead[signed.signer, type(statement)] = sender, signed, statement
 
-    def on_message(self, sender: PeerId, message: StepMessage, blob: Blob | None) -> None:
-        stage = self.stage
+    def on_message(self, sender: PeerId, message: Certified | Locked) -> None:
         match message:
             case Certified():
                 self.agreement.on_certified(message)
@@ -212,29 +172,18 @@ class Height:
             case Locked():
                 self.agreement.on_block(message.block)
                 self.dirty = True
-            case Ask():
-                self._slices.on_ask(sender, message)
-            case Offer():
-                self._slices.on_offer(sender, message)
-            case Push() if blob:
-                self._slices.on_push(sender, message, blob)
-                if self.agreement.candidate:
-                    self._previewer.consider(self.agreement.candidate)
-            case Push():
-                return
-            case _:
-                self._cell.on_message(sender, message, blob)
-        if self._plan is None and 2 * len(self._slices.offers) >= stage.grid.columns > 4:
+
+    def on_slice(self, sender: PeerId) -> None:
+        """Call when one has been offered or has come."""
+        if self.agreement.candidate:
+            self._previewer.consider(self.agreement.candidate)
+        if self._cell.plan is None and 2 * len(self._slices.offers) >= self.stage.grid.columns > 4:
             self._ask_once("plan", sender)
 
     def _ask_once(self, about: str, peer: PeerId) -> None:
         if about not in self._asked and peer in self.stage.ctx.links:
             self._asked.add(about)
             self._ask([peer])
-
-    def on_link_down(self, peer: PeerId) -> None:
-        self._cell.on_link_down(peer)
-        self.dirty = True
 
     def _on_plan(self, signed: Signed, plan: Plan) -> None:
         stage = self.stage
@@ -250,22 +199,6 @@ class Height:
                 self._cell.on_plan(plan)
             self.dirty = True
 
-    def _flowing_plan(self) -> Plan | None:
-        """Keep my predecessor's plan if I can see it working, but do not inherit a failure twice."""
-        stage = self.stage
-        if self._plan is None or stage.round >= ledger.REDRAW_ROUND:
-            return None
-        plan = self._plan[1]
-        computed = all(
-            column.results.get(plan_digest(plan.columns[index], afresh=plan.afresh))
-            for index, column in self._cell.columns.items()
-        )
-        return (
-            plan
-            if computed and 2 * (len(self._slices.offers) + len(stage.columns)) > stage.grid.columns
-            else None
-        )
-
     def _acceptable(self, candidate: Candidate) -> bool:
         stage, block, aggregate_store = self.stage, candidate.block, self._aggregate_store
         if block.state_hash and not stage.model_matches(block):
@@ -275,6 +208,8 @@ class Height:
             return False
         if block.handover:
             return repeated or self._departures.allows_handover(candidate.after)
+        if block.interlude:
+            return repeated
         if block.work is None:
             vetoes = cases.justifies_veto(stage.view, candidate.after.news)
             return repeated or block.redraw or vetoes or not stage.training
@@ -290,14 +225,15 @@ class Height:
             return PREPARE if agreement.prevoted else SLICES
         if agreement.candidate:
             return EMPTY_PREPARE
-        if self._plan and self._plan[1].round == stage.round:
+        planned = self._plan and self._plan[1].round == stage.round
+        # Until I have timed a commit, I may have started after the leader had spoken.
+        unheard = not planned and self._announced_round < stage.round and stage.leader != stage.ctx.me
+        if unheard and stage.ctx.round_trip_seconds and not stage.settled:
+            return ANNOUNCEMENT
+        if planned or self._cell.standing_plan:
             if checker := self._cell.checker:
                 return None if checker.awaited else AUDITS
             return AUDITS if self.auditor.may_overrun else "proposal"
-        # Until I have timed a commit, I may have started after the leader had spoken.
-        unheard = self._announced_round < stage.round and stage.leader != stage.ctx.me
-        if unheard and stage.ctx.round_trip_seconds and not stage.settled:
-            return ANNOUNCEMENT
         if not stage.training:
             return None if stage.settled and not (stage.round or self._pending()) else "idle proposal"
         return "plan" if self._cell.reported else None
@@ -341,15 +277,14 @@ class Height:
         self._round, self._round_began = stage.round, stage.ctx.now
         if stage.leader == stage.ctx.me:
             stage.ctx.send(
-                [stage.ctx.me], stage.ctx.sign(NewRound(stage.height, stage.round, self.agreement.entry))
+                [stage.ctx.me], stage.ctx.sign(NewRound(stage.view.height, stage.round, self.agreement.entry))
             )
         self._asked.clear()
-        stage.ctx.note("round", height=stage.height, round=stage.round)
+        stage.ctx.note("round", height=stage.view.height, round=stage.round)
         self._cell.enter_round()
-        stage.outbox.retell_leader(detour=False)
         for key in [key for key, kept in self._ahead.items() if kept[2].round <= stage.round]:
             with suppress(Invalid):
-                self.on_statement(*self._ahead.pop(key), None)
+                self.on_statement(*self._ahead.pop(key))
 
     def _doubts_model(self, candidate: Candidate) -> bool:
         """A swarm that needs my vote can publish no hash to correct me, so failing rounds must."""
@@ -397,7 +332,7 @@ class Height:
         stage, agreement, recovery = self.stage, self.agreement, self._recovery
         return Status(
             "tell",
-            stage.height,
+            stage.view.height,
             stage.round,
             plan_round=self._plan[1].round if self._plan else -1,
             has_proposal=agreement.candidate is not None,
@@ -426,4 +361,4 @@ class Height:
         if agreement.candidate and (theirs.round < stage.round or not theirs.has_proposal):
             send(agreement.candidate.signed, agreement.candidate.signed.signature)
         if theirs.lacks_block and agreement.lock and (block := agreement.blocks.get(agreement.lock.subject)):
-            send(Locked(stage.height, block), agreement.lock.subject)
+            send(Locked(stage.view.height, block), agreement.lock.subject)

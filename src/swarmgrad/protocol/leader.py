@@ -13,9 +13,8 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.state import Case
 from swarmgrad.protocol.rules.training import confirmations
 from swarmgrad.protocol.rules.trials import cases, evidence, juries
-from swarmgrad.protocol.step.complaints import Complaints
+from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.gather import JITTER_SECONDS
-from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.blocks import (
     MAX_AUDIT_NOTES,
     Block,
@@ -31,10 +30,8 @@ from swarmgrad.protocol.types.blocks import (
 )
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
-    AuditNote,
     Ballot,
     Certified,
-    Complaint,
     EntryBatch,
     Plan,
     Proposal,
@@ -74,19 +71,14 @@ class Leader:
         stage: Stage,
         parent: Certificate | None,
         voter: Voter,
-        flowing: Callable[[], Plan | None],
+        cell: Cell,
         carry: Callable[[Signed], None],
     ) -> None:
-        """`flowing` gives an earlier leader's plan if its slices are under way.
-
-        `carry` keeps offering an accusation to later leaders.
-        """
-        self._stage, self._voter, self._agreement, self._flowing = stage, voter, voter.agreement, flowing
+        """`carry` keeps offering an accusation to later leaders."""
+        self._stage, self._voter, self._agreement, self._cell = stage, voter, voter.agreement, cell
         self._parent = parent
         """The certificate that committed the last block."""
-        self.planner = Planner(stage)
-        self._complaints = Complaints(stage)
-        self._notes: dict[PeerId, tuple[Signed, AuditNote]] = {}
+        self.planner, self._notes = cell.planner, cell.notes
         self._entries: dict[Entry, None] = {}
         self._entry_batches: dict[PeerId, dict[bytes, int]] = {}
         """The digest and size of each batch of entries taken from a peer."""
@@ -97,20 +89,6 @@ class Leader:
         self._carry, self._considered = carry, 0
         self._rest = (-1, 0.0)
         """The last round that I led idly, and when its wait for entries ends."""
-
-    def on_note(self, signed: Signed, note: AuditNote) -> None:
-        stage = self._stage
-        drawn = stage.view.audits.is_drawn(signed.signer, note.ticket, stage.setbacks + 1)
-        if drawn and signed.signer not in self._notes:
-            stage.signatures.verify(signed, note)
-            self._notes[signed.signer] = signed, note
-
-    def on_complaint(self, signed: Signed, complaint: Complaint) -> None:
-        for lapse, upheld in self._complaints.hear(signed, complaint).items():
-            if upheld:
-                self._entries[lapse] = None
-            else:
-                self._entries.pop(lapse, None)
 
     def on_entry_batch(self, signed: Signed, entry_batch: EntryBatch) -> None:
         stage, known = self._stage, self._entry_batches.setdefault(signed.signer, {})
@@ -155,6 +133,7 @@ class Leader:
         stage, lock = self._stage, self._agreement.lock
         if stage.leader != stage.ctx.me:
             return
+        self._take_lapses()
         if self._proposed >= stage.round:
             # An earlier round's certificate has come after my proposal, so others will not vote for that.
             if lock and (candidate := self._agreement.candidate) and candidate.subject != lock.subject:
@@ -209,7 +188,7 @@ class Leader:
             self.resign()
 
     def _plan(self) -> None:
-        stage, kept = self._stage, self._flowing()
+        stage, kept = self._stage, self._cell.flowing_plan()
         columns: tuple[TileList, ...] | None = self.planner.plan()
         afresh = self.planner.doubts_residues
         # A hostile predecessor may have named, in a column that I cannot see, a tile that nobody holds.
@@ -220,7 +199,7 @@ class Leader:
         ):
             columns, afresh = kept.columns, kept.afresh
         if columns:
-            plan = Plan(stage.height, stage.round, columns, self.planner.slow_columns, afresh)
+            plan = Plan(stage.view.height, stage.round, columns, self.planner.slow_columns, afresh)
             self._planned, self._keys = stage.round, [plan_digest(t, afresh=afresh) for t in columns]
             stage.ctx.send([stage.ctx.me], stage.ctx.sign(plan))
         elif self.planner.is_bare and not self._lapses() and stage.round < ledger.REDRAW_ROUND:
@@ -228,7 +207,7 @@ class Leader:
         elif self._doubted < stage.round and self._is_hopeless:
             # Complaints come just behind the reports, and the block should have those of every column.
             self._doubted = stage.round
-            stage.scope.after(JITTER_SECONDS, partial(self._abandon_if_lost, stage.round))
+            stage.voting.after(JITTER_SECONDS, partial(self._abandon_if_lost, stage.round))
 
     def _abandon_if_lost(self, round: int) -> None:
         self._doubted = -1
@@ -236,8 +215,13 @@ class Leader:
             self._doubted = round
             self._abandon()
 
+    def _take_lapses(self) -> None:
+        for lapse in self._cell.complaints.lapses:
+            self._entries.pop(lapse, None)
+        self.offer(self._lapses())
+
     def _lapses(self) -> list[Lapse]:
-        return [entry for entry in self._entries if isinstance(entry, Lapse)]
+        return [lapse for lapse, upheld in self._cell.complaints.lapses.items() if upheld]
 
     @property
     def _is_hopeless(self) -> bool:
@@ -262,7 +246,7 @@ class Leader:
             if self._audits_due is None:
                 delay = JITTER_SECONDS + AUDIT_SLACK * (stage.elapsed - stage.marks.get("inputs", 0))
                 self._audits_due = stage.ctx.now + delay
-                stage.scope.after(delay, self.review)
+                stage.voting.after(delay, self.review)
             if stage.ctx.now < self._audits_due or len(self._notes) < view.audits.min_audits:
                 return ()
         chosen: list[Signed] = []
@@ -286,7 +270,7 @@ class Leader:
         if self._rest[0] < stage.round:
             # Entries are sent anew to each round's leader, and need time to come.
             self._rest = stage.round, stage.ctx.now + idle_seconds(stage)
-            stage.scope.after(idle_seconds(stage), self.review)
+            stage.voting.after(idle_seconds(stage), self.review)
         if (
             state.training.hashed_step == state.training.step or stage.view.handing_over
         ) and stage.ctx.now < self._rest[1]:
@@ -312,6 +296,7 @@ class Leader:
         stage = self._stage
         leading = stage.leader == stage.ctx.me and self._proposed < stage.round and not self._agreement.lock
         if leading and stage.round >= ledger.REDRAW_ROUND and stage.training:
+            self._take_lapses()
             self._propose(None, ledger.select_entries(stage.view, self._entries)[0], redraw=True)
 
     def hand_over(self) -> None:
@@ -321,10 +306,18 @@ class Leader:
             self._propose(None, ledger.select_entries(stage.view, self._entries)[0], handover=True)
 
     def _propose(
-        self, work: Work | None, entries: tuple[Entry, ...], *, redraw: bool = False, handover: bool = False
+        self,
+        work: Work | None,
+        entries: tuple[Entry, ...],
+        *,
+        redraw: bool = False,
+        handover: bool = False,
+        interlude: bool = False,
     ) -> None:
         stage, state = self._stage, self._stage.view.state
-        beacon = stage.ctx.options.identity.bls_sign(stage.view.domain.beacon(stage.height, state.beacon))
+        beacon = stage.ctx.options.identity.bls_sign(
+            stage.view.domain.beacon(stage.view.height, state.beacon)
+        )
         # An earlier proposal may have failed because the voters had measured less time than its leader.
         refused = any(decode_block(block).seconds for block in self._agreement.blocks.values())
         seconds = 0 if refused else stage.ctx.stopwatch.tick(stage.ctx.now)
@@ -332,10 +325,10 @@ class Leader:
         if not model:
             entries = tuple(entry for entry in entries if cases.fits_hash(entry, state, None))
         block = Block(
-            stage.height, stage.round, state.tip, self._parent, beacon,
+            stage.view.height, stage.round, state.tip, self._parent, beacon,
             state.training.step + (work is not None),
             model.state_hash if model else None, model.checkpoint if model else None,
-            work, redraw, entries, seconds, handover,
+            work, redraw, entries, seconds, handover, interlude,
         )  # fmt: skip
         self._publish(ledger.sealed(stage.view, block, vouched=True), None)
 
@@ -343,5 +336,5 @@ class Leader:
         stage = self._stage
         self._proposed = stage.round
         stage.ctx.send(
-            [stage.ctx.me], stage.ctx.sign(Proposal(stage.height, stage.round, block, justification))
+            [stage.ctx.me], stage.ctx.sign(Proposal(stage.view.height, stage.round, block, justification))
         )

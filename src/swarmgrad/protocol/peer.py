@@ -18,7 +18,7 @@ from swarmgrad.protocol.context import NOBODY, Context, Options
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.disputes.evidence_backfill import EvidenceBackfill
 from swarmgrad.protocol.disputes.mempool import Mempool
-from swarmgrad.protocol.height import Height, ModelInDoubt, StepMessage
+from swarmgrad.protocol.height import OF_A_HEIGHT, Height, ModelInDoubt
 from swarmgrad.protocol.jobs import ModelState, WalRecord
 from swarmgrad.protocol.leader import fitting
 from swarmgrad.protocol.neighbourhood import Neighbourhood
@@ -37,7 +37,7 @@ from swarmgrad.protocol.rules.parts.certificates import Forged
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.step.auditor import Auditor
-from swarmgrad.protocol.step.cell import Cell
+from swarmgrad.protocol.step.cell import Cell, StepMessage
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
@@ -83,6 +83,9 @@ class Peer:
         self._record = memory.record
         self._committed_at: float | None = None
         self._height: Height | None = None
+        self._cell: Cell | None = None
+        self._cut_short: Stage | None = None
+        """My last exchange of this step, if new seats or owners have ended it."""
         self._begun = 0
         """The last height that I have taken part in."""
         self._finished = self._winding_down = False
@@ -180,10 +183,10 @@ class Peer:
                 self.fetcher.linked()
                 self._sync.say("hello", [peer])
                 self._neighbourhood.addresses.tell(peer)
-                if height := self._height:
-                    height.stage.outbox.repost(peer)
-                    if peer == height.stage.leader:
-                        height.stage.outbox.retell_leader(detour=False)
+                if cell := self._cell:
+                    cell.stage.outbox.repost(peer)
+                    if peer == cell.stage.leader:
+                        cell.stage.outbox.retell_leader(detour=False)
             case fx.LinkDown(peer):
                 self._neighbourhood.lost(peer)
                 self._guest_admission.link_down(peer)
@@ -193,8 +196,9 @@ class Peer:
                 self._spare_copies.forget(peer)
                 self._sync.forget(peer)
                 self.fetcher.refused(peer)
-                if self._height and peer in ctx.down:
-                    self._height.on_link_down(peer)
+                if self._cell and peer in ctx.down:
+                    self._cell.on_link_down(peer)
+                    self._touch()
             case fx.PortOpen():
                 self._puncher.on_port(event)
             case fx.Need(digest):
@@ -256,9 +260,14 @@ class Peer:
         match message:
             case Signed():
                 self._on_signed(sender, message, blob)
+            case Certified() | wire.Locked():
+                if self._is_due(sender, message.height, message, blob, work=False) and height:
+                    height.on_message(sender, message)
             case _ if isinstance(message, StepMessage):
-                if taker := self._taker(sender, message.height, message, blob):
-                    taker.on_message(sender, message, blob)
+                if self._is_due(sender, message.height, message, blob, work=True) and self._cell:
+                    self._cell.on_message(sender, message, blob)
+                    if height and isinstance(message, wire.Offer | wire.Push):
+                        height.on_slice(sender)
             case wire.WantHeaders() if ctx.serves(sender) and self._may_reply(sender):
                 for auditor in filter(None, (self._last_auditor, height.auditor if height else None)):
                     auditor.on_want(sender, message)
@@ -329,7 +338,7 @@ class Peer:
             # A false certificate is the fault of its signer, since a relay may be past checking it.
             ctx.view.check_signed(signed)
             if statement.opening.height == ctx.view.height:
-                height.on_message(sender, statement.opening, None)
+                height.on_message(sender, statement.opening)
         if isinstance(statement, wire.Poll):
             ctx.view.check_signed(signed)
             if ctx.me != NOBODY and self._may_reply(sender, signed.signer):
@@ -346,27 +355,33 @@ class Peer:
                 sender, signed, statement, stalled=height is None or neighbourhood.stalled
             ):
                 neighbourhood.update()
-        elif isinstance(statement, Tile) and statement.height < ctx.view.height and self._last_auditor:
+        elif isinstance(statement, Tile) and statement.height < ctx.view.opened and self._last_auditor:
             self._last_auditor.on_late_header(sender, signed, statement)
-        elif taker := self._taker(sender, statement.height, signed, blob):
-            taker.on_statement(sender, signed, statement, blob)
+        elif isinstance(statement, OF_A_HEIGHT):
+            if self._is_due(sender, statement.height, signed, blob, work=False) and height:
+                height.on_statement(sender, signed, statement)
+        elif self._is_due(sender, statement.height, signed, blob, work=True) and self._cell:
+            self._cell.on_statement(sender, signed, statement, blob)
 
-    def _taker(self, sender: PeerId, number: int, message: wire.Message, blob: Blob | None) -> Height | None:
-        """The height that takes a message now. Otherwise I keep it if I will soon need it."""
+    def _is_due(
+        self, sender: PeerId, number: int, message: wire.Message, blob: Blob | None, *, work: bool
+    ) -> bool:
+        """Whether my height, or for `work` my cell, takes a message now. I keep one that is early."""
         ctx, height, near = self.ctx, self._height, sender in self._neighbourhood.wanted
-        if height and number == height.stage.height:
-            if height.stage.behind and sender >= 0 and sender != ctx.me:
+        taker, current = (self._cell, ctx.view.opened) if work else (height, ctx.view.height)
+        if taker and number == current:
+            if taker.stage.behind and sender >= 0 and sender != ctx.me:
                 self._spare_copies.keep(ctx.view, sender, number, message, blob, near=near)
-            return height
-        if sender == ctx.me or number < ctx.view.height:
-            return None
+            return True
+        if sender == ctx.me or current != number < ctx.view.height:
+            return False
         reached = number + (isinstance(message, Certified) and message.phase is Phase.PRECOMMIT)
         # The commit follows my precommit closely, and a peer that is one ahead has merely had it first.
         if reached > ctx.view.height + (height is not None and height.agreement.precommitted):
             self._sync.notice(sender, reached, chosen=near)
         if number <= ctx.view.height + 1 and sender >= 0:
             self._early.keep(ctx.view, sender, number, message, blob, near=near)
-        return None
+        return False
 
     def _on_status(self, sender: PeerId, status: wire.Status) -> None:
         mine, served = self.ctx.view.height, self.ctx.serves(sender)
@@ -408,9 +423,12 @@ class Peer:
         blank = self.recovery.blank or self._chain.mending
         return wire.Status("tell", height, proofs=proofs, blank=blank, step_seconds=seconds)
 
-    def _reconsider(self) -> None:
+    def _touch(self) -> None:
         if self._height:
             self._height.touch()
+
+    def _reconsider(self) -> None:
+        self._touch()
         self._begin()
 
     def _rebuild(self) -> None:
@@ -423,18 +441,22 @@ class Peer:
         """Keep nothing of this height but my votes, so that it can begin again."""
         if self._height:
             self._record = self._height.agreement.record
-            self._height.close()
-        self._height, self._begun = None, 0
+        if self._cell:
+            self._cell.close()
+        self._height, self._cell, self._begun = None, None, 0
         # What I sign from now on may differ from what I have signed, as after a restart.
         self.ctx.nonce = derive("nonce", self.ctx.nonce, self.ctx.options.secret)[:8]
 
-    def _new_height(self, model: ModelState) -> Height:
-        stage = Stage(self.ctx, self._router, model, self._mempool.submit)
+    def _new_cell(self, model: ModelState) -> Cell:
+        stage = Stage(self.ctx, self._router, model, self._mempool.submit, self._cut_short)
+        self._cut_short = None
+        return Cell(stage, self._contributor, self._court, self.fetcher, self._server, self._touch)
+
+    def _new_height(self, cell: Cell) -> Height:
         return Height(
-            stage,
+            cell,
             self._record,
             self._chain.last.certificate if self._chain.last else None,
-            partial(Cell, stage, self._contributor, self._court, self.fetcher, self._server),
             self._aggregate_store,
             self.recovery,
             self._departures,
@@ -456,14 +478,14 @@ class Peer:
                 self._rebuild()
 
     def _commit(self, commits: Sequence[Commit]) -> bool:
-        ended = self._height
+        predecessor = self._height.stage.leader if self._height else None
         with own_state():
             if not self._chain.extend(commits):
                 return False
         ctx, view = self.ctx, self.ctx.view
-        if ended:
-            self._announce(ended.stage.leader)
-        ctx.effects.append(fx.Expire(fx.expiry(view.height, planned=False)))
+        if predecessor is not None:
+            self._announce(predecessor)
+        ctx.effects.append(fx.Expire(fx.expiry(view.opened, planned=False)))
         ctx.attempt(self._court.exhibits.keep)
         ctx.sweep()
         self.fetcher.sweep()
@@ -473,8 +495,8 @@ class Peer:
         ctx.attempt(self._court.review)
         ctx.attempt(self._neighbourhood.update)
         ctx.attempt(self._guest_admission.on_commit)
-        self._early.expire(view.height)
-        self._spare_copies.expire(view.height)
+        self._early.expire(view.height, view.opened)
+        self._spare_copies.expire(view.height, view.opened)
         self._review_departures()
         return True
 
@@ -498,15 +520,15 @@ class Peer:
         if heirs := self._departures.awaited_heirs:
             self._sync.say("hello", heirs)
 
-    def _end_height(self, block: Block) -> dict[str, float]:
-        """Returns the height's marks, which are none if I took no part in it."""
-        ctx, height, marks = self.ctx, self._height, {}
+    def _end_exchange(self, block: Block) -> dict[str, float]:
+        """Returns the exchange's marks, which are none if I took no part in it."""
+        ctx, cell, marks = self.ctx, self._cell, {}
         if self._last_auditor:
             ctx.attempt(self._last_auditor.retire)
-        if height:
-            marks = height.stage.marks | {"commit": height.stage.elapsed}
+        if cell:
+            marks = cell.stage.marks | {"commit": cell.stage.elapsed}
             if block.work and marks["commit"] and (self._committed_at is not None or block.step == 1):
-                seconds = ctx.now - (self._committed_at or height.stage.started)
+                seconds = ctx.now - (self._committed_at or cell.stage.started)
                 if min(seconds, ctx.gradient_seconds) > OUTLIER**2 * ctx.step_seconds:
                     # My own gradient shows that the work has changed. A median would follow in a dozen steps.
                     ctx.pace.forget("step")
@@ -516,9 +538,28 @@ class Peer:
             if block.work and "proposal" in marks:
                 ctx.pace.record("agreement", marks["commit"] - marks["proposal"])
             if block.work:
-                ctx.attempt(height.auditor.on_commit, block.work)
-            ctx.attempt(height.close, block)
-        self._last_auditor, self._committed_at = (height.auditor, ctx.now) if height else (None, None)
+                ctx.attempt(cell.auditor.on_commit, block.work)
+            ctx.attempt(cell.close, block.work)
+        self._last_auditor, self._cell = cell.auditor if cell else None, None
+        if block.state_hash:
+            self._committed_at, self._cut_short = ctx.now if cell else None, None
+        elif cell and cell.stage.training:
+            self._cut_short = cell.stage
+        ctx.exchanges += 1
+        ctx.last_opened = cell.stage.height if cell else block.height
+        self._server.learn(block)
+        return marks
+
+    def _end_height(self, block: Block) -> dict[str, float]:
+        ctx, height, marks = self.ctx, self._height, {}
+        if height:
+            ctx.attempt(height.end)
+        if not block.interlude:
+            marks = self._end_exchange(block)
+        else:
+            ctx.blobs.put_off()
+            if self._cell:
+                self._cell.stage.follow()
         if block.seconds:
             ctx.stopwatch.restart(ctx.now, exact=height is not None)
         self._height = None
@@ -531,7 +572,6 @@ class Peer:
         ctx.attempt(self._court.exhibits.record, ctx.view.news, self._evidence_backfill.attempted)
         ctx.attempt(self._loader.keep_evidence)
         self.replica.learn(block)
-        self._server.learn(block)
         if block.work:
             self._contributor.learn(block.work)
         return marks
@@ -543,7 +583,7 @@ class Peer:
     def _begin(self) -> None:
         """Take part in the current height, once my ledger, my model and my standing allow it."""
         ctx, model, recovery = self.ctx, self.replica.current, self.recovery
-        if model and self._height and self._height.stage.behind and not ctx.view.handing_over:
+        if model and self._cell and self._cell.stage.behind and not ctx.view.handing_over:
             self._drop_height()
         if not model and self._departures.pressing and recovery.done:
             # The patience for a slice is a share of the step.
@@ -573,8 +613,10 @@ class Peer:
         if shortage.is_hopeless(ctx.view, ctx.down):
             ctx.resumed_height = ctx.view.height  # No longer wait could have saved this height.
         self._begun = ctx.view.height
-        self._height = self._new_height(model)
-        stage = self._height.stage
+        going_on = self._cell is not None
+        self._cell = cell = self._cell or self._new_cell(model)
+        self._height, stage = self._new_height(cell), cell.stage
+        cell.follow() if going_on else cell.begin()
         for proof in recovery.proofs():
             self._receive(NOBODY, proof, None)
         recovery.begin(stage.round)
@@ -644,7 +686,9 @@ class Peer:
         entries = fitting(fitting(self._court.accusations())[:2] + self._mempool.entries())
         ballots = self._court.juror.ballots()
         if entries or ballots:
-            stage.outbox.tell_leader(EntryBatch(stage.height, tuple(entries), tuple(ballots[:MAX_ENTRIES])))
+            stage.outbox.tell_leader(
+                EntryBatch(stage.view.height, tuple(entries), tuple(ballots[:MAX_ENTRIES]))
+            )
 
     def _heartbeat(self) -> None:
         """The slow path that mends whatever a lost message has left undone."""

@@ -152,12 +152,12 @@ def phantom(attack: Attack) -> Signed:
     """Work whose exhibit nobody has. An exact gradient needs none, so there it is a tile."""
     view, blank, state_hash = attack.ctx.view, bytes(32), attack.state_hash
     spec, columns = gradients.due(view, attack.ctx.me, state_hash), view.grid.columns
-    given = attack.sign_as_twin(spec.statement(view.height, 0, columns, blank))
+    given = attack.sign_as_twin(spec.statement(view.opened, 0, columns, blank))
     if not view.run.calibration.exact:
         return given
     outcome = Outcome(blank, b"", 0.0)
     return attack.sign_as_twin(
-        Tile(view.height, spec.step, 0, 0, columns, view.reaches[0], state_hash, (given,), blank, outcome)
+        Tile(view.opened, spec.step, 0, 0, columns, view.reaches[0], state_hash, (given,), blank, outcome)
     )
 
 

@@ -35,7 +35,7 @@ class Echo(Attack):
         if not isinstance(request, Inspect) or request.tile.signer in self.allies:
             return True
         tile, view = read_as(request.tile, Tile), self.ctx.view
-        if tile.height == view.height:
+        if tile.height == view.opened:
             auditors = Attesters(view, tile.row, tile.column).line[:2]
             self.send(
                 [peer for peer in auditors if peer not in self.allies] * VERSIONS, request, received.blob

@@ -14,12 +14,12 @@ from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
-from swarmgrad.protocol.height import Height
 from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials import cases
 from swarmgrad.protocol.rules.trials.claims import Claim
+from swarmgrad.protocol.step.cell import Cell
 from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.types.blocks import Entry, Equivocation, Finding, Signed
 from swarmgrad.protocol.types.messages import Message, Routed, Submit
@@ -68,11 +68,11 @@ class HostilePeer(Peer):
     def _sign_instead(self, statement: Statement) -> Signed:
         return self._sign(attack.statement(statement) if (attack := self.attack) else statement)
 
-    def _new_height(self, model: jobs.ModelState) -> Height:
-        height = super()._new_height(model)
-        if attack := self.attack_after(height.stage.view):
-            _hook_planner(height._leader.planner, attack)
-        return height
+    def _new_cell(self, model: jobs.ModelState) -> Cell:
+        cell = super()._new_cell(model)
+        if attack := self.attack_after(cell.stage.view):
+            _hook_planner(cell.planner, attack)
+        return cell
 
     def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
         self.ctx.now, attack = now, self.attack

@@ -169,7 +169,7 @@ class Plant(Attack):
         view, codec = job.view, job.view.codec()
         if scene.view is not view or Attesters(view, job.row, job.column).line[0] not in self.allies:
             return result
-        plot.tiles.add((view.height, job.row, job.column))
+        plot.tiles.add((view.opened, job.row, job.column))
         forged = codec.encode(plot.lie(scene, 1 / view.grid.rows, radii=0.5), b"forged", [job.column])
         return swap(result, codec.tile(job.column, forged, view.gauges.whole, b"forged"))
 

@@ -265,7 +265,7 @@ class Engine:
         view, carried = job.view, [] if job.carry is None else [job.carry]
         bundle = Blob.of(self.store.bundles.joined([blob.data for blob in (*job.inputs, *carried)]))
         parts, carry = evidence.split(view.codec(), bundle.data, len(job.inputs))
-        place = view.height, job.row, job.column
+        place = view.opened, job.row, job.column
         clip = partial(evidence.clip, view.codec(), place, parts, view.reaches[job.column], carry)
         clipped, outcome = self._clipped_twice(clip)
         inputs = [Blob(blob.digest, part) for blob, part in zip(job.inputs, parts, strict=True)]

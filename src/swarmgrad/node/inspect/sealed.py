@@ -82,6 +82,7 @@ class _Block(_Row, frozen=True):
     entries: tuple[_Entry, ...]
     seconds: Raw
     handover: Raw
+    interlude: Raw
     seal: _Seal
 
 

@@ -82,7 +82,7 @@ class Collector:
             return
         self._heard.add(turn)
         if (key := (vote.round, vote.phase, vote.subject)) not in self._sums:
-            message = stage.view.domain.vote(stage.height, *key)
+            message = stage.view.domain.vote(stage.view.height, *key)
             tally = Tally(stage.ctx, message, vote.round, lambda _: False)
             self._sums[key] = _Sum(tally, PAUSE_STEPS * stage.ctx.step_seconds)
         total = self._sums[key]
@@ -99,7 +99,7 @@ class Collector:
             self._send(vote, total)
 
         total.waiting = True
-        self._stage.scope.after(total.pause, send)
+        self._stage.voting.after(total.pause, send)
 
     def _send(self, vote: Vote, total: _Sum) -> None:
         stage = self._stage

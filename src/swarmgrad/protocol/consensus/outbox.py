@@ -1,4 +1,4 @@
-"""What I have sent during one height, kept so that a new link or a new leader gets it too."""
+"""What I have sent during one exchange, kept so that a new link or a new leader gets it too."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -11,7 +11,7 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Message
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Claim, Holdings, Statement, Vote
+from swarmgrad.protocol.types.statements import Claim, EntryBatch, Holdings, Statement, Vote
 
 
 class Outbox:
@@ -28,8 +28,8 @@ class Outbox:
     def post(
         self, to: Iterable[PeerId], message: Message, blob: Blob | None = None, *, relay: bool = False
     ) -> None:
-        """Send now, and again to any of these peers that reconnects within the height."""
-        peers, expires = list(to), expiry(self._view.height, planned=False)
+        """Send now, and again to any of these peers that reconnects within the exchange."""
+        peers, expires = list(to), expiry(self._view.opened, planned=False)
         self._ctx.send(peers, message, blob, expires=expires if blob else None, relay=relay)
         for peer in peers:
             self._posted[peer].append((message, blob, expires))
@@ -39,7 +39,7 @@ class Outbox:
             self._ctx.send([peer], message, blob, expires=expires)
 
     def stop_uploading_tiles(self) -> None:
-        self._ctx.effects.append(Expire(expiry(self._view.height, planned=True)))
+        self._ctx.effects.append(Expire(expiry(self._view.opened, planned=True)))
 
     def tell_leader(self, statement: Statement, column: int = 0, *, through: Sequence[PeerId] = ()) -> Signed:
         """The latest statement of each type and column is repeated to a leader that is slow or new.
@@ -63,6 +63,11 @@ class Outbox:
         if self._training and not self._view.meshed and leader != ctx.me and leader not in ctx.links:
             detour = detour or not any(map(ctx.has_spoken, self._router.relays(leader)))
         self._router.to(leader, signed, detour=detour)
+
+    def end_height(self) -> None:
+        """The exchange goes on, so the next height's leader is to get my reports on it."""
+        for kind in Vote, EntryBatch:
+            self._for_leader.pop((kind, 0), None)
 
     def close(self) -> None:
         self._posted.clear()

@@ -70,10 +70,10 @@ class Pacemaker:
         self._stage, self._agreement, self._on_nudge = stage, agreement, on_nudge
         self._round = stage.round
         self.waiting: str | None = None
-        self._since = self._patience = 0.0
-        self._own_seconds: float | None = None
-        self._timer = stage.scope.child()
-        self._repeats = self._timeouts = 0
+        self._since = self._patience = self._rest = 0.0
+        self._waits = stage.waits
+        self._timer = stage.voting.child()
+        self._repeats = 0
         self._timed_out = self._leaving = False
 
     def expect(self, what: str | None, worked: float) -> None:
@@ -82,26 +82,34 @@ class Pacemaker:
         `worked` is how long my own part of the step took, which stands in for waits that I have never timed.
         """
         stage, ctx = self._stage, self._stage.ctx
+        if what not in ROUND_TRIPS and self._waits.awaited != (what, stage.setbacks):
+            self._waits.awaited, self._waits.since = (what, stage.setbacks), ctx.now
         if stage.round != self._round:
-            self._timeouts += self._timed_out
+            self._waits.timeouts += self._timed_out
             self._round, self._repeats, self._timed_out = stage.round, 0, False
         elif what == self.waiting:
             return
         elif self.waiting and not (what == EMPTY_PREPARE and stage.training):
             # A redraw ends a wait only when it has timed out, so that time would compound.
             ctx.pace.record(self.waiting, min(ctx.now - self._since, OUTLIER * self._patience))
-        self.waiting, self._since, self._leaving = what, ctx.now, False
+        self.waiting, self._leaving = what, False
+        self._since = ctx.now if what in ROUND_TRIPS else self._waits.since
         self._restart_timer()
         if what:
             # A redraw has been voted on, so round trips are not what has made it necessary.
-            factor = backoff(stage, self._timeouts, after_redraws=what not in ROUND_TRIPS)
+            factor = backoff(stage, self._waits.timeouts, after_redraws=what not in ROUND_TRIPS)
             self._patience = self._patience_for(what, worked) * factor
-            rest = 0 if stage.training or what in ROUND_TRIPS else idle_seconds(stage)
-            self._timer.after(self._patience + rest, self._remind)
+            self._rest = 0 if stage.training or what in ROUND_TRIPS else idle_seconds(stage)
+            self._after(self._patience + self._rest, self._remind)
+
+    def _after(self, seconds: float, action: Callable[[], None], waited: float = 0) -> None:
+        """`seconds` after I have `waited` so long. A leader that inherits the wait has a moment to act."""
+        left = self._since + waited + seconds - self._stage.ctx.now
+        self._timer.after(min(seconds, max(left, LEADERS_GRACE * self._round_trip)), action)
 
     def _restart_timer(self) -> None:
         self._timer.close()
-        self._timer = self._stage.scope.child()
+        self._timer = self._stage.voting.child()
 
     @property
     def _round_trip(self) -> float:
@@ -116,13 +124,13 @@ class Pacemaker:
         ctx = self._stage.ctx
         if what in ROUND_TRIPS:
             return self._round_trip
-        if self._own_seconds is None:
+        if self._waits.own_seconds is None:
             # Work that I had ready says nothing of how long the others need. After redraws, my own
             # waits for tiles were already longer by their backoff, which must not count twice.
             worked = max(worked / backoff(self._stage, 0), ctx.pace.typical("step", 0) / 2)
-            self._own_seconds = min(worked, OUTLIER * ctx.step_seconds)
-        usual = ctx.pace.typical(what, max(0.5, self._own_seconds))
-        least = self._own_seconds / (1.5 if what == SLICES else 4)
+            self._waits.own_seconds = min(worked, OUTLIER * ctx.step_seconds)
+        usual = ctx.pace.typical(what, max(0.5, self._waits.own_seconds))
+        least = self._waits.own_seconds / (1.5 if what == SLICES else 4)
         if what == PREPARE:
             # No gradient stands between a proposal and its votes.
             least -= ctx.gradient_seconds / 4
@@ -148,7 +156,7 @@ class Pacemaker:
             # Owners change, so another column may be a step behind mine although it never was before.
             lag = max(stage.ctx.pace.last(PLAN), stage.ctx.step_seconds / 2) if self.waiting == PLAN else 0
             grace = LEADERS_GRACE * max(self._patience, lag)
-        self._timer.after(grace, self.leave)
+        self._after(grace, self.leave, self._patience + self._rest)
 
     def _nudge(self) -> None:
         self._stage.outbox.retell_leader(detour=True)

@@ -1,6 +1,7 @@
-"""What the parts that work on one height have in common: its view, my place, the round and the clock."""
+"""What the parts that work on one exchange have in common: the view, my place, the round and the clock."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Literal
 
 from swarmgrad.protocol.consensus.outbox import Outbox
@@ -15,28 +16,47 @@ from swarmgrad.protocol.types.blocks import Block, Entry
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 
 Mark = Literal["gradient", "inputs", "tiles", "plan", "slice", "proposal", "prevote", "prepared", "precommit"]
-"""A stage of one height. In order, this peer has: its gradient, closed its tile's inputs, enough tiles to
+"""A stage of one step. In order, this peer has: its gradient, closed its tile's inputs, enough tiles to
 report, the plan, its slice, the proposal, prevoted, a quorum's prevotes, precommitted."""
 
 
+@dataclass
+class Waits:
+    """What one height's `Pacemaker` leaves to the next, so that no interlude restarts a step's timeouts."""
+
+    timeouts: int = 0
+    own_seconds: float | None = None
+    awaited: tuple[str | None, int] = None, 0
+    """What the step last waited for, and after how many setbacks."""
+    since: float = 0.0
+
+
 class Stage:
+    """It lasts as long as an exchange, and `follow`s the ledger through the interludes of that."""
+
     def __init__(
         self,
         ctx: Context,
         router: Router,
         model: ModelState,
         submit: Callable[[Entry], None],
+        earlier: "Stage | None" = None,
     ) -> None:
+        """`earlier` is an exchange of the same step that a block has cut short. Its gradients go on."""
         self.ctx, self.router, self.model = ctx, router, model
         self.view = view = ctx.view
-        self.grid, self.height, self.step = view.grid, view.height, view.state.training.step + 1
+        self.grid, self.height, self.step = view.grid, view.opened, view.state.training.step + 1
+        """All work names that height. The one being decided is `view.height`."""
         self.row, self.column = self.grid.place[ctx.me]
         self.columns = self.grid.columns_of(ctx.me)
         """Those whose slices I recompute."""
         self.codec = view.codec()
         self.expiry = expiry(self.height, planned=True)
         self.scope = ctx.forever.child()
-        self.started = ctx.now
+        self.voting = self.scope.child()
+        """It ends with the height being decided."""
+        self.started: float = ctx.now - (earlier.marks.get("gradient", earlier.elapsed) if earlier else 0)
+        self.waits = Waits()
         self.marks: dict[str, float] = {}
         """When each part of the step ended, in seconds from the start.
 
@@ -45,7 +65,7 @@ class Stage:
         ends the wait for an attester.
         """
         self.round = self.setbacks = 0
-        """`setbacks` counts the rounds that have failed although their leaders were there."""
+        """`setbacks` counts the exchange's rounds that have failed although their leaders were there."""
         few = len(self.grid.voters) < view.voters_to_begin or self._has_yet_to_declare_invitations()
         finished = view.state.training.step >= ctx.options.stop_at
         self.behind = model.step < view.state.training.step
@@ -55,7 +75,7 @@ class Stage:
         self.settled = (finished or gathering) and view.settled and not view.handing_over
         """Only an entry calls for a block: the run is over, or it may wait days for its first voters."""
         self.outbox = Outbox(ctx, router, view, lambda: self.leader, training=self.training)
-        self.signatures = Signatures(view, submit)
+        self._submit, self.signatures = submit, Signatures(view, submit)
         self.owed = gradients.OwedInputs(view, model.state_hash)
 
     def _has_yet_to_declare_invitations(self) -> bool:
@@ -97,6 +117,15 @@ class Stage:
     def mark(self, name: Mark) -> None:
         """Only the first time counts, so a later round does not move a mark."""
         self.marks.setdefault(name, self.elapsed)
+
+    def follow(self) -> None:
+        """Call after an interlude."""
+        self.voting.close()
+        self.view, self.round, self.voting = self.ctx.view, 0, self.scope.child()
+        self.signatures = Signatures(self.view, self._submit)
+        self.outbox.end_height()
+        for name in "proposal", "prevote", "prepared", "precommit":
+            self.marks.pop(name, None)
 
     def close(self) -> None:
         self.scope.close()

@@ -30,14 +30,15 @@ class Voter:
         self._stage, self._on_change = stage, on_change
         self.accepts, self.verify = accepts, stage.signatures.verify
         self.agreement = Agreement(stage.view, stage.ctx.options.identity, self, record, doubt)
-        stage.round = stage.setbacks = self.agreement.round
+        stage.round = self.agreement.round
+        stage.setbacks += stage.round
         self._tallies: dict[tuple[int, Phase], Tally] = {}
         self._collector = Collector(stage)
         self.withdrawn_round = -1
         """The last round in which I have led and will certify nothing but its end."""
 
     def save(self, record: WalRecord, then: Callable[[], None]) -> None:
-        self._stage.scope.run(SaveRecord(record), lambda _: then())
+        self._stage.voting.run(SaveRecord(record), lambda _: then())
 
     def send_vote(self, vote: Vote) -> None:
         stage, collectors = self._stage, self._collector.collectors(vote)
@@ -58,7 +59,7 @@ class Voter:
         stage = self._stage
         stage.ctx.certified_at = stage.ctx.now
         stage.router.spread(certified.origin, certified)
-        if certified.phase < Phase.PRECOMMIT:
+        if certified.phase < Phase.EMPTY:
             stage.mark("prepared")
         stage.round = self.agreement.round
         self._on_change()
@@ -91,7 +92,7 @@ class Voter:
             return
         stage.signatures.verify(signed, vote)
         if vote.subject == subject and (certificate := tally.add(signed.signer, vote.signature, summed)):
-            certified = Certified(stage.height, vote.phase, subject, certificate, audit, stage.ctx.me)
+            certified = Certified(stage.view.height, vote.phase, subject, certificate, audit, stage.ctx.me)
             agreement.on_certified(certified)
 
     def _tally(self, phase: Phase, subject: bytes) -> Tally:
@@ -99,7 +100,7 @@ class Voter:
         if key not in self._tallies:
             self._tallies = {old: tally for old, tally in self._tallies.items() if old[0] == stage.round}
             message, enough = (
-                stage.view.domain.vote(stage.height, *key, subject),
+                stage.view.domain.vote(stage.view.height, *key, subject),
                 partial(stage.view.certificates.suffices, phase),
             )
             self._tallies[key] = Tally(stage.ctx, message, stage.round, enough)

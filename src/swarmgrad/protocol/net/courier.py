@@ -142,7 +142,7 @@ class Courier:
         if isinstance(content, Receipt):
             self._on_receipt(relay, parcel, content)
             return None
-        fresh = abs(content.height - ctx.view.height) <= LIFE_BLOCKS
+        fresh = self._oldest <= content.height <= ctx.view.height + LIFE_BLOCKS
         if not (fresh or self._helps_to_catch_up(content)):
             return None
         require((content.to, content.blob) == (ctx.me, _seal(blob)), "an altered letter")
@@ -219,9 +219,13 @@ class Courier:
     def refill(self) -> None:
         self._quota.refill()
 
+    @property
+    def _oldest(self) -> int:
+        """The first height whose letters still count. A large blob may travel through many interludes."""
+        return self._ctx.last_opened + 1 - LIFE_BLOCKS
+
     def on_commit(self) -> None:
-        oldest = self._ctx.view.height - LIFE_BLOCKS
         self._quota.refill()
         self._passed_bytes.clear()
         self._urgent_bytes = 0
-        self._open = {name: sent for name, sent in self._open.items() if sent.height >= oldest}
+        self._open = {name: sent for name, sent in self._open.items() if sent.height >= self._oldest}

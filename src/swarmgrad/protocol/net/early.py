@@ -55,12 +55,13 @@ class Early:
         for kept in self._queues.pop(sender, ()):
             self._refund(kept)
 
-    def expire(self, below: int) -> None:
+    def expire(self, below: int, opened: int = -1) -> None:
+        """The work of the exchange that was `opened` at some height is kept."""
         for queue in self._queues.values():
             for kept in queue:
-                if kept.height < below:
+                if opened != kept.height < below:
                     self._refund(kept)
-            queue[:] = [kept for kept in queue if kept.height >= below]
+            queue[:] = [kept for kept in queue if not opened != kept.height < below]
 
     def _refund(self, kept: _Kept) -> None:
         if kept.blob:

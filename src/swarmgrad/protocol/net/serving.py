@@ -79,10 +79,10 @@ class Server:
 
     def _renew(self) -> None:
         ctx = self._ctx
-        fresh = self._renewed[0] != ctx.view.height
+        fresh = self._renewed[0] != ctx.view.opened
         if fresh or ctx.now > self._renewed[1] + ctx.step_seconds:
             # Half of all steps outlast the usual one, and should not bring two rations for that.
-            self._renewed = ctx.view.height, ctx.now + fresh * ctx.step_seconds / 2
+            self._renewed = ctx.view.opened, ctx.now + fresh * ctx.step_seconds / 2
             self._spent.clear()
             self._urgent.refill()
 

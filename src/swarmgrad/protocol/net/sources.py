@@ -23,11 +23,11 @@ class Sources:
     def slowness(self, peer: PeerId) -> float:
         """How long its blobs have taken, as a multiple of the usual time."""
         measured, height = self._slowness.get(peer, (1.0, 0))
-        return float(measured ** (RECOVERY ** (self._ctx.view.height - height)))
+        return float(measured ** (RECOVERY ** (self._ctx.exchanges - height)))
 
     def record(self, peer: PeerId, slowness: float) -> None:
         blended = self.slowness(peer) ** MEMORY * slowness ** (1 - MEMORY)
-        self._slowness[peer] = blended, self._ctx.view.height
+        self._slowness[peer] = blended, self._ctx.exchanges
 
     def _weight(self, peer: PeerId) -> float:
         ctx = self._ctx

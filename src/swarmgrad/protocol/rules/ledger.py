@@ -12,6 +12,7 @@ from swarmgrad.protocol.rules.membership import admission, membership, resting, 
 from swarmgrad.protocol.rules.parts import forfeits, radius
 from swarmgrad.protocol.rules.parts.carries import Carries
 from swarmgrad.protocol.rules.parts.debts import LANES, NOTHING_OWED
+from swarmgrad.protocol.rules.parts.exchange import Cast
 from swarmgrad.protocol.rules.parts.grid import Layout
 from swarmgrad.protocol.rules.state import batches, clock, roll
 from swarmgrad.protocol.rules.state.audits import MAX_REQUIRED_AUDITS
@@ -107,10 +108,10 @@ def checkpoint_is_due(run: Run, step: int) -> bool:
 def _draft(view: View) -> State:
     state = view.state.draft()
     state.height += 1
-    state.trials.recent_columns = [
-        *state.trials.recent_columns[-cases.LIMITATION_BLOCKS :],
-        view.grid.columns,
-    ]
+    recent = state.trials.recent_columns
+    recent[view.opened] = view.grid.columns
+    if len(recent) > cases.LIMITATION_BLOCKS + 1:
+        del recent[min(recent)]
     return state
 
 
@@ -161,6 +162,11 @@ def _enter(view: View, state: State, entry: Entry) -> list[LedgerEvent]:
 
 def check_entry(view: View, entry: Entry) -> None:
     _enter(view, _draft(view), entry)
+
+
+def fits_interlude(entry: Entry) -> bool:
+    """The others may ban a voter, or were signed for the exchange's last block."""
+    return not isinstance(entry, Verdict | Equivocation | Lapse)
 
 
 def priority(view: View, entry: Entry) -> tuple[int, int]:
@@ -267,6 +273,28 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
     return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
 
 
+def _make_way(view: View, state: State) -> None:
+    """At a redraw. What is owed may be why no step is possible, as after a general crash.
+
+    So may batches that fail. But a new draw would give attackers a second choice, so it is the last resort.
+    """
+    batches.take_back(state)
+    state.training.lanes = NOTHING_OWED
+    if not view.hostile or (state.membership.redraws + 1) % shortage.FAILED_ATTEMPTS == 0:
+        state.training.draw = state.beacon[:DRAW_BYTES]
+
+
+def _cast(view: View, state: State, block: Block) -> Cast:
+    """New sizes of batches wait for the next step, unless the old ones may be why this one has failed."""
+    efforts = {
+        peer: effort if block.redraw else view.effort(peer)
+        for peer, (effort, _) in state.training.efforts.items()
+    }
+    return Cast(
+        view.first_beacon, efforts, (state.training.cast.picks if state.training.cast else {}) | view.picks
+    )
+
+
 def extend(view: View, data: bytes, *, vouched: bool = False) -> View:
     """Check a block, apart from its certificates and its state hash, and return the view after it.
 
@@ -295,11 +323,14 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
     state = _draft(view)
     require(block.height == view.height and block.hashed_step == state.training.step, "a block out of order")
     handing_over = block.handover or (view.handing_over and not block.work)
-    require((block.state_hash is None) == handing_over, "a misplaced state hash")
-    due = checkpoint_is_due(view.run, state.training.step) and not handing_over
+    require(block.interlude or (block.state_hash is None) == handing_over, "a misplaced state hash")
+    due = checkpoint_is_due(view.run, state.training.step) and block.state_hash is not None
     require((block.checkpoint is not None) == due, "a misplaced checkpoint")
     require(not block.redraw or (block.work is None and block.round >= REDRAW_ROUND), "a premature redraw")
     require(not block.handover or not (block.work or block.redraw), "a handover in a block with another use")
+    if block.interlude:
+        require(not (block.work or block.redraw or handing_over), "an interlude with another use")
+        require(all(map(fits_interlude, block.entries)), "an interlude that would end the exchange")
     _check_parent(view, block, vouched=vouched)
     if not vouched:
         view.certificates.check_bls(
@@ -322,17 +353,19 @@ def _apply(view: View, block: Block, tip: bytes, *, vouched: bool) -> View:
     news = [news for entry in block.entries for news in _enter(view, state, entry)]
     checked = block.state_hash or all(cases.fits_hash(entry, state, None) for entry in block.entries)
     require(checked, "an accusation of a gradient at unpublished parameters")
-    veto = not block.work and cases.justifies_veto(view, news)
+    veto = not (block.work or block.interlude) and cases.justifies_veto(view, news)
     state.trials.vetoes += veto
     if block.work:
         news += _do_work(view, state, block, block.work, vouched=vouched)
         state.first_step = state.first_step or tip
     if block.redraw:
-        # What is owed may be why no step is possible: a batch that fails, or slices lost in a general crash.
-        batches.take_back(state)
-        state.training.lanes, state.training.draw = NOTHING_OWED, state.beacon[:DRAW_BYTES]
-    idle = not (block.work or block.redraw or handing_over or veto)
-    news += cases.summon(view, state, redraw=block.redraw, idle=idle, handover=handing_over)
+        _make_way(view, state)
+    passing = handing_over or block.interlude
+    idle = not (block.work or block.redraw or passing or veto)
+    going_on = not idle and state.training.draw == view.state.training.draw
+    state.training.cast = _cast(view, state, block) if going_on else None
+    state.training.terms = view.terms if block.interlude else None
+    news += cases.summon(view, state, redraw=block.redraw, idle=idle, handover=passing)
     news += membership.reseat(view, state, block)
     batches.deal(view.run, state)
     if state.membership.layout_since == state.height:

@@ -118,9 +118,9 @@ class Attester:
         stage, ctx = self._stage, self._stage.ctx
         parts, _ = split(stage.codec, bundle.data, len(tile.inputs))
         for given, part in zip(tile.inputs, parts, strict=True):
-            ctx.blobs.hold(Blob(read_as(given, Input).digest, part), stage.height + 1)
+            ctx.blobs.hold(Blob(read_as(given, Input).digest, part), stage.view.height + 1)
         if len(tile.inputs) > 1 or tile.carry:
-            ctx.blobs.hold(bundle, stage.height + 1)
+            ctx.blobs.hold(bundle, stage.view.height + 1)
             ctx.blobs.unhurried.add(bundle.digest)
 
     def close(self) -> None:

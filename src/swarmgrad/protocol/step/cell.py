@@ -1,4 +1,4 @@
-"""The work of my place in the grid during one height: a gradient, tiles, a slice and audits."""
+"""The work of my place in the grid during one exchange: a gradient, tiles, a slice and audits."""
 
 from collections.abc import Callable
 
@@ -8,20 +8,36 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.disputes.court import Court
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.net.serving import Server
+from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
+from swarmgrad.protocol.rules.training import bounds
 from swarmgrad.protocol.step.attester import Attester
 from swarmgrad.protocol.step.auditor import Auditor
 from swarmgrad.protocol.step.checker import Checker
 from swarmgrad.protocol.step.column import Column, tile_duties
-from swarmgrad.protocol.step.complaints import Complainant
+from swarmgrad.protocol.step.complaints import Complainant, Complaints
 from swarmgrad.protocol.step.contributor import Contributor
 from swarmgrad.protocol.step.gather import HALF_OF_THE_TILES, Gather
+from swarmgrad.protocol.step.planner import Planner
 from swarmgrad.protocol.step.slices import Slices
 from swarmgrad.protocol.step.tiles import TileOwner
-from swarmgrad.protocol.types.blocks import Signed, Work
-from swarmgrad.protocol.types.messages import Abstain, Inspect, Part, WantHeader, WantTile
+from swarmgrad.protocol.types.blocks import Signed, Work, require
+from swarmgrad.protocol.types.messages import Abstain, Ask, Inspect, Offer, Part, Push, WantHeader, WantTile
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Attestation, Claim, Input, Plan, Tile
+from swarmgrad.protocol.types.statements import (
+    AnyStatement,
+    Attestation,
+    AuditNote,
+    Checked,
+    Claim,
+    Complaint,
+    Holdings,
+    Input,
+    Plan,
+    Tile,
+    plan_digest,
+)
 
+StepMessage = Abstain | Ask | Inspect | Offer | Part | Push | WantTile | WantHeader
 MIN_FALLBACK_SECONDS = 0.5
 """The shortest wait before the fallback closes my tiles."""
 TILE_LIMIT = 0.4
@@ -29,6 +45,8 @@ TILE_LIMIT = 0.4
 
 
 class Cell:
+    """It outlasts interludes, so it also keeps the reports that I get as a leader."""
+
     def __init__(
         self,
         stage: Stage,
@@ -38,8 +56,13 @@ class Cell:
         server: Server,
         on_change: Callable[[], None],
     ) -> None:
-        self._stage, self._contributor, self._juror, self._server = stage, contributor, court.juror, server
-        self._health = court.health
+        self.stage, self._contributor, self._juror, self._server = stage, contributor, court.juror, server
+        self._health, self._on_change = court.health, on_change
+        self.planner, self.complaints = Planner(stage), Complaints(stage)
+        self.notes: dict[PeerId, tuple[Signed, AuditNote]] = {}
+        self.plan: Plan | None = None
+        self._planned_after = -1
+        """The setbacks before that plan."""
         self.slices = Slices(stage, fetcher)
         parts = [duty for index in stage.columns for duty in tile_duties(stage.grid, index)]
         self._tiles = Gather(stage, parts if stage.training else (), TILE_LIMIT, on_change)
@@ -61,7 +84,7 @@ class Cell:
     @property
     def worked(self) -> float:
         """Seconds spent on this step. Waiting out the fallback says nothing of how fast the swarm is."""
-        return self._stage.elapsed if self._timed else self._stage.marks.get("gradient", 0)
+        return self.stage.elapsed if self._timed else self.stage.marks.get("gradient", 0)
 
     @property
     def reported(self) -> bool:
@@ -71,8 +94,33 @@ class Cell:
         """I have computed the same slice for each of my columns."""
         return all(column.confirms(work.slices[index]) for index, column in self.columns.items())
 
+    @property
+    def standing_plan(self) -> Plan | None:
+        """That of an earlier height, if no round has failed since."""
+        stage, plan = self.stage, self.plan
+        return (
+            plan
+            if plan and plan.height < stage.view.height and self._planned_after == stage.setbacks
+            else None
+        )
+
+    def flowing_plan(self) -> Plan | None:
+        """A leader keeps its predecessor's plan if it can see it working, but inherits no failure twice."""
+        stage, plan = self.stage, self.plan
+        if plan is None or self.standing_plan or stage.round >= REDRAW_ROUND:
+            return self.standing_plan
+        computed = all(
+            column.results.get(plan_digest(plan.columns[index], afresh=plan.afresh))
+            for index, column in self.columns.items()
+        )
+        return (
+            plan
+            if computed and 2 * (len(self.slices.offers) + len(stage.columns)) > stage.grid.columns
+            else None
+        )
+
     def begin(self) -> None:
-        stage, contributor, juror = self._stage, self._contributor, self._juror
+        stage, contributor, juror = self.stage, self._contributor, self._juror
         self._health.begin()
         plan = self.auditor.plan
         auditing, one_gradient_fits = plan.replaces_gradient, stage.training and plan.one_gradient_fits
@@ -90,7 +138,7 @@ class Cell:
 
     def _contributed(self) -> None:
         def arm() -> None:
-            self._arm_fallback(self._stage.ctx.step_seconds)
+            self._arm_fallback(self.stage.ctx.step_seconds)
 
         if self.checker:
             self.checker.begin(self._contributor.last, arm)
@@ -103,7 +151,7 @@ class Cell:
         It goes by how long tiles take when they do come. A step's time would include the fallback itself,
         so it serves only as a `guess` until tiles have been timed.
         """
-        stage = self._stage
+        stage = self.stage
 
         def close_tiles() -> None:
             if self.auditor.computing and not stage.ctx.gradient_seconds:
@@ -128,9 +176,45 @@ class Cell:
         stage.scope.after(patience, close_tiles)
 
     def on_statement(
+        self, sender: PeerId, signed: Signed, statement: AnyStatement, blob: Blob | None
+    ) -> None:
+        stage, news = self.stage, False
+        if signed.signer not in stage.grid.place:
+            return
+        require(bounds.is_lean(stage.view, statement), "a padded statement")
+        match statement:
+            case Input() | Tile() | Attestation():
+                self._on_work(sender, signed, statement, blob)
+                news = isinstance(statement, Tile) and self.auditor.active
+            case _ if signed.signer not in stage.grid.voters:
+                return
+            case Holdings():
+                news = self.planner.on_holdings(signed, statement)
+            case Complaint():
+                self.complaints.hear(signed, statement)
+                news = True
+            case Checked() if self.checker:
+                self.checker.hear(signed, statement)
+            case AuditNote():
+                self._on_note(signed, statement)
+                news = True
+            case Claim():
+                self._on_work(sender, signed, statement, None)
+                news = self.planner.on_claim(signed, statement)
+        if news:
+            self._on_change()
+
+    def _on_note(self, signed: Signed, note: AuditNote) -> None:
+        stage = self.stage
+        drawn = stage.view.audits.is_drawn(signed.signer, note.ticket, stage.setbacks + 1)
+        if drawn and signed.signer not in self.notes:
+            stage.signatures.verify(signed, note)
+            self.notes[signed.signer] = signed, note
+
+    def _on_work(
         self, sender: PeerId, signed: Signed, statement: Input | Tile | Attestation | Claim, blob: Blob | None
     ) -> None:
-        stage, column = self._stage, self.columns.get(statement.column)
+        stage, column = self.stage, self.columns.get(statement.column)
         match statement:
             case Tile() if not blob:
                 self.auditor.on_header(signed, statement)
@@ -148,11 +232,15 @@ class Cell:
             case Claim():
                 column.on_claim(signed, statement)
 
-    def on_message(
-        self, sender: PeerId, message: Abstain | Inspect | Part | WantTile | WantHeader, blob: Blob | None
-    ) -> None:
-        stage = self._stage
+    def on_message(self, sender: PeerId, message: StepMessage, blob: Blob | None) -> None:
+        stage = self.stage
         match message:
+            case Ask():
+                self.slices.on_ask(sender, message)
+            case Offer():
+                self.slices.on_offer(sender, message)
+            case Push() if blob:
+                self.slices.on_push(sender, message, blob)
             case Abstain(tile=(row, index)):
                 if (
                     stage.training
@@ -177,24 +265,33 @@ class Cell:
         return next((column for column in self.columns.values() if fingerprint in column.tiles), None)
 
     def on_plan(self, plan: Plan) -> None:
+        self.plan, self._planned_after = plan, self.stage.setbacks
         for column in self.columns.values():
             column.on_plan(plan)
         if not any(row in dict(plan.columns[column]) for row, column in self._owned):
-            self._stage.outbox.stop_uploading_tiles()
+            self.stage.outbox.stop_uploading_tiles()
         self.auditor.on_plan(plan)
         self.complainant.on_plan(plan)
 
     def on_link_down(self, peer: PeerId) -> None:
         for owner in self._owned.values():
             owner.excuse(peer)
-        for column in self.columns.values() if self._stage.training else ():
+        for column in self.columns.values() if self.stage.training else ():
             column.write_off()
 
     def enter_round(self) -> None:
         for column in self.columns.values():
             column.enter_round()
+        self.stage.outbox.retell_leader(detour=False)
 
-    def close(self) -> None:
+    def follow(self) -> None:
+        """Call as the height after an interlude begins."""
+        self.enter_round()
+
+    def close(self, work: Work | None = None) -> None:
+        """`work` is the step that was committed."""
+        self.slices.close(work.digests if work else ())
+        self.stage.close()
         self.auditor.end()
         self._attester.close()
         for column in self.columns.values():
@@ -203,7 +300,7 @@ class Cell:
             owner.close()
 
     def review(self) -> None:
-        stage, columns = self._stage, self.columns.values()
+        stage, columns = self.stage, self.columns.values()
         if not stage.training:
             return
         for column in columns:

@@ -207,7 +207,7 @@ class Checker:
         if stage.leader == me and (news := sorted(self.confirmed.keys() - self._announced[stage.round])):
             self._announced[stage.round].update(news)
             rounds = tuple(map(self.confirmed.__getitem__, news))
-            stage.router.spread(me, stage.ctx.sign(Confirmations(stage.height, stage.round, rounds)))
+            stage.router.spread(me, stage.ctx.sign(Confirmations(stage.view.height, stage.round, rounds)))
         self._work()
         for signed in inputs if self._known else ():
             if (seen := (signed, signed.signer in self.confirmed)) not in self._compared:

@@ -294,7 +294,7 @@ class Column:
             return
         self._plan, self.reported = plan, True
         for row in self._helpers.keys() & set(rows) - self.ready.keys():
-            stage.ctx.detector.blame(self._helpers[row], stage.height)
+            stage.ctx.detector.blame(self._helpers[row], stage.ctx.exchanges)
         self._compute()
         self._pull(plan, attempt=0)
 

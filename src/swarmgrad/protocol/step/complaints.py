@@ -46,7 +46,7 @@ class Deliveries:
         self._slow = {
             owner for owner in self._owners if self._scarce and self._keeps(self._speed(owner), SLOW_STEPS)
         }
-        self._round = -1
+        self._setbacks = -1
 
     @property
     def failing(self) -> set[PeerId]:
@@ -60,7 +60,7 @@ class Deliveries:
         return Duty(owner, ("speed", self._stage.view.state.training.lapses.get(owner)), telling=False)
 
     def _keeps(self, failing: Duty, often: tuple[int, int]) -> bool:
-        return self._stage.ctx.detector.count(failing, self._stage.height - often[1]) >= often[0]
+        return self._stage.ctx.detector.count(failing, self._stage.ctx.exchanges - often[1]) >= often[0]
 
     def review(self) -> None:
         column = self._column
@@ -69,8 +69,8 @@ class Deliveries:
         for held in map(column.tiles.__getitem__, fresh):
             self._inputs[held.signed.signer] += len(held.tile.inputs)
             self._took[held.signed.signer] = self._stage.elapsed
-        if column.reported and (fresh or self._round != self._stage.round):
-            self._round, self._failing = self._stage.round, self._judge_deliveries()
+        if column.reported and (fresh or self._setbacks != self._stage.setbacks):
+            self._setbacks, self._failing = self._stage.setbacks, self._judge_deliveries()
 
     def _falling_short(self, excused: frozenset[PeerId]) -> set[PeerId]:
         senders = Counter[PeerId]()
@@ -89,7 +89,7 @@ class Deliveries:
             short -= self._took.keys()
         for owner in self._owners:
             (ctx.detector.blame if owner in short else ctx.detector.clear)(
-                self._delivery(owner), stage.height
+                self._delivery(owner), ctx.exchanges
             )
         if not viable:
             # Thin tiles can make me report before the last of the others has had its time.
@@ -114,7 +114,7 @@ class Deliveries:
         if not late and bitmap.contains(plan.slow, self._column.index):
             late = timed
         for owner in late:
-            ctx.detector.blame(self._speed(owner), stage.height)
+            ctx.detector.blame(self._speed(owner), ctx.exchanges)
 
 
 class Complainant:
@@ -153,12 +153,13 @@ class Complaints:
         self._tallies: dict[PeerId, Tally] = {}
         self._versions = Counter[PeerId]()
         self._named: dict[PeerId, set[PeerId]] = {}
+        self.lapses: dict[Lapse, bool] = {}
+        """Each that is certified, with whether a majority of its column still stands by it."""
 
-    def hear(self, signed: Signed, complaint: Complaint) -> dict[Lapse, bool]:
-        """Each lapse that is certified in the sender's column, with whether a majority still stands by it."""
+    def hear(self, signed: Signed, complaint: Complaint) -> None:
         stage, grid, voter = self._stage, self._stage.grid, signed.signer
         if complaint.version <= self._versions[voter]:
-            return {}
+            return
         stage.signatures.verify(signed, complaint)
         column = grid.column_voters[grid.place[voter][1]]
         votes = {owner: signature for owner, signature in complaint.owners if owner in column}
@@ -169,7 +170,7 @@ class Complaints:
                 self._tallies[owner] = Tally(stage.ctx, message, 0, partial(resting.certifies, grid, owner))
             if owner in self._tallies:
                 self._tallies[owner].add(voter, signature)
-        return {
+        self.lapses |= {
             Lapse(owner, tally.certificate): resting.certifies(
                 grid, owner, {peer for peer in column if owner in self._named.get(peer, ())}
             )

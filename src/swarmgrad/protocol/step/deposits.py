@@ -36,7 +36,7 @@ class Deposits:
 
     def leave(self, blob: Blob, owner: PeerId) -> None:
         if not self.is_left(blob, owner):
-            self._left[blob.digest, owner] = _Left(self._ctx.view.height, confirmed=False)
+            self._left[blob.digest, owner] = _Left(self._ctx.exchanges, confirmed=False)
             self._ctx.send([owner], Deposit(), blob, "background", relay=True)
 
     def is_left(self, blob: Blob, owner: PeerId) -> bool:
@@ -49,12 +49,12 @@ class Deposits:
         """It may be about an input that came late, and that I have yet to learn was not used."""
         view = self._ctx.view
         if (kept.digest, owner) in self._left or len(self._left) < KEPT_HEIGHTS * view.grid.columns:
-            self._left[kept.digest, owner] = _Left(view.height, confirmed=True)
+            self._left[kept.digest, owner] = _Left(self._ctx.exchanges, confirmed=True)
 
     def sweep(self, slices: Iterable[Blob]) -> None:
         """Forget all but these of mine, and what their owners will have dropped."""
         ctx, digests = self._ctx, {blob.digest for blob in slices}
-        oldest = ctx.view.height - KEPT_HEIGHTS
+        oldest = ctx.exchanges - KEPT_HEIGHTS
         self._left = {k: left for k, left in self._left.items() if k[0] in digests and left.height > oldest}
         self._kept = {digest: sender for digest, sender in self._kept.items() if ctx.blobs.held(digest)}
         self._awaited = {key: waiter for key, waiter in self._awaited.items() if waiter[0].open}

@@ -57,7 +57,7 @@ class Gather:
         self._stage, self._ctx, self._then = stage, (ctx := stage.ctx), then
         self.closed = False
         # A peer that was slow to apply the last block finds half of the others here at once.
-        self._start = max(ctx.committed_at, ctx.now - ctx.step_seconds / 2)
+        self._start = min(stage.started, max(ctx.committed_at, ctx.now - ctx.step_seconds / 2))
         self._fewest = fewest
         self._earliest = stage.started + earliest
         self._middle: float | None = None
@@ -124,7 +124,7 @@ class Gather:
                 0 if self._middle is None else max(0, self._ctx.now - self._middle - self._detour([part]))
             )
             failed = lateness > self._allowance
-            self._ctx.detector.record(part, self._stage.height, lateness, failed=failed)
+            self._ctx.detector.record(part, self._ctx.exchanges, lateness, failed=failed)
         if head_start:
             self._others.discard(part)
         if self._alone and not self._arrived:
@@ -215,5 +215,5 @@ class Gather:
             return
         self.closed = True
         for part in self.outstanding:
-            self._ctx.detector.record(part, self._stage.height, inf, failed=True)
+            self._ctx.detector.record(part, self._ctx.exchanges, inf, failed=True)
         self._then()

@@ -98,7 +98,7 @@ class Slices:
         if blob.size > SMALL_SLICE_BYTES:
             ctx.send(peers, Offer(stage.height, column, blob.digest))
         # It is still needed after its commit, by those who have yet to apply it.
-        push, expires = Push(stage.height, column), expiry(stage.height + 1, planned=False)
+        push, expires = Push(stage.height, column), expiry(stage.view.height + 1, planned=False)
         ctx.send(peers[:room], push, blob, "step", expires)
         ctx.send(peers[room:], push, blob, "background", expires)
 

@@ -147,7 +147,7 @@ class TileOwner:
             # Where nobody audits, a challenge is rare enough to be answered from disk.
             unaudited = stage.view.lineup and stage.view.lineup.is_certain
             for part in result.parts:
-                ctx.blobs.hold(part, stage.height + (0 if unaudited else CHALLENGE_BLOCKS))
+                ctx.blobs.hold(part, stage.view.height + (0 if unaudited else CHALLENGE_BLOCKS))
             keep_residue(stage, result.outcome, result.residue)
             radius = stage.view.reaches[self._column]
             tile = Tile(
@@ -198,7 +198,7 @@ class TileOwner:
         if self._attesters.suffice(self._attestations) or "prepared" in stage.marks:
             return
         for late in self._asked.keys() - self._attestations.keys():
-            ctx.detector.blame(Duty(late, "attestation"), stage.height)
+            ctx.detector.blame(Duty(late, "attestation"), ctx.exchanges)
         following, self._following = self._following, []
         if not (hoped := following or self._more_attesters()):
             return

@@ -229,6 +229,8 @@ class Block(Record, frozen=True):
     """How far it advances the ledger's clock."""
     handover: bool = False
     """It interrupts the step, so that leavers' seats are freed at once."""
+    interlude: bool = False
+    """It holds no step, and leaves the exchange under way as it is. Any other block opens a new one."""
     seal: Seal | None = None
     """Only a draft has none. `ledger.sealed` adds it."""
 

@@ -89,6 +89,7 @@ class Recipe(Record, frozen=True):
 
 class Statement(Record, tag=True, frozen=True):
     height: Count
+    """The work of an exchange names the height at which that was opened, and so outlasts interludes."""
 
     @property
     def slot(self) -> tuple[int | bytes, ...] | None:

@@ -252,6 +252,8 @@ def _call_roll(view: View, state: State, layout: Layout, block: Block) -> set[Pe
     silent = (
         state.membership.unanswered - state.membership.away - state.membership.banned if overdue else set()
     )
+    if ready and block.interlude:
+        return set()
     if due and ready:
         state.membership.layout, state.membership.layout_since = layout, state.height
         state.membership.uncounted -= state.membership.counted_next

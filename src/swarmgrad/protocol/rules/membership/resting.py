@@ -38,7 +38,7 @@ def lapse(view: View, state: State, entry: Lapse) -> None:
     last = view.state.training.lapses.get(owner)
     require(state.training.lapses.get(owner) is last, "a repeated lapse")
     require(certifies(view.grid, owner, signers), "a lapse without a majority of its column")
-    view.certificates.check_bls(signers, view.domain.lapse(view.height, owner), entry.certificate.signature)
+    view.certificates.check_bls(signers, view.domain.lapse(view.opened, owner), entry.certificate.signature)
     count = last.count + 1 if last and state.height < last.until + FORGIVEN_BLOCKS else 1
     blocks = LAPSE_BLOCKS * LAPSE_GROWTH ** (min(count, MAX_LAPSES) - 1)
     state.training.lapses[owner] = Suspension(state.height + blocks, count)

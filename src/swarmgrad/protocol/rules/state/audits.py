@@ -81,7 +81,7 @@ class AuditRules:
         """
         if self._view.lineup or not self._view.meshed:
             return frozenset()
-        voters, seed = self._view.grid.voters, derive("duty", self._view.state.beacon)
+        voters, seed = self._view.grid.voters, derive("duty", self._view.first_beacon)
 
         def rank(peer: PeerId) -> tuple[bool, int, bytes]:
             slow = self._view.effort(peer) < FULL_EFFORT and not self.most_are_slow
@@ -108,7 +108,7 @@ class AuditRules:
 
     @property
     def ticket_message(self) -> bytes:
-        return self._view.domain.ticket(self._view.height, self._view.state.beacon)
+        return self._view.domain.ticket(self._view.opened, self._view.first_beacon)
 
     def is_drawn(self, peer: PeerId, ticket: bytes, round: int) -> bool:
         return peer in self.on_duty or ticket_lot(ticket) < self.audit_share(round)
@@ -116,7 +116,7 @@ class AuditRules:
     def check_audits(self, audits: Sequence[Signed], round: int) -> list[AuditNote]:
         notes, voters = [read_as(signed, AuditNote) for signed in audits], self._view.grid.voters
         for signed, note in zip(audits, notes, strict=True):
-            require(note.height == self._view.height and signed.signer in voters, "an audit from elsewhere")
+            require(note.height == self._view.opened and signed.signer in voters, "an audit from elsewhere")
             require(note.target != signed.signer or self.allows_self_audit, "a self-audit")
             require(self.is_drawn(signed.signer, note.ticket, round), "an audit by a peer that was not drawn")
             self._view.check_signed(signed)

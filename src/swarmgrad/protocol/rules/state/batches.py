@@ -12,9 +12,8 @@ An epoch is dealt only once the one before has been drawn. Until then, an empty 
 
 import zlib
 from collections.abc import Iterable
-from itertools import count
+from itertools import count, islice
 from math import gcd
-from typing import NamedTuple
 
 import numpy as np
 
@@ -22,6 +21,7 @@ from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.debts import LANES, Dues
+from swarmgrad.protocol.rules.parts.exchange import Pick
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, Dataset, PeerId, Run
 from swarmgrad.protocol.types.statements import DRAW_BYTES
@@ -73,15 +73,6 @@ def in_buffer(run: Run, state: State, peer: PeerId) -> list[int]:
     return numbers
 
 
-class Pick(NamedTuple):
-    holder: PeerId | None
-    """None if the hands have too few batches for the step, and this one is from the next epoch."""
-    place: int
-    """In the holder's hand."""
-    number: bytes
-    """As a draw ends with it."""
-
-
 def draw(run: Run, state: State, dues: Dues) -> dict[PeerId, Pick]:
     """The batch of each member that needs a new one for the coming step."""
     if (dataset := run.task.dataset) is None:
@@ -95,12 +86,17 @@ def draw(run: Run, state: State, dues: Dues) -> dict[PeerId, Pick]:
     following = dict(zip(holders, holders[1:] + holders[:1], strict=True))
     spares = (number for turn in count(state.training.dealt) for number in _shard_in_turn(run, dataset, turn))
     picks: dict[PeerId, Pick] = {}
-    taken: set[tuple[PeerId, int]] = set()
+    earlier = state.training.cast.picks if state.training.cast else {}
+    taken = {(holder, place) for holder, place, _ in earlier.values() if holder is not None}
+    unused_spares = islice(spares, len(earlier) - len(taken), None)
     for peer in sorted(state.training.hands.keys() & dues.members - dues.idle):
         if dues.batch(peer).step <= state.training.step:
             continue
+        if peer in earlier:
+            picks[peer] = earlier[peer]
+            continue
         if len(taken) == supply:
-            picks[peer] = Pick(None, 0, next(spares).to_bytes(BATCH_NUMBER_BYTES))
+            picks[peer] = Pick(None, 0, next(unused_spares).to_bytes(BATCH_NUMBER_BYTES))
             continue
         lot = int.from_bytes(derive("next batch", state.training.draw, peer))
         borrows = peer in state.training.lanes[0].debts or peer not in reach
@@ -167,7 +163,8 @@ def deal(run: Run, state: State) -> None:
     seated = {
         peer for layout in layouts for peer in layout.seats + layout.probationers
     } - state.membership.banned
-    for peer in sorted(state.training.hands.keys() - seated):
+    # Batches may have been drawn from them for the step under way.
+    for peer in () if state.training.cast else sorted(state.training.hands.keys() - seated):
         state.training.returned += state.training.hands.pop(peer)
     length = (
         buffer_size(run, dataset, state.training.step) + _in_rounds(run, NOTICE_BATCHES)

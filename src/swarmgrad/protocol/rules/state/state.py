@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from swarmgrad.protocol.rules.parts.carries import Carries
 from swarmgrad.protocol.rules.parts.debts import NOTHING_OWED, Lane
+from swarmgrad.protocol.rules.parts.exchange import Cast, Terms
 from swarmgrad.protocol.rules.parts.grid import Layout
 from swarmgrad.protocol.rules.parts.radius import Radii
 from swarmgrad.protocol.rules.parts.speeds import Speeds
@@ -209,7 +210,11 @@ class Training(_Part, kw_only=True):
     growths: dict[PeerId, int] = {}
     """How often each member has raised its effort."""
     draw: bytes
-    """Decides the next step's new batches. It stays through a veto, so that no gradient is wasted."""
+    """Decides the next step's new batches, checkers and attesters."""
+    cast: Cast | None = None
+    """None if the last block has begun the step. It then follows from the rest of the state."""
+    terms: Terms | None = None
+    """Likewise None, unless the last block was an interlude."""
     lanes: tuple[Lane, ...] = NOTHING_OWED
     """What is still owed to the next step, and to each of those after it."""
     waivers: dict[PeerId, int] = {}
@@ -239,7 +244,8 @@ class Training(_Part, kw_only=True):
 class Trials(_Part, kw_only=True):
     """The open cases, and what earlier ones still cost."""
 
-    recent_columns: list[int] = []
+    recent_columns: dict[int, int] = {}
+    """Of the last exchanges, by the heights at which they were opened."""
     suspensions: dict[Role, dict[PeerId, Suspension]] = {}
     cases: Annotated[dict[bytes, Case], ORDERED] = {}
     """The oldest first. No rule may depend on the order of another dictionary, which a snapshot loses."""

@@ -14,6 +14,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.protocol.rules.parts import radius
 from swarmgrad.protocol.rules.parts.certificates import Certificates
 from swarmgrad.protocol.rules.parts.debts import Dues
+from swarmgrad.protocol.rules.parts.exchange import Pick, Terms
 from swarmgrad.protocol.rules.parts.grid import Grid, Layout, grid_of, quorum, tolerated
 from swarmgrad.protocol.rules.parts.rounds import Lineup
 from swarmgrad.protocol.rules.state import batches, roll
@@ -56,8 +57,28 @@ class View:
         return self.state.height + 1
 
     @cached_property
+    def opened(self) -> int:
+        """The height at which the present exchange was opened. Only interludes have come since."""
+        terms = self.state.training.terms
+        return terms.opened if terms else self.height
+
+    @property
+    def first_beacon(self) -> bytes:
+        """That of the block which began this step. No later one gives anybody a second draw."""
+        return self.state.training.cast.beacon if self.state.training.cast else self.state.beacon
+
+    @cached_property
+    def terms(self) -> Terms:
+        state = self.state
+        if state.training.terms:
+            return state.training.terms
+        away, unfit = frozenset(state.membership.away), frozenset(state.trials.unfit)
+        return Terms(self.height, *self._owning(state.membership.layout), self.benched, away, unfit)
+
+    @cached_property
     def grid(self) -> Grid:
-        return self.grid_for(self.state.membership.layout)
+        membership, terms = self.state.membership, self.terms
+        return grid_of(membership.layout, frozenset(membership.banned), terms.ownerless, terms.speeds)
 
     @cached_property
     def dialable(self) -> frozenset[PeerId]:
@@ -78,6 +99,10 @@ class View:
         return len(self.willing) < 3 * self.hostile
 
     def grid_for(self, layout: Layout) -> Grid:
+        """That of an exchange which opened now."""
+        return grid_of(layout, frozenset(self.state.membership.banned), *self._owning(layout))
+
+    def _owning(self, layout: Layout) -> tuple[frozenset[PeerId], tuple[int, ...]]:
         """A committee's tiles go to its fittest voters, even if all have some fault."""
         state, lapsed = self.state, self.state.lapsed()
         doubted = state.suspended("owner") | state.training.resting.keys() | self._upheld(Charge.TILE)
@@ -105,7 +130,7 @@ class View:
             dialable, burden = self.dialable, 1 + len(unwilling) / max(len(self.dialable), 1)
             pairs = zip(layout.seats, speeds, strict=True)
             speeds = tuple(int(speed / burden) if peer in dialable else speed for peer, speed in pairs)
-        return grid_of(layout, frozenset(state.membership.banned), frozenset(unfit), speeds)
+        return frozenset(unfit), speeds
 
     @property
     def quorum(self) -> int:
@@ -188,6 +213,8 @@ class View:
     @cached_property
     def benched(self) -> frozenset[PeerId]:
         """Seated peers whose gradients are not wanted."""
+        if terms := self.state.training.terms:
+            return terms.benched
         presumed = {
             case.accused[0]
             for case in self.state.trials.cases.values()
@@ -216,13 +243,13 @@ class View:
             state.training.draw,
             limit=run.rules.trainers,
             steps=max(run.steps, state.training.step + 1) - run.start,
-            unable=state.membership.banned | state.trials.unfit,
+            unable=state.membership.banned | self.terms.unfit,
             benched=self.benched,
-            away=state.membership.away,
+            away=self.terms.away,
         )
 
     @cached_property
-    def picks(self) -> dict[PeerId, batches.Pick]:
+    def picks(self) -> dict[PeerId, Pick]:
         return batches.draw(self.run, self.state, self._dues({})) if self.state.training.hands else {}
 
     @cached_property
@@ -261,7 +288,8 @@ class View:
         return sum(map(self.effort, trainers)) / (FULL_EFFORT * len(trainers)) if trainers else 1
 
     def effort(self, peer: PeerId) -> int:
-        return self.state.effort_of(peer)[0]
+        cast = self.state.training.cast
+        return cast.efforts.get(peer, FULL_EFFORT) if cast else self.state.effort_of(peer)[0]
 
     @cached_property
     def min_contributors(self) -> int:

@@ -15,7 +15,7 @@ class Attesters:
     """A tile has a line within its committee, as a round has within the swarm."""
 
     def __init__(self, view: View, row: int, column: int) -> None:
-        grid, beacon = view.grid, view.state.beacon
+        grid, beacon = view.grid, view.first_beacon
         self._lineup, self._owner = view.lineup, grid.owner(row, column)
         self._committee = grid.column_voters[column]
         self.line: list[PeerId]

@@ -114,5 +114,5 @@ class OwedInputs:
     def _head(self, peer: PeerId, column: int) -> bytes | None:
         view = self._view
         spec = owed(view, peer, column, self._state_hash)
-        blank = spec and spec.statement(view.height, column, view.grid.columns, bytes(DIGEST_BYTES))
+        blank = spec and spec.statement(view.opened, column, view.grid.columns, bytes(DIGEST_BYTES))
         return encode(blank)[:-DIGEST_BYTES] if blank else None

@@ -16,7 +16,7 @@ from swarmgrad.protocol.types.run import PeerId, Run
 from swarmgrad.protocol.types.statements import Accusation, Charge, Input, Recipe, Tile, read, read_as
 
 LIMITATION_BLOCKS = 32
-"""How long after a statement it may be accused. Peers keep at least this many steps of history."""
+"""For how many exchanges after a statement it may be accused. Peers keep as many steps of history."""
 CHALLENGE_BLOCKS = 4
 """A tile's owner keeps its inputs this long, so a challenge must be in an earlier block."""
 TERM_BLOCKS, CHALLENGE_TERM_BLOCKS = 8, 4
@@ -137,19 +137,21 @@ def _dated(case: Case) -> int:
 def oldest_to_show(state: State, owner: PeerId) -> int:
     """The first height whose tiles' inputs a challenge asks of an owner, or may yet ask."""
     challenges = (c for c in state.trials.cases.values() if c.matter == (owner, Charge.WITHHOLDING))
-    return min([state.height + 1 - CHALLENGE_BLOCKS, *map(_dated, challenges)])
+    recent = [0, *sorted(state.trials.recent_columns)][-CHALLENGE_BLOCKS:]
+    return min([*recent, *map(_dated, challenges)])
 
 
 def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> None:
     """The accused chose these numbers, and they decide what a trial costs each juror."""
-    age = state.height - subject.height
-    require(0 <= age <= limit and age < len(state.trials.recent_columns), "a statement too old to accuse")
+    recent = state.trials.recent_columns
+    age = sum(opened > subject.height for opened in recent)
+    require(subject.height in recent and age <= limit, "a statement too old to accuse")
     # Or allies could accuse each other without end after the last step, and the run would never finish.
     require(
         not state.trials.idle_blocks or age > state.trials.idle_blocks,
         "a statement from a time without training",
     )
-    require(state.trials.recent_columns[-1 - age] == subject.columns, "another grid")
+    require(recent[subject.height] == subject.columns, "another grid")
     if not isinstance(subject, Recipe):
         reach = min(age + RESEND_STEPS, limit) if isinstance(subject, Input) else age
         require(
@@ -192,7 +194,7 @@ def justifies_veto(view: View, news: Sequence[LedgerEvent], *, refutations: bool
     A leader passes over `refutations` unless it knows that one of the step's inputs is wrong.
     """
     fresh_cases = [item.case for item in news if item.case and item.case.opened == view.height]
-    if refutations and any(case.refuted and _dated(case) == view.height for case in fresh_cases):
+    if refutations and any(case.refuted and _dated(case) == view.opened for case in fresh_cases):
         return True
     opened = [item.case for item in news if item.event == "accused" and item.case]
     # An audit often ends just after its step, and a steady liar is then in the step at hand as well.

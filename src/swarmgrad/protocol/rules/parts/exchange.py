@@ -1,0 +1,40 @@
+"""What blocks without a step must leave as it is, so that the step's work outlasts them."""
+
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from swarmgrad.protocol.types.run import PeerId
+
+
+class Terms(Struct, frozen=True):
+    """Of one exchange: what the ledger said as that was opened. They last through its interludes."""
+
+    opened: int
+    ownerless: frozenset[PeerId]
+    """The voters that own no tiles."""
+    speeds: tuple[int, ...]
+    """By seat."""
+    benched: frozenset[PeerId]
+    away: frozenset[PeerId]
+    unfit: frozenset[PeerId]
+
+
+class Pick(NamedTuple):
+    """A batch of the dataset that has been drawn for a member."""
+
+    holder: PeerId | None
+    """None if the hands have too few batches for the step, and this one is from the next epoch."""
+    place: int
+    """In the holder's hand."""
+    number: bytes
+    """As a draw ends with it."""
+
+
+class Cast(Struct, frozen=True):
+    """Who computes what for one step. It lasts as long as the draw, whoever comes and goes."""
+
+    beacon: bytes
+    """That of the block which began the step."""
+    efforts: dict[PeerId, int]
+    picks: dict[PeerId, Pick]
