@@ -62,7 +62,10 @@ class Recording:
 def _equivocate(simulation):
     host = simulation.hosts[0]
     liar, height = simulation.hosts[TWO_FACED].identity, host.peer.ctx.view.height
-    versions = [Input(height, 1, 0, 1, 8, bytes(32), bytes(16), bytes([version]) * 32) for version in (1, 2)]
+    versions = [
+        Input(height, 1, 0, 1, 8, bytes(32), bytes(16), bytes(32), b"", bytes([version]) * 32)
+        for version in (1, 2)
+    ]
     signed = [Domain(simulation.run_id).sign(liar, TWO_FACED, bytes(8), version) for version in versions]
     simulation.feed(host, fx.Received(1, Submit(Equivocation(*signed)), None))
 

@@ -9,20 +9,24 @@ from swarmgrad.errors import UserError
 from swarmgrad.numeric import _kernels, rates, selftest
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
+from swarmgrad.numeric.pieces import Shape
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
-    (1, 3, (4, 4, 8), "adamw"): "042a05f3ad33321f",
-    (100, 2, (3, 3, 3), "sgd"): "f4070383284cc7fc",
-    (40_001, 3, (3, 5, 4), "adamw"): "0a4002417724edae",
-    (40_001, 1, (4, 4, 4), "sgd"): "13bb7263f6d85b71",
-    (40_001, 2, (6, 7, 8), "adamw"): "14704a23d4cd5e26",
+    (1, 3, (4, 4, 8), "adamw"): "25c1e96876914a24",
+    (100, 2, (3, 3, 3), "sgd"): "8dcaa116d6fb7271",
+    (50001, 7, (3, 5, 4), "adamw"): "aba15a994f954fec",
+    (1, 3, (4, 4, 8), "adamw", Shape.by_column): "042a05f3ad33321f",
+    (100, 2, (3, 3, 3), "sgd", Shape.by_column): "f4070383284cc7fc",
+    (40_001, 3, (3, 5, 4), "adamw", Shape.by_column): "0a4002417724edae",
+    (40_001, 1, (4, 4, 4), "sgd", Shape.by_column): "13bb7263f6d85b71",
+    (40_001, 2, (6, 7, 8), "adamw", Shape.by_column): "14704a23d4cd5e26",
 }
 
 
-def transcript(floats, columns, bits, optimizer):
+def transcript(floats, columns, bits, optimizer, cut=Shape.of):
     spec = OptimizerSpec(optimizer, warmup_steps=2, decay_steps=4)
-    return selftest.transcript(floats, columns, Precision(*bits), spec)
+    return selftest.transcript(Codec(floats, columns, Precision(*bits), cut=cut), spec)
 
 
 @pytest.fixture(params=_kernels.builds())
@@ -32,13 +36,13 @@ def build(request):
     _kernels.use_build(_kernels.builds()[-1])
 
 
-@pytest.mark.parametrize("case", CASES, ids=str)
+@pytest.mark.parametrize("case", CASES, ids=CASES.values())
 def test_every_build_gives_the_published_bytes(build, case):
     assert transcript(*case) == CASES[case]
 
 
-def swung(radius, *, brakes):
-    codec, spec = Codec(4001, 3, Precision()), OptimizerSpec("sgd", 0.5, 0.95, brakes=brakes)
+def swung(radius, *, brakes, cut=Shape.of):
+    codec, spec = Codec(4001, 3, Precision(), cut=cut), OptimizerSpec("sgd", 0.5, 0.95, brakes=brakes)
     model = Model(spec, 3900, np.arange(4001, dtype=np.float32) / 4096)
     for _ in range(20):
         model.apply(codec, codec.encode(model.parameters, b""), radius)
@@ -46,7 +50,8 @@ def swung(radius, *, brakes):
 
 
 def test_every_build_brakes_alike(build):
-    assert swung(16, brakes=True) == "13c1e18e5d386df4" != swung(8, brakes=False)
+    assert swung(16, brakes=True, cut=Shape.by_column) == "13c1e18e5d386df4"
+    assert swung(16, brakes=True) == "2168019f31ddca54" != swung(8, brakes=False)
 
 
 def test_threads_do_not_disturb_each_other():

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials import cases, evidence, juries
@@ -78,9 +79,8 @@ class Courtroom:
         """A signed input for column 0, and its bytes."""
         view, spec = self.view, gradients.due(self.view, peer, HASH, 8)
         values = self.gradient(peer) if gradient is None else gradient
-        blob = Blob.of(bytes(view.codec().encode(values, spec.rounding_key)[0]))
-        given = spec.statement(view.height, 0, view.grid.columns, blob.digest)
-        return self.sign(peer, replace(given, **changes)), blob
+        made = Contribution.of(view.codec(), spec, view.codec().encode(values, spec.rounding_key))
+        return self.sign(peer, replace(made.statement(view.height, 0), **changes)), made.inputs[0]
 
     def tile(self, owner, inputs=None, **changes):
         """A signed tile, and its bundle."""

@@ -12,10 +12,19 @@ from swarmgrad.protocol.rules.trials import claims, evidence
 from swarmgrad.protocol.rules.trials.claims import check
 from swarmgrad.protocol.types.blocks import Equivocation, Finding, Phase, encode
 from swarmgrad.protocol.types.signing import Domain
-from swarmgrad.protocol.types.statements import Accusation, Attestation, Charge, Holdings, Input, Vote, read
+from swarmgrad.protocol.types.statements import (
+    MAX_PATH_BYTES,
+    Accusation,
+    Attestation,
+    Charge,
+    Holdings,
+    Input,
+    Vote,
+    read,
+)
 
 OTHER = b"\1" * 32
-SLICE = Input(1, 1, 0, 2, 8, OTHER, bytes(16), OTHER)
+SLICE = Input(1, 1, 0, 2, 8, OTHER, bytes(16), OTHER, b"", OTHER)
 
 
 def vote(phase=Phase.AUDITED, subject=bytes(32), height=1, round=0):
@@ -132,7 +141,7 @@ def test_a_liar_cannot_pad_its_input_until_no_block_could_hold_it(court):
     padded = encode([*msgspec.msgpack.decode(signed.body), bytes(1000)])
     with pytest.raises(Invalid, match="malformed"):
         read(replace(signed, body=padded))
-    largest = Input(1 << 48, 1 << 48, 1 << 48, 1024, 8, OTHER, bytes(16), OTHER)
+    largest = Input(1 << 48, 1 << 48, 1 << 48, 1024, 8, OTHER, bytes(16), OTHER, bytes(MAX_PATH_BYTES), OTHER)
     assert len(encode(largest)) <= bounds.MAX_INPUT_BYTES
 
 

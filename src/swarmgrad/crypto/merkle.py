@@ -6,7 +6,7 @@ to the root.
 """
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from blake3 import blake3
@@ -47,6 +47,11 @@ def _leaf(data: Buffer) -> bytes:
     return blake3(data, key=b"swarmgrad merkle tree leaf, v. 1").digest()
 
 
+def salted_leaves(leaves: Iterable[Buffer], salt: bytes) -> list[bytes]:
+    key = _leaf(salt)
+    return [blake3(data, key=key).digest() for data in leaves]
+
+
 def _node(left: bytes, right: bytes) -> bytes:
     return blake3(left + right, key=b"swarmgrad merkle tree node, v. 1").digest()
 
@@ -72,6 +77,28 @@ class Tree:
         """The hashes beside the way up from one of the lowest nodes."""
         places = ((layer, (number >> up) ^ 1) for up, layer in enumerate(self._layers[:-1]))
         return b"".join(layer[place] if place < len(layer) else _EMPTY for layer, place in places)
+
+    def around(self, span: range) -> bytes:
+        """The hashes that `top_of` needs beside a range of the lowest nodes."""
+        found, start, stop = [], span.start, span.stop
+        for layer in self._layers[:-1] if span else ():
+            found += [*layer[start & ~1 : start], *layer[stop : stop + (stop & 1)]]
+            start, stop = start >> 1, stop + 1 >> 1
+        return b"".join(found)
+
+
+def top_of(hashes: list[bytes], start: int, count: int, path: bytes) -> bytes | None:
+    """Of a tree with `count` lowest nodes, from some at `start`. None if the path has another length."""
+    used = 0
+    while count > 1:
+        stop = start + len(hashes)
+        if start & 1:
+            hashes, used = [path[used : used + 32], *hashes], used + 32
+        if stop & 1:
+            beside = path[used : (used := used + 32)] if stop < count else _EMPTY
+            hashes = [*hashes, beside]
+        hashes, start, count = list(map(_node, hashes[::2], hashes[1::2])), start >> 1, count + 1 >> 1
+    return hashes[0] if used == len(path) else None
 
 
 def head(part: Part, leaf_bytes: int, leaves: int) -> bytes:

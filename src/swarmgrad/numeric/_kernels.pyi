@@ -5,18 +5,16 @@ from collections.abc import Callable
 from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.numeric.codec import Aggregate, Floats
 from swarmgrad.numeric.model import Update
+from swarmgrad.numeric.pieces import Shape
 
-_Shape = tuple[int, int]
-"""Floats and columns."""
-
-def measure(shape: _Shape, bits: int, /) -> tuple[int, int, int]:
+def measure(shape: Shape, bits: int, /) -> tuple[int, int, int]:
     """The floats in a block, the blocks in a slice and the bytes in a packed slice."""
 
 def encode(
-    shape: _Shape, bits: int, vector: Floats, key: int, columns: tuple[int, ...], /
+    shape: Shape, bits: int, vector: Floats, key: int, columns: tuple[int, ...], /
 ) -> list[Buffer]: ...
 def mix(
-    shape: _Shape,
+    shape: Shape,
     column: int,
     parts: tuple[tuple[Buffer, int, float], ...],
     result: tuple[int, int],
@@ -31,11 +29,11 @@ def mix(
     square.
     """
 
-def gaps(shape: _Shape, column: int, bits: int, packed: Buffer, values: Floats, out: Floats, /) -> None:
+def gaps(shape: Shape, column: int, bits: int, packed: Buffer, values: Floats, out: Floats, /) -> None:
     """Fill `out` with each value's distance from any that rounds to its level."""
 
-def decode(shape: _Shape, column: int, bits: int, packed: Buffer, out: Floats, /) -> None: ...
-def project(shape: _Shape, bits: int, slices: tuple[Buffer, ...], longest: tuple[float, ...], /) -> bytes:
+def decode(shape: Shape, column: int, bits: int, packed: Buffer, out: Floats, /) -> None: ...
+def project(shape: Shape, bits: int, slices: tuple[Buffer, ...], longest: tuple[float, ...], /) -> bytes:
     """For each slice, as a double, the factor that shortens it to at most its `longest`."""
 
 def aggregate(aggregate: Aggregate, out: Floats, /) -> None: ...

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Buffer
-from swarmgrad.numeric.codec import GROUP_FLOATS, GROUPS_PER_BLOCK, Aggregate, Codec, Floats, Radii
+from swarmgrad.numeric.codec import Aggregate, Codec, Floats, Radii
 from swarmgrad.numeric.specs import OptimizerSpec
 
 MOST_GAIN = 2
@@ -57,9 +57,8 @@ def braking_gains(codec: Codec, aggregate: Aggregate, velocity: Floats, kept: fl
 
 def _by_stripe(codec: Codec, column: int, values: Floats) -> list[Floats]:
     """A vector of several stripes is long enough for whole blocks."""
-    width = GROUPS_PER_BLOCK * GROUP_FLOATS
-    starts = range(STRIPE_FLOATS, codec.floats, STRIPE_FLOATS)
-    return np.split(values, [width * len(range(column, start // width, codec.columns)) for start in starts])
+    shape, starts = codec.shape, range(STRIPE_FLOATS, codec.floats, STRIPE_FLOATS)
+    return np.split(values, [shape.width * shape.blocks_before(column, start) for start in starts])
 
 
 def _opposed(pace: Floats, slope: Floats) -> float:

@@ -1,7 +1,8 @@
 """The arithmetic of one step: pack a gradient, clip twice, audit, and unpack the aggregate."""
 
+import builtins
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -12,6 +13,7 @@ from swarmgrad.crypto.hashing import Buffer, derive
 from swarmgrad.numeric import _kernels
 from swarmgrad.numeric.aggregation import Rule
 from swarmgrad.numeric.clipping import Sweep, centered_clipping
+from swarmgrad.numeric.pieces import Shape
 from swarmgrad.numeric.specs import Precision
 
 Floats = NDArray[np.float32]
@@ -51,24 +53,31 @@ class Clipped:
 class Aggregate(NamedTuple):
     """A step's slices, as the kernels take them."""
 
-    shape: tuple[int, int]
+    shape: Shape
     bits: int
     slices: tuple[Buffer, ...]
     factors: bytes
 
 
 class Codec:
-    """Block b of a vector belongs to column b mod `columns`. Every machine computes the same bytes.
+    """Cuts a vector into columns by its `Shape`. Every machine computes the same bytes.
 
     Any bytes of the right length are a valid slice with finite values. Other lengths raise ValueError.
     """
 
-    def __init__(self, floats: int, columns: int, precision: Precision, rule: Rule | None = None) -> None:
+    def __init__(
+        self,
+        floats: int,
+        columns: int,
+        precision: Precision,
+        rule: Rule | None = None,
+        cut: Callable[[int, int], Shape] = Shape.of,
+    ) -> None:
         """`rule` takes the place of centered clipping."""
         self._rule = rule
         self.floats = floats
         self.columns = columns
-        self.shape = floats, columns
+        self.shape = cut(floats, columns)
         precision = precision.for_floats(floats)
         self.bits: dict[Stage, int] = {
             "input": precision.input_bits,
@@ -80,6 +89,7 @@ class Codec:
         self._sizes: dict[Stage, int] = {}
         for stage, bits in self.bits.items():
             self._width, self._blocks, self._sizes[stage] = _kernels.measure(self.shape, bits)
+        self._block = np.dtype((np.void, (self.size("input") - KEY_BYTES) // self._blocks))
 
     def size(self, stage: Stage) -> int:
         """The bytes in one packed slice, which are the same for every column."""
@@ -89,6 +99,27 @@ class Codec:
         """A packed input for each of `columns`, by default all. Values that are not finite count as 0."""
         wanted = tuple(range(self.columns) if columns is None else columns)
         return _kernels.encode(self.shape, self.bits["input"], _flat(gradient), _key("input", seed), wanted)
+
+    def pieces(self, column: int, packed_input: Buffer) -> list[memoryview]:
+        """The bytes of each of an input's pieces."""
+        blocks = self._packed_blocks(column, packed_input)
+        return [piece.data for piece in np.ascontiguousarray(blocks.T).view(np.uint8)]
+
+    def recut(self, other: "Codec", inputs: Sequence[Buffer]) -> list[Buffer]:
+        """What `encode` would give, from its result for another number of columns."""
+        whole = np.hstack([other._packed_blocks(column, data) for column, data in enumerate(inputs)])
+        found: list[Buffer] = []
+        for column in range(self.columns):
+            data, span = bytearray(self.size("input")), self.shape.span(column)
+            data[:KEY_BYTES] = inputs[0][:KEY_BYTES]
+            self._packed_blocks(column, data)[:] = whole[:, span.start : span.stop]
+            found.append(bytes(data))
+        return found
+
+    def _packed_blocks(self, column: int, packed_input: Buffer) -> NDArray[np.void]:
+        """A view by turn and piece, without the padding."""
+        blocks = np.frombuffer(packed_input, self._block, offset=KEY_BYTES)
+        return blocks.reshape(self.shape.turns, self.shape.widest)[:, : len(self.shape.span(column))]
 
     def tile(
         self,
@@ -160,9 +191,8 @@ class Codec:
         return blocks[:, : 2 * GROUPS_PER_BLOCK].reshape(-1, 2)
 
     def _headers_of(self, groups: Floats) -> NDArray[np.uint8]:
-        return self._headers(
-            _kernels.encode((groups.size, 1), self.bits["input"], _flat(groups.ravel()), 0, (0,))[0]
-        )
+        shape = Shape.by_column(groups.size, 1)
+        return self._headers(_kernels.encode(shape, self.bits["input"], _flat(groups.ravel()), 0, (0,))[0])
 
     def decode(self, stage: Stage, column: int, packed: Buffer) -> Floats:
         """One slice's values, padded with zeros."""
@@ -172,8 +202,6 @@ class Codec:
 
     def take(self, column: int, vector: Floats) -> Floats:
         """A column's share of a whole vector, laid out as `decode` returns it."""
-        if not 0 <= column < self.columns:
-            raise ValueError("there is no such column")
         values: Floats = self._take(range(column, column + 1), vector)[0]
         return values
 
@@ -184,14 +212,20 @@ class Codec:
     def _take(self, columns: range, vector: Floats) -> Floats:
         if vector.shape != (self.floats,):
             raise ValueError(f"expected a flat vector of {self.floats} floats")
-        values = np.zeros((len(columns), self._blocks, self._width), np.float32)
-        rounds = self.floats // (self.columns * self._width)
-        whole, rest = np.split(vector, [rounds * self.columns * self._width])
-        for blocks, column in zip(values, columns, strict=True):
-            blocks[:rounds] = whole.reshape(rounds, self.columns, self._width)[:, column]
-            last = rest[column * self._width :][: self._width]
-            blocks[rounds:, : len(last)] = last
+        shape = self.shape
+        values = np.zeros((len(columns), shape.turns, shape.widest * shape.width), np.float32)
+        turn = shape.pieces * shape.width
+        full = self.floats // turn
+        whole, rest = vector[: full * turn].reshape(full, turn), vector[full * turn :]
+        for turns, column in zip(values, columns, strict=True):
+            mine = self._within_turn(column)
+            turns[:full, : mine.stop - mine.start] = whole[:, mine]
+            turns[full:, : len(rest[mine])] = rest[mine]
         return values.reshape(len(columns), -1)
+
+    def _within_turn(self, column: int) -> builtins.slice:
+        span = self.shape.span(column)
+        return np.s_[span.start * self._width : span.stop * self._width]
 
     def project(self, slices: Sequence[Buffer], radii: Radii) -> Aggregate:
         """Shorten each slice to fit the ball of half its radius around zero."""
@@ -246,8 +280,9 @@ class Codec:
         return Clipped(last.result[0], lengths, gain * math.sqrt(last.square), last.result[1])
 
     def _finely_packed(self, column: int, values: Floats, seed: bytes) -> Buffer:
-        vector = np.zeros((self._blocks, self.columns, self._width), np.float32)
-        vector[:, column] = values.reshape(self._blocks, self._width)
+        shape, mine = self.shape, self._within_turn(column)
+        vector = np.zeros((shape.turns, shape.pieces * shape.width), np.float32)
+        vector[:, mine] = values.reshape(shape.turns, -1)[:, : mine.stop - mine.start]
         flat, key = vector.ravel()[: self.floats], _key("rule", seed)
         return _kernels.encode(self.shape, FINEST_BITS, flat, key, (column,))[0]
 

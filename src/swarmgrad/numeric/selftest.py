@@ -8,7 +8,7 @@ from swarmgrad.numeric.codec import Codec, Floats
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import FITTED_BITS, OptimizerSpec, Precision
 
-EXPECTED = "8abfc4141a59423a", "5cc03d1a1f012786", "0101656c011c148b"
+EXPECTED = "16d7a1b6e3ddb94b", "ec15ffa6a07cc5ca", "20fbe0a3273bbc9a"
 _CASES = (
     (Precision(3, 4, 8), OptimizerSpec(warmup_steps=2, decay_steps=4)),
     (Precision(2, 2, 2), OptimizerSpec("sgd", nesterov=True)),
@@ -19,15 +19,15 @@ _RADII = (1e9, 30.0, 0.25, 1e9)
 
 def check_arithmetic() -> None:
     """Call once before signing anything. It takes a few milliseconds."""
-    if tuple(transcript(4001, 2, *case) for case in _CASES) != EXPECTED:
+    if tuple(transcript(Codec(4201, 2, bits), spec) for bits, spec in _CASES) != EXPECTED:
         raise UserError(
             "this build's arithmetic differs from other peers': reinstall swarmgrad with CFLAGS unset"
         )
 
 
-def transcript(floats: int, columns: int, precision: Precision, spec: OptimizerSpec) -> str:
+def transcript(codec: Codec, spec: OptimizerSpec) -> str:
     """A digest of all that is computed in four steps with six honest inputs and one of random bytes."""
-    codec, record = Codec(floats, columns, precision), blake3()
+    floats, columns, record = codec.floats, codec.columns, blake3()
     model = Model(spec, floats - floats // 10, _awkward_vector(floats, b"initial", 1))
     for step, radius in enumerate(_RADII):
         gradients = [_awkward_vector(floats, b"%d %d" % (step, peer), peer + 1) for peer in range(6)]
@@ -43,7 +43,7 @@ def transcript(floats: int, columns: int, precision: Precision, spec: OptimizerS
                 record.update(bytes(result.data) + bytes(result.residue or b""))
                 record.update(np.array([*result.lengths, result.norm], "<f8").tobytes())
             record.update(b"".join(held))
-            if precision.input_bits > FITTED_BITS:
+            if codec.bits["input"] > FITTED_BITS:
                 record.update(codec.gaps(j, codec.take(j, gradients[1]), held[0]).tobytes())
             slices.append(final.data)
         record.update(model.apply(codec, slices, radius))

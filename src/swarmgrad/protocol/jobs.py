@@ -3,17 +3,18 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
-from typing import ClassVar, Generic, TypeVar
+from typing import ClassVar, Generic, Self, TypeVar
 
 from swarmgrad.crypto.hashing import Blob, Buffer
-from swarmgrad.numeric.codec import Clipped
+from swarmgrad.numeric.codec import Clipped, Codec
 from swarmgrad.protocol.rules.state.state import Case, State
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import roots
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials.claims import Claim, Expected, Failure
 from swarmgrad.protocol.types.blocks import Commit, Finding, Outcome, Record, Signed, Work
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Certified, Recipe, Tile
+from swarmgrad.protocol.types.statements import Certified, Input, Recipe, Tile
 
 R = TypeVar("R")
 CHUNK_BYTES = 4 << 20
@@ -46,6 +47,16 @@ class Contribution:
     spec: GradientSpec
     inputs: list[Blob]
     seconds: float
+    root: bytes
+    paths: list[bytes]
+
+    @classmethod
+    def of(cls, codec: Codec, spec: GradientSpec, packed: Sequence[Buffer], seconds: float = 0) -> Self:
+        return cls(spec, list(map(Blob.of, packed)), seconds, *roots.of_inputs(codec, spec, packed))
+
+    def statement(self, height: int, column: int) -> Input:
+        name, columns = self.inputs[column].digest, len(self.inputs)
+        return self.spec.statement(height, column, columns, name, self.root, self.paths[column])
 
 
 @dataclass(frozen=True)
@@ -91,13 +102,12 @@ class Recompute(Job[dict[int, Expected] | None]):
 
 @dataclass(frozen=True)
 class Repeat(Job[bytes | Unfinished | Unsteady | None]):
-    """Compute another peer's round, for its `Digests`. None as for `Recompute`."""
+    """Compute another peer's round, for its `Root`. None as for `Recompute`."""
 
     queue = Queue.MODEL
     foreign = True
     deferrable = True
     spec: GradientSpec
-    columns: int
     wanted: Callable[[], bool]
 
 

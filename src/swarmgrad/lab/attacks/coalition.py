@@ -268,7 +268,7 @@ class Coalition:
         """A slice that has been deposited travels no more."""
         peer = self.simulation.hosts[stage.ctx.me].peer
         slices = peer._contributor._sent.values() if peer else ()
-        return next((blob for blob in slices if blob.digest == given.digest), None)
+        return next((blob for _, blob in slices if blob.digest == given.digest), None)
 
     def _post(
         self, sight: Sight, post: Callable[..., None], stage: Stage, to: Any, message: Message,

@@ -59,7 +59,7 @@ class Frame(Attack):
 
     def result(self, job: Job[Any], result: Any) -> Any:
         if isinstance(job, Repeat) and isinstance(result, bytes) and job.spec.peer not in self.allies:
-            return derive("framed", result) * job.columns
+            return derive("framed", result)
         return result
 
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from swarmgrad.crypto.hashing import Blob, digest
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks.base import Attack, Scene
 from swarmgrad.node.compute.engine import Engine
@@ -16,6 +16,7 @@ from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import roots
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials import cases
 from swarmgrad.protocol.rules.trials.claims import Claim
@@ -159,10 +160,13 @@ class HostileEngine(Engine):
             return self._at_origin(job.spec, partial(self._vouch, attack, job))
         result = super().perform(job)
         if isinstance(job, jobs.Contribute) and isinstance(result, jobs.Contribution):
-            inputs = [Blob.of(data) for data in attack.inputs([b.data for b in result.inputs], job.view)]
-            if self._bent or [blob.digest for blob in inputs] != [blob.digest for blob in result.inputs]:
-                attack.lied = True
-            result = replace(result, inputs=inputs)
+            true = [blob.data for blob in result.inputs]
+            sent = attack.inputs(true.copy(), job.view)
+            attack.lied |= self._bent or sent != true
+            if list(map(len, sent)) != list(map(len, true)):
+                result = replace(result, inputs=list(map(Blob.of, sent)))
+            elif sent != true:
+                result = jobs.Contribution.of(job.view.codec(), result.spec, sent, result.seconds)
         if (reported := attack.result(job, result)) is not result:
             attack.lied = True
         return reported
@@ -172,8 +176,8 @@ class HostileEngine(Engine):
         view, true = self.peer.ctx.view, np.array(self.gradient(parameters, job.spec))
         sent = attack.gradient(true.copy(), Scene(view, self, parameters, job.spec, attack.allies))
         attack.lied |= not np.array_equal(sent, true)
-        inputs = view.codec(job.columns).encode(np.asarray(sent, np.float32), job.spec.rounding_key)
-        return b"".join(map(digest, inputs))
+        inputs = view.codec().encode(np.asarray(sent, np.float32), job.spec.rounding_key)
+        return roots.of_inputs(view.codec(), job.spec, inputs)[0]
 
 
 def _partisan_finding(claim: Claim, attack: Attack) -> Finding | None:

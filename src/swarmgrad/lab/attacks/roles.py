@@ -14,8 +14,9 @@ from swarmgrad.lab.attacks.harness import statement_in
 from swarmgrad.numeric.codec import Clipped
 from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.effects import Received, Send
-from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, Job
+from swarmgrad.protocol.jobs import Clipping, ClipSlice, ClipTile, Contribution, Job
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.trials import evidence
 from swarmgrad.protocol.types.blocks import Signed
@@ -26,11 +27,9 @@ from swarmgrad.protocol.types.statements import (
     AuditNote,
     EntryBatch,
     Holdings,
-    Input,
     Statement,
     Tile,
     Vote,
-    read_as,
 )
 
 
@@ -78,13 +77,13 @@ class _OwnTileLiar(Attack):
     """Flips its gradient only in the slice that it clips itself, so no honest owner ever holds the lie."""
 
     def start(self) -> None:
-        self.true_input: Buffer | None = None
+        self.true_inputs: list[Buffer] = []
 
     def inputs(self, packed: list[Buffer], view: View) -> list[Buffer]:
         row, column = view.grid.place[self.ctx.me]
         if view.grid.owner(row, column) != self.ctx.me:
             return packed
-        self.true_input = packed[column]
+        self.true_inputs = packed
         lie = view.codec().encode(drift_direction(view.run) * np.float32(view.gauges.whole / 2), b"invented")
         return [*packed[:column], lie[column], *packed[column + 1 :]]
 
@@ -126,13 +125,14 @@ class Decoy(_OwnTileLiar):
     def _clean_version(self, tile: Tile) -> tuple[Signed, Blob] | None:
         ctx, signers = self.ctx, [given.signer for given in tile.inputs]
         bundle, view = ctx.blobs.held(tile.bundle), self.ctx.view
-        if ctx.me not in signers or not bundle or not self.true_input or tile.height != view.height:
+        if ctx.me not in signers or not bundle or not self.true_inputs or tile.height != view.height:
             return None
         given, carry = evidence.split(view.codec(), bundle.data, len(signers))
         parts: list[Buffer] = list(given)
-        inputs, mine, clean = list(tile.inputs), signers.index(ctx.me), Blob.of(self.true_input)
-        parts[mine] = clean.data
-        inputs[mine] = self.sign_as_twin(structs.replace(read_as(inputs[mine], Input), digest=clean.digest))
+        inputs, mine = list(tile.inputs), signers.index(ctx.me)
+        true = Contribution.of(view.codec(), gradients.signed(view, inputs[mine]), self.true_inputs)
+        clean = true.inputs[tile.column]
+        parts[mine], inputs[mine] = clean.data, self.sign_as_twin(true.statement(tile.height, tile.column))
         bundle = Blob.of(b"".join([*parts, carry or b""]))
         for blob in bundle, clean:
             ctx.blobs.hold(blob, tile.height + 4)

@@ -82,9 +82,7 @@ class Turnstile(Drift):
 
         def computed(result: object) -> None:
             if isinstance(result, Contribution) and self._state_hash:
-                blob = result.inputs[0]
-                given = result.spec.statement(view.height, 0, view.grid.columns, blob.digest)
-                self.send(self.allies, self.sign_as_twin(given), blob)
+                self.send(self.allies, self.sign_as_twin(result.statement(view.height, 0)), result.inputs[0])
 
         if ctx.me == min(self.allies):
             ctx.forever.run(Contribute(view, ctx.me, FULL_EFFORT), computed)

@@ -9,13 +9,13 @@ from functools import partial
 
 import numpy as np
 
-from swarmgrad.crypto.hashing import Blob, digest
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import DiskError, Inexact, UserError, describe, has_lost_device, is_machines_fault
 from swarmgrad.node.compute.divergence import diverged, is_finite
 from swarmgrad.node.compute.repetition import agreed
 from swarmgrad.numeric.codec import Codec
-from swarmgrad.protocol.jobs import Unsteady
-from swarmgrad.protocol.rules.training import gradients
+from swarmgrad.protocol.jobs import Contribution, Unsteady
+from swarmgrad.protocol.rules.training import gradients, roots
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials import claims
 from swarmgrad.protocol.rules.trials.claims import Claim, Expected, Failure
@@ -33,6 +33,8 @@ MEMORY_WAITS = (0.0, 0.5, 2.0)
 NOT_FINITE = "the gradient is not finite"
 WIDEST_JUMP = 0.5
 """As a share of a slice. No kink has moved a gradient by a fifth of this, so wider gaps get no nudges."""
+LONG_FLOATS, HASHED_COLUMNS = 1 << 20, 30
+"""A longer gradient is cut into columns even if only its root is needed, so that each fits in the cache."""
 LEAST_LENGTH = 0.003
 """As a share of the first radius."""
 
@@ -103,22 +105,28 @@ class Calculator:
             gradient = self.gradient(parameters, spec)
         except NoGradient as error:
             return None if error.failure.by_machine else dict.fromkeys(wanted, error.failure)
+        if self._run.calibration.exact:
+            return dict.fromkeys(wanted, self._root_of(gradient, spec))
         codec = Codec(len(gradient), columns, self._run.precision)
-        if not self._run.calibration.exact:
-            return {index: codec.take(index, gradient) for index in wanted}
-        return dict(zip(wanted, map(digest, codec.encode(gradient, spec.rounding_key, wanted)), strict=True))
+        return {index: codec.take(index, gradient) for index in wanted}
 
-    def digests(self, parameters: Vector, spec: GradientSpec, columns: int) -> bytes | None:
-        """Of all inputs, in order. Empty if the batch has none, and None if this machine failed."""
+    def root(self, parameters: Vector, spec: GradientSpec) -> bytes | None:
+        """Empty if the batch has no gradient, and None if this machine failed."""
         try:
             gradient = self.gradient_to_sign(parameters, spec)
         except NoGradient as error:
             return None if error.failure.by_machine else b""
-        return _names(self.pack(gradient, spec, Codec(len(gradient), columns, self._run.precision)))
+        return agreed(partial(self._root_of, gradient, spec), bytes)
 
-    def pack(self, gradient: Vector, spec: GradientSpec, codec: Codec) -> list[Blob]:
+    def _root_of(self, gradient: Vector, spec: GradientSpec) -> bytes:
+        codec = Codec(
+            len(gradient), 1 if len(gradient) < LONG_FLOATS else HASHED_COLUMNS, self._run.precision
+        )
+        return roots.of_inputs(codec, spec, codec.encode(gradient, spec.rounding_key))[0]
+
+    def pack(self, gradient: Vector, spec: GradientSpec, codec: Codec) -> Contribution:
         """The inputs to sign."""
-        return agreed(lambda: [Blob.of(data) for data in codec.encode(gradient, spec.rounding_key)], _names)
+        return agreed(lambda: Contribution.of(codec, spec, codec.encode(gradient, spec.rounding_key)), _names)
 
     def confirm(self, parameters: Vector, claim: Claim) -> Finding | Unsteady | None:
         """Compute a gradient again whose input has failed `claims.check`, before anybody acts on that."""
@@ -189,8 +197,8 @@ class Calculator:
         return Finding.NEAR if rare is Finding.INNOCENT else Finding.GUILTY
 
 
-def _names(inputs: list[Blob]) -> bytes:
-    return b"".join(blob.digest for blob in inputs)
+def _names(made: Contribution) -> bytes:
+    return b"".join([made.root, *made.paths, *(blob.digest for blob in made.inputs)])
 
 
 def _bits(gradient: Vector) -> bytes:

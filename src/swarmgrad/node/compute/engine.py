@@ -145,10 +145,9 @@ class Engine:
         return versions.current if versions and step == versions.model.step else None
 
     def prepared(self, job: jobs.Contribute) -> jobs.Contribution | None:
-        """A step that is tried again after a veto, needs no new gradient."""
+        """A step that is tried again, on whatever grid, needs no new gradient."""
         version, last = self._origin(job), self._last
-        same = version and last and last.spec == _spec_of(job, version)
-        return last if same and last and len(last.inputs) == job.view.grid.columns else None
+        return last if version and last and last.spec == _spec_of(job, version) else None
 
     @perform.register
     def _contribute(
@@ -156,8 +155,9 @@ class Engine:
     ) -> jobs.Contribution | jobs.Unfinished | jobs.Unsteady | claims.Failure | None:
         if (version := self._origin(job)) is None:
             return None
-        if ready := self.prepared(job):
-            return replace(ready, seconds=0)
+        if (ready := self.prepared(job)) and (cut := _recut(ready, job.view)).root == ready.root:
+            self._last = cut
+            return cut
         if self._accuracy.is_due(spec := _spec_of(job, version)):
             try:
                 self._on_sound_data(partial(self._accuracy.check, spec, version.parameters))
@@ -178,12 +178,12 @@ class Engine:
             return gradient
         seconds = time.monotonic() - start
         try:
-            inputs = self._calculator.pack(gradient, spec, job.view.codec())
+            packed = self._calculator.pack(gradient, spec, job.view.codec())
         except FaultyMachine as error:
             return jobs.Unsteady(str(error))
         if _hash_of(version.parameters) != spec.state_hash:
             return claims.Failure("the parameters in memory no longer match their hash")
-        self._last = jobs.Contribution(spec, inputs, seconds)
+        self._last = replace(packed, seconds=seconds)
         return self._last
 
     def own_gradient(self, view: View, spec: GradientSpec, parameters: Vector) -> Vector:
@@ -201,8 +201,8 @@ class Engine:
 
     @perform.register
     def _repeat(self, job: jobs.Repeat) -> bytes | jobs.Unfinished | jobs.Unsteady | None:
-        digests = partial(self._calculator.digests, spec=job.spec, columns=job.columns)
-        return self._while_wanted(job.wanted, job.spec, lambda: self._at_origin(job.spec, digests))
+        root = partial(self._calculator.root, spec=job.spec)
+        return self._while_wanted(job.wanted, job.spec, lambda: self._at_origin(job.spec, root))
 
     def _while_wanted(
         self, wanted: Callable[[], bool], spec: GradientSpec, work: Callable[[], R]
@@ -445,6 +445,13 @@ class Engine:
 
 def _hash_of(parameters: Vector) -> bytes:
     return digest(parameters.view(np.uint8).data)
+
+
+def _recut(made: jobs.Contribution, view: View) -> jobs.Contribution:
+    if len(made.inputs) == view.grid.columns:
+        return replace(made, seconds=0)
+    packed = view.codec().recut(view.codec(len(made.inputs)), [blob.data for blob in made.inputs])
+    return jobs.Contribution.of(view.codec(), made.spec, packed)
 
 
 def _spec_of(job: jobs.Contribute, version: Version) -> GradientSpec:

@@ -145,7 +145,10 @@ class History:
         slices = [blob.data for blob in found if blob]
         if len(slices) < len(work.slices):
             return None
-        return model.apply(Codec(len(model.parameters), len(slices), self._run.precision), slices, work.radii)
+        return model.apply(self._codec(len(model.parameters), len(slices)), slices, work.radii)
+
+    def _codec(self, floats: int, columns: int) -> Codec:
+        return Codec(floats, columns, self._run.precision)
 
     def model_at(self, step: int, *, exactly: bool = True) -> Model | None:
         """Replay from the nearest checkpoint. Unless `exactly`, stop early where the stored steps end."""

@@ -14,15 +14,17 @@ static bool refuse(const char *message) {
     return false;
 }
 
-/* A converter for "O&", from the tuple (floats, columns). */
+/* A converter for "O&", from a `Shape`. */
 static int to_layout(PyObject *shape, void *target) {
-    long long floats, columns;
-    if (!PyArg_Parse(shape, "(LL)", &floats, &columns)) return false;
+    long long floats, columns, pieces, width;
+    if (!PyArg_Parse(shape, "(LLLL)", &floats, &columns, &pieces, &width)) return false;
     if (floats < 1 || floats > MAX_FLOATS || columns < 1 || columns > MAX_COUNT) {
         return refuse("a codec takes 1 to 2**40 floats and 1 to 65536 columns");
     }
-    int64_t share = (floats + columns - 1) / columns, width = share < BLOCK ? share : BLOCK;
-    *(Layout *)target = (Layout){floats, columns, width, (share + width - 1) / width};
+    if (pieces < 1 || pieces >= MAX_COUNT || width < 1 || width > BLOCK) return refuse("an impossible shape");
+    int64_t widest = (pieces + columns - 1) / columns, turns = (floats - 1) / (pieces * width) + 1;
+    uint64_t reciprocal = ((uint64_t)1 << 62) / (uint64_t)widest + 1;
+    *(Layout *)target = (Layout){floats, columns, pieces, width, widest, turns * widest, reciprocal};
     return true;
 }
 
@@ -82,7 +84,7 @@ static bool borrow_slice(Loan **loans, PyObject *owner, const Layout *layout, in
                          Slice *slice) {
     Py_buffer *view = check_column(layout, column) ? borrow(loans, owner, PyBUF_SIMPLE) : NULL;
     if (!view) return false;
-    *slice = (Slice){view->buf, column, bits};
+    *slice = slice_of(layout, view->buf, column, bits);
     long long size = packed_bytes(layout->blocks, bits);
     if (view->len != size)
         PyErr_Format(PyExc_ValueError, "expected %lld packed bytes, not %zd", size, view->len);
@@ -177,7 +179,7 @@ static bool borrow_update(Loan **loans, PyObject *fields, Update *update) {
 static PyObject *new_slice(const Layout *layout, int64_t column, int bits, uint64_t key, Slice *slice) {
     PyObject *packed = PyBytes_FromStringAndSize(NULL, packed_bytes(layout->blocks, bits));
     if (!packed) return NULL;
-    *slice = (Slice){(uint8_t *)PyBytes_AsString(packed), column, bits};
+    *slice = slice_of(layout, (uint8_t *)PyBytes_AsString(packed), column, bits);
     for (int i = 0; i < KEY_BYTES; i++) slice->bytes[i] = (uint8_t)(key >> 8 * i);
     return packed;
 }

@@ -6,11 +6,13 @@
 
 static void encode(const Layout *layout, const float *vector, const Slice *slices, int64_t count) {
     float padded[BLOCK] ALIGNED;
-    for (int64_t block = 0; block < layout->blocks; block++) {
+    for (int64_t first = 0; first < layout->blocks; first += layout->widest) {
         for (int64_t i = 0; i < count; i++) {
-            int64_t start = run_start(layout, slices[i].column, block);
-            if (start < layout->floats) fetch_ahead(vector + start, 2048, sizeof padded);
-            pack_block(layout, block_at(layout, vector, start, padded), slices[i], block);
+            for (int64_t block = first; block < first + layout->widest; block++) {
+                int64_t start = run_start(layout, slices[i], block);
+                if (start < layout->floats) fetch_ahead(vector + start, 2048, sizeof padded);
+                pack_block(layout, block_at(layout, vector, start, padded), slices[i], block);
+            }
         }
     }
 }
@@ -55,7 +57,7 @@ static void block_gaps(const Layout *layout, const float *values, Slice input, i
 
 /* `column` holds the recomputed blocks of this input alone, one after another, and `found` is laid out alike. */
 static void gaps(const Layout *layout, const float *column, Slice input, float *found) {
-    Layout alone = {layout->blocks * layout->width, 1, layout->width, layout->blocks};
+    Layout alone = {.floats = layout->blocks * layout->width, .width = layout->width};
     float padded[BLOCK] ALIGNED, outside[BLOCK] ALIGNED;
     for (int64_t block = 0; block < layout->blocks; block++) {
         block_gaps(layout, block_at(&alone, column, block * layout->width, padded), input, block, outside);

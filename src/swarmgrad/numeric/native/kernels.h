@@ -24,18 +24,35 @@ enum { BLOCK = 128, KEY_BYTES = 8, HEADER_BYTES = 4, FITTED_BITS = 2, MIN_BITS =
 /* Half a block, with a header of two bytes. */
 enum { GROUP = BLOCK / 2 };
 
-/* A vector is cut into runs of `width` floats, and run i is block i / columns of column i % columns.
- * `width` is BLOCK unless the vector is too short to give each column a whole block. */
+/* A vector is cut into runs of `width` floats, and run i belongs to piece i % pieces. See pieces.py.
+ * A slice has `widest` blocks for each turn: one for each piece of its column, and perhaps one of padding. */
 typedef struct {
-    int64_t floats, columns, width, blocks;
+    int64_t floats, columns, pieces, width, widest, blocks;
+    uint64_t reciprocal; /* Of `widest`, times 2^62, and rounded up. */
 } Layout;
 
 /* A packed slice is the key of its rounding noise, then for each block two headers and BLOCK codes. */
 typedef struct {
     uint8_t *bytes;
-    int64_t column;
+    uint16_t first, count; /* Its column's pieces. They are short, so that a slice fits in two registers. */
     int bits;
 } Slice;
+
+static inline Slice slice_of(const Layout *layout, uint8_t *bytes, int64_t column, int bits) {
+    int64_t first = column * layout->pieces / layout->columns;
+    return (Slice){bytes, first, (column + 1) * layout->pieces / layout->columns - first, bits};
+}
+
+/* The number of the run that a block holds, or -1 for padding, which is written as zeros and never read. */
+static inline int64_t run_of(const Layout *layout, const Slice *slice, int64_t block) {
+    int64_t turn = (int64_t)((__uint128_t)block * layout->reciprocal >> 62);
+    int64_t place = block - turn * layout->widest;
+    return place < slice->count ? turn * layout->pieces + slice->first + place : -1;
+}
+
+static inline int64_t column_of(const Layout *layout, int64_t run) {
+    return (uint32_t)((run % layout->pieces + 1) * layout->columns - 1) / (uint32_t)layout->pieces;
+}
 
 static inline int64_t packed_bytes(int64_t blocks, int bits) {
     return KEY_BYTES + blocks * (HEADER_BYTES + BLOCK / 8 * bits);

@@ -94,7 +94,7 @@ INLINE uint8_t *packed_block(Slice slice, int64_t block) {
 INLINE uint64_t noise_window(const Layout *layout, Slice slice, int64_t block) {
     uint64_t key;
     memcpy(&key, slice.bytes, sizeof key);
-    return draw(key, (uint64_t)(block * layout->columns + slice.column)) % NOISE_PERIOD;
+    return draw(key, (uint64_t)run_of(layout, &slice, block)) % NOISE_PERIOD;
 }
 
 INLINE const float *block_noise(const Layout *layout, Slice slice, int64_t block) {
@@ -200,6 +200,10 @@ INLINE void measure_block(const float *values, int32_t *logs, uint8_t *headers) 
 APART void pack_block(const Layout *layout, const float *values, Slice slice, int64_t block) {
     int32_t logs[BLOCK] ALIGNED;
     uint8_t *packed = packed_block(slice, block);
+    if (run_of(layout, &slice, block) < 0) {
+        memset(packed, 0, (size_t)(packed_block(slice, block + 1) - packed));
+        return;
+    }
     if (slice.bits == FITTED_BITS) {
         write_fitted(values, packed);
         return;
@@ -214,6 +218,10 @@ APART void unpack_block(const Layout *layout, Slice slice, int64_t block, float 
     uint64_t window = noise_window(layout, slice, block);
     /* Mixing reads more slices side by side than the processor follows by itself. */
     fetch_ahead(packed, 384, 128);
+    if (run_of(layout, &slice, block) < 0) {
+        clear(values);
+        return;
+    }
     if (slice.bits == FITTED_BITS) {
         read_fitted(packed, values);
         return;

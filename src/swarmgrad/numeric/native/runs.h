@@ -3,8 +3,10 @@
 
 #include "lanes.h"
 
-INLINE int64_t run_start(const Layout *layout, int64_t column, int64_t block) {
-    return (block * layout->columns + column) * layout->width;
+/* Padding starts at the vector's end. */
+INLINE int64_t run_start(const Layout *layout, Slice slice, int64_t block) {
+    int64_t run = run_of(layout, &slice, block);
+    return run < 0 ? layout->floats : run * layout->width;
 }
 
 /* How many floats of the run at `start` lie before `end`. */

@@ -35,15 +35,17 @@ INLINE void stream_run(float *target, const float *values, int64_t length) {
 static void decode(const Layout *layout, Slice slice, float *target) {
     float values[BLOCK] ALIGNED;
     for (int64_t block = 0; block < layout->blocks; block++, target += layout->width) {
-        int64_t length = run_length(layout, run_start(layout, slice.column, block), layout->floats);
+        int64_t length = run_length(layout, run_start(layout, slice, block), layout->floats);
         restore_block(layout, slice, block, 1, values);
         for (int64_t i = 0; i < layout->width; i++) target[i] = i < length ? values[i] : 0;
     }
 }
 
 INLINE void restore_run(const Aggregate *whole, int64_t run, float *values) {
-    int64_t column = run % whole->layout.columns, block = run / whole->layout.columns;
-    restore_block(&whole->layout, whole->columns[column], block, whole->factors[column], values);
+    const Layout *layout = &whole->layout;
+    int64_t column = column_of(layout, run);
+    int64_t block = run / layout->pieces * layout->widest + run % layout->pieces - whole->columns[column].first;
+    restore_block(layout, whole->columns[column], block, whole->factors[column], values);
 }
 
 static void aggregate(const Aggregate *whole, float *vector) {
@@ -171,7 +173,7 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
         int64_t trained = run_length(layout, start, update->trainable);
         if (trained && update->moments) fetch_ahead(update->moments + start, 2048, sizeof values);
         if (moves_weights) fetch_ahead(weights, 2048, sizeof values);
-        double gain = update->gains[start / update->stripe * layout->columns + run % layout->columns];
+        double gain = update->gains[start / update->stripe * layout->columns + column_of(layout, run)];
         for (int64_t i = 0; gain != 1 && i < trained; i++) values[i] *= (float)gain;
         for (int64_t at = 0, end; at < trained; at = end) {
             while (span->stop <= start + at) rates = rates_of(update, ++span);

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from swarmgrad.protocol.context import Scope
 from swarmgrad.protocol.disputes.health import Health
 from swarmgrad.protocol.jobs import Check, Confirm, Unsteady
-from swarmgrad.protocol.rules.training import confirmations, gradients
+from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials.claims import Claim
 from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.statements import Charge
@@ -26,9 +26,9 @@ def weigh(health: Health, scope: Scope, claim: Claim, then: Callable[[Finding], 
     def checked(result: Finding | Unsteady) -> None:
         if result is Finding.INNOCENT or claim.accusation.charge is not Charge.GRADIENT:
             return confirmed(result)
-        spec, given = gradients.disputed(claim.accusation)
-        true = confirmations.true_digest(claim.view.state.training.rounds, spec, given.column, given.columns)
-        if isinstance(claim.expected, bytes) and claim.expected == true:
+        spec, _ = gradients.disputed(claim.accusation)
+        true = claim.view.state.rounds.get(spec.name)
+        if isinstance(claim.expected, bytes) and true and claim.expected == true.root:
             return confirmed(result)  # The round's checkers have made the second computation.
         return scope.run(Confirm(spec, claim), confirmed)
 

@@ -50,7 +50,7 @@ class Checker:
         """For each round of voting, the trainers for whom its leader has said that it needs no more."""
         self._tallies: dict[tuple[PeerId, bytes], Tally] = {}
         self._heard: defaultdict[PeerId, dict[PeerId, tuple[Signed, bytes]]] = defaultdict(dict)
-        """For each trainer and checker, the first report of that round, and its digests."""
+        """For each trainer and checker, the first report of that round, and its root."""
         self._compared: set[tuple[Signed, bool]] = set()
         """Each input, once for the ledger's rounds and once more when its own is confirmed."""
         self._accused: set[PeerId] = set()
@@ -59,16 +59,16 @@ class Checker:
         return gradients.due(self._stage.view, trainer, self._stage.model.state_hash)
 
     def _name(self, trainer: PeerId) -> bytes:
-        return confirmations.name_of(self._spec(trainer), self._stage.grid.columns)
+        return self._spec(trainer).name
 
-    def _message(self, trainer: PeerId, digests: bytes) -> bytes:
-        return self._stage.view.domain.round(self._name(trainer), digests)
+    def _message(self, trainer: PeerId, root: bytes) -> bytes:
+        return self._stage.view.domain.round(self._name(trainer), root)
 
     def begin(self, own: Contribution | None, then: Callable[[], None]) -> None:
         """Call once my own round is sent, if I have one. `then` runs once a round's time has passed."""
         ctx, me = self._stage.ctx, self._stage.ctx.me
-        if own and own.spec == self._spec(me) and len(own.inputs) == self._stage.grid.columns:
-            self._report(me, b"".join(blob.digest for blob in own.inputs))
+        if own and own.spec == self._spec(me):
+            self._report(me, own.root)
             then()
         else:
             self._after_a_round = then
@@ -131,12 +131,12 @@ class Checker:
                 self._report(trainer, result)
                 go_on()
 
-        scope.run(Repeat(spec, stage.grid.columns, lambda: scope.open), repeated, even_if_closed=True)
+        scope.run(Repeat(spec, lambda: scope.open), repeated, even_if_closed=True)
 
-    def _report(self, trainer: PeerId, digests: bytes) -> None:
+    def _report(self, trainer: PeerId, root: bytes) -> None:
         stage, spec = self._stage, self._spec(trainer)
-        signature = stage.ctx.options.identity.bls_sign(self._message(trainer, digests))
-        self._results[trainer] = RoundResult(trainer, spec.effort, spec.draw, digests, signature)
+        signature = stage.ctx.options.identity.bls_sign(self._message(trainer, root))
+        self._results[trainer] = RoundResult(trainer, spec.effort, spec.draw, root, signature)
         stage.outbox.tell_leader(
             Checked(stage.height, stage.step, spec.state_hash, tuple(self._results.values()))
         )
@@ -157,11 +157,11 @@ class Checker:
         require(len(trainers) == len(checked.results), "two results for one round")
         for result in checked.results:
             spec = GradientSpec(result.trainer, checked.step, checked.state_hash, result.effort, result.draw)
-            sized = len(result.digests) in (0, DIGEST_BYTES * stage.grid.columns)
+            sized = len(result.root) in (0, DIGEST_BYTES)
             require(sized and spec == self._spec(result.trainer), "a result of a round that is not due")
         for result in news:
-            trainer, digests = key = result.trainer, result.digests
-            self._heard[trainer][checker] = signed, digests
+            trainer, root = key = result.trainer, result.root
+            self._heard[trainer][checker] = signed, root
             if trainer in self.confirmed or trainer in self._in_ledger:
                 self._expose(trainer)
                 continue
@@ -170,15 +170,15 @@ class Checker:
                     stage.ctx, self._message(*key), 0, partial(lineup.confirms, trainer)
                 )
             if certificate := self._tallies[key].add(checker, result.signature):
-                entry = Confirmed(trainer, stage.model.state_hash, digests, certificate)
+                entry = Confirmed(trainer, stage.model.state_hash, root, certificate)
                 stage.view.certificates.proven_rounds.add(entry)
                 self._learn(entry)
 
     def _expose(self, trainer: PeerId) -> None:
-        """Accuse the checkers that have told me of other digests than the confirmed ones."""
-        true = self._known[self._name(trainer)].digests
-        for signed, digests in self._heard[trainer].values():
-            if digests != true:
+        """Accuse the checkers that have told me of another root than the confirmed one."""
+        true = self._known[self._name(trainer)].root
+        for signed, root in self._heard[trainer].values():
+            if root != true:
                 self.refutes(signed)
 
     def _follow(self, signed: Signed, news: Confirmations) -> None:

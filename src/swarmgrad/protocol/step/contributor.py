@@ -5,6 +5,8 @@ from collections.abc import Callable
 from dataclasses import replace
 from math import inf
 
+from msgspec import structs
+
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.context import Context
@@ -21,7 +23,7 @@ from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Work
 from swarmgrad.protocol.types.messages import Abstain, Submit
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.statements import Deferral, Effort
+from swarmgrad.protocol.types.statements import Deferral, Effort, Input
 
 COMPUTE_BOUND_SHARE = 0.35
 """Above this share of a step, a second gradient no longer hides behind the exchange."""
@@ -40,7 +42,7 @@ HOPEFUL_SHARE = 0.9
 FIRST_REST, LONGEST_REST = 16, 128
 """In gradients' times: how long I compute none, once even my smallest come too late. Each rest is longer."""
 
-Slices = dict[int, tuple[GradientSpec, Blob]]
+Slices = dict[int, tuple[Input, Blob]]
 """By column."""
 
 
@@ -59,7 +61,7 @@ class Contributor:
         """A height into which an audit from the one before will run."""
         self.last: Contribution | None = None
         """The last round that I have sent."""
-        self._sent: dict[tuple[GradientSpec, int], Blob] = {}
+        self._sent: dict[tuple[GradientSpec, int], tuple[Input, Blob]] = {}
         """Slices that I may have to send again, by gradient and column."""
         self.deposits = Deposits(ctx)
         self._timely: tuple[int, list[int]] = 0, []
@@ -132,8 +134,8 @@ class Contributor:
                 if stage.elapsed <= TIMELY_FACTOR * ctx.pace.typical(f"inputs to {stage.columns[-1]}", 0):
                     self._timely = stage.step, fresh
                 self.last = result if view.lineup else None
-                slices = {column: (result.spec, result.inputs[column]) for column in fresh}
-                self._sent |= {(spec, column): blob for column, (spec, blob) in slices.items()}
+                slices = {c: (result.statement(stage.height, c), result.inputs[c]) for c in fresh}
+                self._sent |= {(result.spec, column): held for column, held in slices.items()}
                 self._send(stage, slices)
                 then()
             return None
@@ -159,13 +161,13 @@ class Contributor:
         view, me = stage.view, self._ctx.me
         owed = unpaid(view.state.training.lanes, me)
         self._sent = {
-            (spec, column): blob
-            for (spec, column), blob in self._sent.items()
+            (spec, column): held
+            for (spec, column), held in self._sent.items()
             if (spec.step, column) in owed or spec.step in self._deferred
         }
         return {
-            column: (spec, blob)
-            for (spec, column), blob in self._sent.items()
+            column: held
+            for (spec, column), held in self._sent.items()
             if spec == gradients.owed(view, me, column, stage.model.state_hash)
         }
 
@@ -176,25 +178,24 @@ class Contributor:
         count, first = len(stage.grid.committees), stage.column + stage.row
         # Committees take turns, so that their first tiles are made early. Each sender begins with another.
         for column in sorted(slices, key=lambda column: (column // count, (column - first) % count)):
-            spec, blob = slices[column]
-            given = spec.statement(stage.height, column, stage.grid.columns, blob.digest)
+            given, blob = slices[column]
             owner = self._owner(stage, column)
-            if self._uplink_failed and spec.step == stage.step and owner != self._ctx.me:
+            if self._uplink_failed and given.step == stage.step and owner != self._ctx.me:
                 # It may well be late again, and a step's end would cancel its upload.
                 self.deposits.leave(blob, owner)
             left = self.deposits.is_left(blob, owner)
-            stage.outbox.post([owner], self._ctx.sign(given), None if left else blob, relay=True)
+            signed = self._ctx.sign(structs.replace(given, height=stage.height))
+            stage.outbox.post([owner], signed, None if left else blob, relay=True)
 
     def _deposit(self) -> bool:
         """Upload what I will owe to its owners. True if a whole gradient is still on its way."""
         view, me = self._ctx.view, self._ctx.me
-        grid, now, owed = view.grid, view.state.training.step, unpaid(view.state.training.lanes, me)
-        self.deposits.sweep(self._sent.values())
+        grid, now, owed = view.grid, view.state.step, unpaid(view.state.lanes, me)
+        self.deposits.sweep(blob for _, blob in self._sent.values())
         under_way = Counter[int]()
-        for (spec, column), blob in self._sent.items() if me in grid.place else ():
+        for (spec, column), (given, blob) in self._sent.items() if me in grid.place else ():
             due = now + LANES - (now - spec.step) % LANES
-            fits = column < grid.columns and blob.size == view.codec().size("input")
-            if not fits or due - spec.step > RESEND_STEPS:
+            if given.columns != grid.columns or due - spec.step > RESEND_STEPS:
                 continue
             owner = grid.owner((grid.place[me][0] + onward(spec.step, due)) % grid.rows, column)
             if (spec.step, column) in owed or spec.step in self._deferred:

@@ -9,6 +9,7 @@ from swarmgrad.protocol.consensus.stage import Stage
 from swarmgrad.protocol.detector import Duty
 from swarmgrad.protocol.jobs import Archive, Clipping, ClipTile, SaveBundle
 from swarmgrad.protocol.rules.parts import speeds
+from swarmgrad.protocol.rules.training import roots
 from swarmgrad.protocol.rules.training.attesters import Attesters
 from swarmgrad.protocol.rules.trials.cases import CHALLENGE_BLOCKS, oldest_to_show
 from swarmgrad.protocol.step.deposits import Deposits
@@ -99,6 +100,8 @@ class TileOwner:
     def _take(self, signed: Signed, given: Input, blob: Blob) -> None:
         stage, ctx = self._stage, self._stage.ctx
         if (blob.digest, blob.size) != (given.digest, stage.codec.size("input")):
+            return
+        if not roots.opens(stage.codec, signed.signer, given, blob.data):
             return
         if self.gather.closed:
             self._deposits.keep(signed.signer, blob)

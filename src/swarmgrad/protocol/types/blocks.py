@@ -28,8 +28,8 @@ Lengths = Annotated[bytes, Meta(max_length=8 * MAX_COLUMNS)]
 Timings = Annotated[bytes, Meta(max_length=1 << 18)]
 """Packed by `speeds.pack`."""
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
-Digests = Annotated[bytes, Meta(max_length=DIGEST_BYTES * MAX_COLUMNS)]
-"""Of a round's input to each column, in order. Empty if its batch cannot be computed."""
+Root = Annotated[bytes, Meta(max_length=DIGEST_BYTES)]
+"""The name of a packed gradient or round, from `rules.training.roots`. Empty if its batch has none."""
 Bitmap = Annotated[bytes, Meta(max_length=1 << 14)]
 Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
 BlsSignature = Annotated[bytes, Meta(min_length=48, max_length=48)]
@@ -116,7 +116,7 @@ class SliceResult(Record, frozen=True):
     carried: bool = False
     """It holds the last slice's residue."""
     inputs: Annotated[bytes, Meta(max_length=DIGEST_BYTES)] = b""
-    """In a run of rounds, the digest of the contributors' inputs' digests."""
+    """In a run of rounds, the digest of the contributors' roots."""
     timings: Timings = b""
     """Of its inputs, in the order of their senders' numbers, if it was this column's turn."""
 
@@ -168,11 +168,11 @@ class Lapse(Record, tag="lapse", frozen=True):
 
 
 class Confirmed(Record, tag="confirmed", frozen=True):
-    """Enough of a trainer's line have repeated its round of this step, and got these inputs."""
+    """Enough of a trainer's line have repeated its round of this step, and got this root."""
 
     trainer: MemberId
     state_hash: Digest
-    digests: Digests
+    root: Root
     certificate: Certificate
 
 

@@ -30,8 +30,8 @@ class Domain:
     def ballot(self, case: bytes, finding: Finding) -> bytes:
         return derive("ballot", self.run_id, case, finding)
 
-    def round(self, name: bytes, digests: bytes) -> bytes:
-        return derive("round's inputs", self.run_id, name, digests)
+    def round(self, name: bytes, root: bytes) -> bytes:
+        return derive("round's inputs", self.run_id, name, root)
 
     def lapse(self, height: int, owner: PeerId) -> bytes:
         return derive("lapse", self.run_id, height, owner)

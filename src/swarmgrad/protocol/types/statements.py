@@ -8,7 +8,9 @@ from msgspec import Meta
 
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.errors import Invalid
+from swarmgrad.numeric import pieces
 from swarmgrad.protocol.types.blocks import (
+    DIGEST_BYTES,
     MAX_COLUMNS,
     MAX_ENTRIES,
     Bitmap,
@@ -18,13 +20,13 @@ from swarmgrad.protocol.types.blocks import (
     Confirmed,
     Count,
     Digest,
-    Digests,
     Entry,
     Finding,
     Length,
     Outcome,
     Phase,
     Record,
+    Root,
     Signed,
     SliceResult,
     Timings,
@@ -39,6 +41,7 @@ FINGERPRINT_BYTES = 16
 Fingerprint = Annotated[bytes, Meta(min_length=FINGERPRINT_BYTES, max_length=FINGERPRINT_BYTES)]
 DRAW_BYTES = 16
 Draw = Annotated[bytes, Meta(min_length=DRAW_BYTES, max_length=DRAW_BYTES + BATCH_NUMBER_BYTES)]
+MAX_PATH_BYTES = 2 * DIGEST_BYTES * pieces.MOST.bit_length()
 TileList = Annotated[tuple[tuple[Count, Fingerprint], ...], Meta(max_length=1 << 14)]
 """Rows with the start of their signed tile's digest. Full digests bind the result, in `Recipe`."""
 
@@ -108,6 +111,10 @@ class Input(Statement, frozen=True):
     state_hash: Digest
     draw: Draw
     """The start of the beacon that drew its batch, and then the batch's number if there is a dataset."""
+    root: Digest
+    """Of the whole gradient."""
+    path: Annotated[bytes, Meta(max_length=MAX_PATH_BYTES)]
+    """With it, the slice's bytes open under the root."""
     digest: Digest
 
     @property
@@ -178,7 +185,7 @@ class RoundResult(Record, frozen=True):
     trainer: MemberId
     effort: Eighths
     draw: Draw
-    digests: Digests
+    root: Root
     signature: BlsSignature
     """My share of a `Confirmed`."""
 
@@ -276,7 +283,7 @@ class Accusation(Statement, frozen=True):
     suspect: Count = 0
     """In a challenge, the place in the tile of the input that I wanted to audit.
 
-    Against a `Checked`, the place of the wrong digest among all of its results' digests.
+    Against a `Checked`, the place of the wrong result.
     """
 
 

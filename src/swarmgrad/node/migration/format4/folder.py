@@ -16,7 +16,9 @@ from swarmgrad.node.migration.damage import stop_at_damage
 from swarmgrad.node.migration.format3.records import Commit, decode
 from swarmgrad.node.migration.format4 import ledger, records
 from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
+from swarmgrad.numeric.pieces import Shape
 from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.run import Run
 
@@ -33,6 +35,9 @@ class _History(History):
     def blocks(self, start: int, page: int = PAGE) -> Iterator[Block]:
         commits = _commits(self._store, start, page)
         return (cast(Block, decode(commit.block, records.Block)) for commit in commits)
+
+    def _codec(self, floats: int, columns: int) -> Codec:
+        return Codec(floats, columns, self._run.precision, cut=Shape.by_column)
 
     def checkpoint(self, step: int) -> Model | None:
         """In format 4 those of a large model under Muon do not add up, so replay starts before them."""

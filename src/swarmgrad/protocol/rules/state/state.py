@@ -95,7 +95,7 @@ class TrueRound(Struct, frozen=True):
 
     trainer: PeerId
     step: int
-    digests: bytes
+    root: bytes
 
 
 class Suspension(Struct, frozen=True):

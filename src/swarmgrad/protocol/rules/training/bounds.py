@@ -7,9 +7,17 @@ from swarmgrad.protocol.rules.parts.radius import LENGTH_BYTES
 from swarmgrad.protocol.rules.parts.speeds import Timing
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import SliceResult
-from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, Checked, Claim, Plan, Statement, Tile
+from swarmgrad.protocol.types.statements import (
+    FINGERPRINT_BYTES,
+    MAX_PATH_BYTES,
+    Checked,
+    Claim,
+    Plan,
+    Statement,
+    Tile,
+)
 
-MAX_INPUT_BYTES = 160
+MAX_INPUT_BYTES = 200 + MAX_PATH_BYTES
 """No encoding of an `Input` is longer."""
 TIMING_BYTES = len(Timing._fields)
 
@@ -28,7 +36,7 @@ def is_lean(view: View, statement: Statement) -> bool:
             return _fits(statement.result, members)
         case Checked(results=results):
             trainers = {result.trainer for result in results if result.trainer < members}
-            return len(trainers) == len(results) and len({len(r.digests) for r in results} - {0}) <= 1
+            return len(trainers) == len(results)
         case Plan(columns=columns):
             rows = max(map(len, columns), default=0)
             return rows <= view.grid.rows and len(statement.slow) <= view.grid.columns // 8 + 1

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 
-from swarmgrad.crypto.hashing import derive, digest
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.parts.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.state.state import State, TrueRound
@@ -18,25 +18,19 @@ Known = Mapping[bytes, TrueRound]
 """Confirmed rounds by name."""
 
 
-def name_of(spec: GradientSpec, columns: int) -> bytes:
-    return derive("round", spec.peer, spec.step, spec.state_hash, spec.effort, spec.draw, columns)
-
-
 def check(view: View, entry: Confirmed) -> Known:
     """The one round that an entry proves, if it is a round of the step being decided."""
     lineup, signers = view.lineup, set(bitmap.unpack(entry.certificate.signers))
     if lineup is None or entry.trainer not in lineup.trainers:
         raise Invalid("a round of a peer that does not train")
-    require(len(entry.digests) in (0, DIGEST_BYTES * view.grid.columns), "a round for another grid")
-    name = name_of(gradients.due(view, entry.trainer, entry.state_hash), view.grid.columns)
+    require(len(entry.root) in (0, DIGEST_BYTES), "a malformed root")
+    name = gradients.due(view, entry.trainer, entry.state_hash).name
     if entry not in view.certificates.proven_rounds:
         require(signers <= lineup.checkers, "a round confirmed by a peer that may not")
         require(lineup.confirms(entry.trainer, signers), "a round that too few have confirmed")
-        view.certificates.check_bls(
-            signers, view.domain.round(name, entry.digests), entry.certificate.signature
-        )
+        view.certificates.check_bls(signers, view.domain.round(name, entry.root), entry.certificate.signature)
         view.certificates.proven_rounds.add(entry)
-    return {name: TrueRound(entry.trainer, view.state.training.step + 1, entry.digests)}
+    return {name: TrueRound(entry.trainer, view.state.step + 1, entry.root)}
 
 
 def enter(view: View, state: State, entry: Confirmed) -> None:
@@ -45,21 +39,15 @@ def enter(view: View, state: State, entry: Confirmed) -> None:
     state.training.rounds.update(proven)
 
 
-def true_digest(known: Known, spec: GradientSpec, column: int, columns: int) -> bytes | None:
-    """Empty if the batch has no round, and None if nothing is known of it."""
-    found = known.get(name_of(spec, columns))
-    return found.digests[DIGEST_BYTES * column :][:DIGEST_BYTES] if found else None
-
-
 def contradicts(known: Known, spec: GradientSpec, given: Input) -> bool:
-    """Whether a slice's digest differs from what the checkers of its round have got."""
-    return true_digest(known, spec, given.column, given.columns) not in (None, given.digest)
+    """Whether a root differs from what the checkers of its round have got."""
+    return (true := known.get(spec.name)) is not None and (true.root or gradients.NO_ROOT) != given.root
 
 
 def lacking(view: View, known: Known, state_hash: bytes) -> set[PeerId]:
     """The step's trainers whose rounds are not confirmed."""
     specs = (gradients.due(view, peer, state_hash) for peer in (view.lineup.trainers if view.lineup else ()))
-    return {spec.peer for spec in specs if name_of(spec, view.grid.columns) not in known}
+    return {spec.peer for spec in specs if spec.name not in known}
 
 
 def summary(view: View, inputs: Iterable[Signed]) -> bytes:
@@ -67,20 +55,20 @@ def summary(view: View, inputs: Iterable[Signed]) -> bytes:
     if not view.run.task.has_rounds:
         return b""
     ordered = sorted(inputs, key=lambda signed: signed.signer)
-    return digest(b"".join(read_as(signed, Input).digest for signed in ordered))
+    return digest(b"".join(read_as(signed, Input).root for signed in ordered))
 
 
 def cover(view: View, known: Known, slices: Sequence[SliceResult], state_hash: bytes) -> bool | None:
     """Whether all inputs are the confirmed ones. None while some of their rounds are unconfirmed."""
     matching = True
     for column, result in enumerate(slices):
-        digests = []
+        roots = []
         for peer in bitmap.unpack(result.contributors):
             spec = gradients.owed(view, peer, column, state_hash) if peer in view.grid.place else None
-            if spec is None or (true := true_digest(known, spec, column, len(slices))) is None:
+            if spec is None or (true := known.get(spec.name)) is None:
                 return None
-            digests.append(true)
-        matching &= all(digests) and digest(b"".join(digests)) == result.inputs
+            roots.append(true.root)
+        matching &= all(roots) and digest(b"".join(roots)) == result.inputs
     return matching
 
 

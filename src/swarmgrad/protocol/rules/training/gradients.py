@@ -13,9 +13,12 @@ from swarmgrad.protocol.types.blocks import DIGEST_BYTES, Signed, encode
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import DRAW_BYTES, Accusation, Checked, Input, read, read_as
 
+NO_ROOT = bytes(DIGEST_BYTES)
+"""Stands for an empty root in an `Input`."""
+
 
 class GradientSpec(Struct, frozen=True, gc=False):
-    """Everything that decides the bytes of one peer's inputs at one step, besides the number of columns."""
+    """Everything that decides the pieces of one peer's gradient at one step."""
 
     peer: PeerId
     step: int
@@ -25,6 +28,14 @@ class GradientSpec(Struct, frozen=True, gc=False):
     """How many eighths of the batch it covers."""
     draw: bytes
     """The start of the beacon that drew its batch, and then the batch's number if there is a dataset."""
+
+    @classmethod
+    def of(cls, sender: PeerId, given: Input) -> "GradientSpec":
+        return cls(sender, given.step, given.state_hash, given.effort, given.draw)
+
+    @property
+    def name(self) -> bytes:
+        return derive("gradient", self.peer, self.step, self.state_hash, self.effort, self.draw)
 
     @property
     def batch_seed(self) -> bytes:
@@ -37,9 +48,12 @@ class GradientSpec(Struct, frozen=True, gc=False):
         """Draws the noise with which the gradient is rounded for the wire."""
         return self.batch_seed
 
-    def statement(self, height: int, column: int, columns: int, digest: bytes) -> Input:
+    def statement(
+        self, height: int, column: int, columns: int, digest: bytes, root: bytes = NO_ROOT, path: bytes = b""
+    ) -> Input:
         """What its peer signs for the slice with this digest. `signed` reads the spec back from it."""
-        return Input(height, self.step, column, columns, self.effort, self.state_hash, self.draw, digest)
+        gradient = self.effort, self.state_hash, self.draw, root
+        return Input(height, self.step, column, columns, *gradient, path, digest)
 
 
 def due(view: View, peer: PeerId, state_hash: bytes, effort: int | None = None) -> GradientSpec:
@@ -59,38 +73,29 @@ def owed(view: View, peer: PeerId, column: int, state_hash: bytes) -> GradientSp
 
 def signed(view: View, statement: Signed) -> GradientSpec:
     """The gradient of which a signed `Input` claims to be a slice. `view` may be of a later height."""
-    given = read_as(statement, Input)
-    return GradientSpec(statement.signer, given.step, given.state_hash, given.effort, given.draw)
+    return GradientSpec.of(statement.signer, read_as(statement, Input))
 
 
 def vouched_for(statement: Signed) -> Iterator[tuple[GradientSpec, Input]]:
-    """Each slice whose digest a statement gives: a sender's own, or all those that a checker has repeated."""
+    """Each gradient whose root a statement gives: a sender's own, or all that a checker has repeated."""
     content = read(statement)
     if isinstance(content, Input):
-        yield (
-            GradientSpec(statement.signer, content.step, content.state_hash, content.effort, content.draw),
-            content,
-        )
+        yield GradientSpec.of(statement.signer, content), content
     elif isinstance(content, Checked):
         for result in content.results:
             spec = GradientSpec(result.trainer, content.step, content.state_hash, result.effort, result.draw)
-            for column in range(columns := len(result.digests) // DIGEST_BYTES):
-                digest = result.digests[DIGEST_BYTES * column :][:DIGEST_BYTES]
-                yield spec, spec.statement(content.height, column, columns, digest)
+            yield spec, spec.statement(content.height, 0, 1, NO_ROOT, result.root or NO_ROOT)
 
 
 def disputed(accusation: Accusation) -> tuple[GradientSpec, Input]:
     """The slice that a charge of a wrong gradient is about."""
     for found in islice(vouched_for(accusation.statement), accusation.suspect, None):
         return found
-    raise Invalid("the accused statement gives no such digest")
+    raise Invalid("the accused statement gives no such root")
 
 
 class OwedInputs:
-    """The inputs that one step accepts, given the hash of the parameters that it starts from.
-
-    Only the digest at an input's end is the signer's to choose, so an input needs no decoding.
-    """
+    """The inputs that one step accepts, given the hash of the parameters that it starts from."""
 
     def __init__(self, view: View, state_hash: bytes) -> None:
         self._view, self._state_hash, state = view, state_hash, view.state
@@ -107,12 +112,23 @@ class OwedInputs:
             key = given.signer if given.signer in unusual else None
             if key not in heads:
                 heads[key] = self._head(given.signer, column)
-            if given.body[:-DIGEST_BYTES] != heads[key]:
+            if not ((head := heads[key]) and given.body.startswith(head) and _is_readable(given)):
                 return False
         return True
 
     def _head(self, peer: PeerId, column: int) -> bytes | None:
+        """All of an input's encoding that comes before its root."""
         view = self._view
         spec = owed(view, peer, column, self._state_hash)
-        blank = spec and spec.statement(view.opened, column, view.grid.columns, bytes(DIGEST_BYTES))
-        return encode(blank)[:-DIGEST_BYTES] if blank else None
+        blank = spec and spec.statement(view.opened, column, view.grid.columns, NO_ROOT)
+        return (
+            encode(blank)[: -sum(len(encode(field)) for field in (NO_ROOT, b"", NO_ROOT))] if blank else None
+        )
+
+
+def _is_readable(statement: Signed) -> bool:
+    try:
+        read(statement)
+    except Invalid:
+        return False
+    return True

@@ -55,6 +55,8 @@ def accuse(view: View, state: State, signed: Signed, accusation: Accusation) -> 
     )
     subject, target = evidence.subject_of(accusation), accusation.statement.signer
     _check_recent(state, subject, CHALLENGE_BLOCKS - 1 if challenge else LIMITATION_BLOCKS)
+    if evidence.has_exhibits(view, accusation.charge):
+        require(state.trials.recent_columns[subject.height] == subject.columns, "another grid")
     refutes = accusation.charge is Charge.GRADIENT and confirmations.contradicts(
         state.training.rounds, *gradients.disputed(accusation)
     )
@@ -151,7 +153,6 @@ def _check_recent(state: State, subject: Input | Tile | Recipe, limit: int) -> N
         not state.trials.idle_blocks or age > state.trials.idle_blocks,
         "a statement from a time without training",
     )
-    require(recent[subject.height] == subject.columns, "another grid")
     if not isinstance(subject, Recipe):
         reach = min(age + RESEND_STEPS, limit) if isinstance(subject, Input) else age
         require(

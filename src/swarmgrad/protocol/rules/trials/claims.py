@@ -34,7 +34,7 @@ class Failure:
 
 
 Expected = bytes | Floats | Failure
-"""A checker's own result for one input: its digest if the task is exact, and otherwise its values."""
+"""A checker's own result for one input: its root if the task is exact, and otherwise its values."""
 
 
 @dataclass(frozen=True)
@@ -64,7 +64,7 @@ def check(claim: Claim) -> Finding:
     elif isinstance(expected, Failure):
         return Finding.UNCOMPUTABLE
     elif isinstance(expected, bytes):
-        right = expected == gradients.disputed(accusation)[1].digest
+        right = expected == gradients.disputed(accusation)[1].root
     else:
         right = _is_close(claim, expected)
     return Finding.INNOCENT if right else Finding.GUILTY

@@ -11,7 +11,7 @@ from swarmgrad.protocol.rules.parts.debts import RESEND_STEPS
 from swarmgrad.protocol.rules.parts.grid import BUNDLE_GRADIENTS
 from swarmgrad.protocol.rules.parts.radius import pack_lengths
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.rules.training import bounds, gradients
+from swarmgrad.protocol.rules.training import bounds, gradients, roots
 from swarmgrad.protocol.types.blocks import Equivocation, Outcome, Signed, require
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import (
@@ -96,7 +96,7 @@ def check_form(view: View, accusation: Accusation) -> tuple[PeerId, ...]:
 
 
 def has_exhibits(view: View, charge: Charge) -> bool:
-    """An exact gradient needs none: the digest that its peer has signed is right or wrong by itself."""
+    """An exact gradient needs none: the root that its peer has signed is right or wrong by itself."""
     return charge is not Charge.GRADIENT or not view.run.calibration.exact
 
 
@@ -119,8 +119,8 @@ def bundle_size(codec: Codec, tile: Tile) -> int:
 
 
 def largest_bundle(whole: Codec) -> int:
-    """On any grid, from the codec of a single column. A carry is kept from two columns on."""
-    return BUNDLE_GRADIENTS * whole.size("input") + whole.size("carry") // 2
+    """On any grid, from the codec of a single column. Padding less than doubles a column."""
+    return 2 * BUNDLE_GRADIENTS * whole.size("input") + whole.size("carry")
 
 
 def split(codec: Codec, bundle: Buffer, inputs: int) -> tuple[list[memoryview], memoryview | None]:
@@ -158,16 +158,18 @@ def remake(view: View, tile: Tile, bundle: Blob) -> Clipped | None:
 
 def _clip_bundle(view: View, tile: Tile, bundle: Blob) -> Clipped | None:
     """None unless the bundle holds what the tile lists."""
-    parts, carry = split(view.codec(tile.columns), bundle.data, len(tile.inputs))
+    codec = view.codec(tile.columns)
+    parts, carry = split(codec, bundle.data, len(tile.inputs))
     if (digest(carry)[:FINGERPRINT_BYTES] if carry else None) != tile.carry:
         return None
     try:
         inputs = [check_input(view, signed, tile) for signed in tile.inputs]
     except Invalid:
         return None
-    if any(given.digest != digest(part) for given, part in zip(inputs, parts, strict=True)):
-        return None
-    return clip(view.codec(tile.columns), (tile.height, tile.row, tile.column), parts, tile.radius, carry)
+    for signed, given, part in zip(tile.inputs, inputs, parts, strict=True):
+        if given.digest != digest(part) or not roots.opens(codec, signed.signer, given, part):
+            return None
+    return clip(codec, (tile.height, tile.row, tile.column), parts, tile.radius, carry)
 
 
 def _tile_is_right(view: View, tile: Tile, bundle: Blob) -> bool:
