@@ -10,6 +10,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks import BUILT_IN, Attack, statement_in
 from swarmgrad.lab.simulator.fakes import FakeIdentity
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.types.blocks import Phase, decode_block
@@ -105,8 +106,9 @@ class Phantom(Decoy):
         number = len(view.state.membership.members) - 1
         spec = gradients.due(view, number, state_hash)
         zeros = np.zeros(view.run.calibration.floats, np.float32)
-        for column, blob in enumerate(map(Blob.of, view.codec().encode(zeros, spec.rounding_key))):
-            given = spec.statement(view.height, column, view.grid.columns, blob.digest)
+        made = Contribution.of(view.codec(), spec, view.codec().encode(zeros, spec.rounding_key))
+        for column, blob in enumerate(made.inputs):
+            given = made.statement(view.height, column)
             signed = view.domain.sign(self.key, number, bytes(8), given)
             self.send([view.grid.owner(view.dues.row(number, column), column)], signed, blob)
 

@@ -145,11 +145,11 @@ def test_any_array_of_the_right_shape_is_a_gradient():
 
 
 def test_offsets_past_32_bits_do_not_wrap():
-    """The last column ends five floats short, which only a right offset can tell."""
-    columns = 2**16
-    codec = Codec(2**32 + 2**23 - 5, columns, Precision(4, 4, 4))
-    values = codec.decode("input", columns - 1, b"\x77" * codec.size("input"))
-    assert values[-128:-5].all() and not values[-5:].any()
+    """One column ends five floats short, which only a right offset can tell."""
+    codec = Codec(2**32 + 2**23 - 5, 2880, Precision(4, 4, 4))
+    last = (codec.floats - 1) // 128 % codec.shape.pieces
+    values = codec.decode("input", last, b"\x77" * codec.size("input"))
+    assert codec.shape.pieces == 2880 and values[-128:-5].all() and not values[-5:].any()
 
 
 def test_values_that_are_not_finite_count_as_zero():

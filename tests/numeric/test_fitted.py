@@ -20,11 +20,11 @@ KINDS = {
 
 
 def rounded(values):
-    return CODEC.decode("input", 0, CODEC.encode(np.float32(values), b"")[0])
+    return CODEC.decode("input", 0, CODEC.encode(np.float32(values), b"")[0])[:FLOATS]
 
 
 def test_a_value_takes_two_bits_and_a_quarter():
-    assert CODEC.size("input") == 8 + FLOATS * 2.25 / 8
+    assert Codec(1 << 15, 1, Precision(2, 2, 2)).size("input") == 8 + (1 << 15) * 2.25 / 8
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -9,6 +9,8 @@ from swarmgrad.numeric.specs import Precision
 FLOATS = 200_000
 SEED = b"seed"
 CODEC = Codec(FLOATS, 2, Precision(4, 4, 4))
+FIRST = 128 * CODEC.shape.span(1).start
+"""The first float of the column that is checked."""
 BLOCK = np.dtype([("headers", "u1", 4), ("levels", "u1", 16 * Precision(4, 4, 4).input_bits)])
 
 
@@ -62,7 +64,7 @@ def test_another_seed_does_not_fit():
 @pytest.mark.parametrize(("true", "sent"), [(0, 1e-12), (1e-9, -1e-9), (1e-9, 1e-6), (1e-9, 0)])
 def test_large_neighbours_hide_no_lie_in_one_small_value(true, sent):
     own, lie = normal(0), normal(0)
-    own[200], lie[200] = true, sent
+    own[FIRST + 72], lie[FIRST + 72] = true, sent
     assert fits(own, pack(own)) and not fits(own, pack(lie))
 
 
@@ -77,7 +79,7 @@ def test_the_true_levels_under_another_top_do_not_fit(inflation):
 def test_a_group_cannot_be_rounded_to_coarser_levels():
     """Each choice of levels has other rounding errors, and a liar would take those that lean its way."""
     own, refused = normal(0), 0
-    for group in range(2, 200, 4):
+    for group in range(FIRST // 64, FIRST // 64 + 200, 4):
         lie = own.copy()
         lie[64 * group + np.abs(own[64 * group :][:64]).argmin()] /= 2
         refused += not fits(own, pack(lie))

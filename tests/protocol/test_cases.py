@@ -189,7 +189,8 @@ def test_a_statement_can_be_accused_only_while_jurors_hold_its_step(court):
     ("odd", "reason"),
     [({"columns": 1}, "another grid"), *(({"step": step}, "another time") for step in (0, 24, 42))],
 )
-def test_an_ally_cannot_sign_an_input_that_is_dear_to_try(court, odd, reason):
+def test_an_ally_cannot_sign_an_input_that_is_dear_to_try(inexact_court, odd, reason):
+    court = inexact_court
     court.state.training.step = 40
     refused(court, reason, court.accusation(0, court.input(1, **odd)[0]))
 

@@ -5,12 +5,12 @@ from collections import defaultdict
 import pytest
 from msgspec.structs import replace
 
-from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks import Attack, statement_in
 from swarmgrad.lab.schedules import Schedule
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules.parts import debts
-from swarmgrad.protocol.rules.training import confirmations, gradients
+from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.step.tiles import TileOwner
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.messages import Abstain
@@ -145,6 +145,13 @@ def test_few_members_compute_old_batches_in_one_step():
     assert len(debts.Dues(lane, 5 + debts.RESEND_STEPS, b"", view.grid).repeats) == 3
 
 
+def zeros(attack, spec, column):
+    """A signed input of a gradient of zeros, and its bytes."""
+    codec = attack.ctx.view.codec()
+    lie = Contribution.of(codec, spec, [bytes(codec.size("input"))] * codec.columns)
+    return attack.sign_as_twin(lie.statement(attack.ctx.view.height, column)), lie.inputs[column]
+
+
 class LiesLate(Attack):
     """Holds back one column's true slice, and sends a false one when that is due again."""
 
@@ -156,8 +163,7 @@ class LiesLate(Attack):
         ):
             return [send]
         if given.step <= view.state.training.step:
-            lie = Blob.of(bytes(view.codec().size("input")))
-            self.send(send.to, self.sign_as_twin(replace(given, digest=lie.digest)), lie)
+            self.send(send.to, *zeros(self, gradients.GradientSpec.of(self.ctx.me, given), given.column))
         return []
 
 
@@ -187,10 +193,9 @@ class PaysUnconfirmed(Attack):
     def on_height(self):
         view, me, column = self.ctx.view, self.ctx.me, self.column
         spec = view.dues.debt(me, column) and gradients.owed(view, me, column, self.state_hash)
-        if spec and confirmations.name_of(spec, view.grid.columns) not in view.state.training.rounds:
+        if spec and spec.name not in view.state.training.rounds:
             self.chances.add(view.height)
-            lie = Blob.of(bytes(view.codec().size("input")))
-            signed = self.sign_as_twin(spec.statement(view.height, column, view.grid.columns, lie.digest))
+            signed, lie = zeros(self, spec, column)
             if self.pays:
                 self.send([view.grid.owner(view.dues.row(me, column), column)], signed, lie)
 

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules.training import bounds
+from swarmgrad.protocol.jobs import Contribution
+from swarmgrad.protocol.rules.training import bounds, gradients
 from swarmgrad.protocol.rules.trials import claims, evidence
 from swarmgrad.protocol.rules.trials.claims import check
 from swarmgrad.protocol.types.blocks import Equivocation, Finding, Phase, encode
@@ -222,7 +223,7 @@ def test_an_owner_is_not_blamed_for_a_liar_s_input(court):
 @pytest.mark.parametrize("exact", [True, False])
 def test_a_gradient_is_judged_against_its_signer_s_batch(court, inexact_court, exact):
     court = court if exact else inexact_court
-    expected = court.input(1)[1].digest if exact else court.audited(1)
+    expected = read(court.input(1)[0]).root if exact else court.audited(1)
 
     def finding(signed, blob):
         return check(claims.Claim(court.view, Accusation(1, Charge.GRADIENT, signed), [blob], expected))
@@ -230,13 +231,16 @@ def test_a_gradient_is_judged_against_its_signer_s_batch(court, inexact_court, e
     assert finding(*court.input(1)) is Finding.INNOCENT
     for lie in -court.gradient(1), court.gradient(2), court.gradient(1) + np.float32(0.01):
         assert finding(*court.input(1, lie)) is Finding.GUILTY
-    rerolled = Blob.of(bytes(court.view.codec().encode(court.gradient(1), b"chosen rounding")[0]))
-    assert finding(court.input(1, digest=rerolled.digest)[0], rerolled) is Finding.GUILTY
+    codec, spec = court.view.codec(), gradients.signed(court.view, court.input(1)[0])
+    rerolled = Contribution.of(codec, spec, codec.encode(court.gradient(1), b"chosen rounding"))
+    assert finding(court.sign(1, rerolled.statement(1, 0)), rerolled.inputs[0]) is Finding.GUILTY
 
 
 def test_an_exact_input_is_wrong_if_one_bit_is(court):
     signed, blob = court.input(1)
     assert evidence.exhibits(court.view, Accusation(1, Charge.GRADIENT, signed)) == []
+    codec, spec = court.view.codec(), gradients.signed(court.view, signed)
+    true = codec.encode(court.gradient(1), spec.rounding_key)
     for place in range(0, blob.size, 7):
         data = bytearray(blob.data)
         data[place] ^= 1

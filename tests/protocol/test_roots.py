@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.attacks import Attack
-from swarmgrad.lab.simulator import Simulation
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.jobs import Contribution
@@ -73,7 +73,7 @@ class Smuggle(Attack):
 
 
 def test_bytes_that_do_not_open_never_count():
-    swarm = Simulation(10, attackers={9: Smuggle()})
-    swarm.run_to(4)
+    swarm = WatchedSwarm(10, hostile=[9], attack=f"{__name__}:Smuggle")
+    swarm.advance(4)
     shares = [block.work.share_of(9) for block in swarm.checker.blocks if block.work]
     assert len(shares) >= 4 and not any(shares)

@@ -14,7 +14,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts.grid import draw_layout, most_hostile
 from swarmgrad.protocol.rules.parts.rounds import RUN_ODDS, Lineup, Standard, rounds_per_peer, trainer_count
-from swarmgrad.protocol.rules.training import confirmations, gradients
+from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Confirmed
 
@@ -108,8 +108,8 @@ def first():
 
     def confirmed(entry, signers):
         view = ledger.genesis(swarm.run, swarm.run_id, FakeVerifier())
-        name = confirmations.name_of(gradients.due(view, entry.trainer, entry.state_hash), view.grid.columns)
-        shares = [swarm.hosts[p].identity.bls_sign(view.domain.round(name, entry.digests)) for p in signers]
+        name = gradients.due(view, entry.trainer, entry.state_hash).name
+        shares = [swarm.hosts[p].identity.bls_sign(view.domain.round(name, entry.root)) for p in signers]
         return replace(
             entry, certificate=Certificate(0, bitmap.pack(signers), view.verifier.bls_combine(shares))
         )
@@ -125,10 +125,10 @@ def test_a_step_needs_each_contributors_round_confirmed_as_it_was_used(first):
     for wrong, reason in [
         (None, "an unconfirmed round"),
         (first.confirmed(entry, three[:2]), "too few have confirmed"),
-        (first.confirmed(replace(entry, digests=bytes(32) + entry.digests[32:]), three), "an unconfirmed"),
-        (first.confirmed(replace(entry, digests=b""), three), "an unconfirmed round"),
+        (first.confirmed(replace(entry, root=bytes(32)), three), "an unconfirmed"),
+        (first.confirmed(replace(entry, root=b""), three), "an unconfirmed round"),
         (first.confirmed(replace(entry, state_hash=bytes(32)), three), "an unconfirmed round"),
-        (replace(entry, digests=entry.digests[::-1]), "a bad BLS signature"),
+        (replace(entry, root=entry.root[::-1]), "a bad BLS signature"),
     ]:
         with pytest.raises(Invalid, match=reason):
             first.extend(entries=tuple(filter(None, (wrong, *others))))

@@ -4,7 +4,7 @@ import pytest
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.state.view import BRIEF_BENCH_BLOCKS
-from swarmgrad.protocol.rules.training import confirmations, gradients
+from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.trials import cases, juries
 from swarmgrad.protocol.types.blocks import Confirmed, Finding
 from swarmgrad.protocol.types.statements import Charge
@@ -24,9 +24,9 @@ def accuse_of_slice(court, accuser, accused):
 def refutation(court, accuser, liar):
     """A confirmed round, and the accusation of an input that differs from it."""
     view, given = court.view, court.input(liar)[0]
-    spec, digests = gradients.signed(view, given), bytes(32 * view.grid.columns)
-    message = view.domain.round(confirmations.name_of(spec, view.grid.columns), digests)
-    confirmed = Confirmed(liar, spec.state_hash, digests, court.certify(view.lineup.checkers, message))
+    spec, root = gradients.signed(view, given), bytes(32)
+    message = view.domain.round(spec.name, root)
+    confirmed = Confirmed(liar, spec.state_hash, root, court.certify(view.lineup.checkers, message))
     return confirmed, court.accusation(accuser, given, gross=False)
 
 

@@ -7,8 +7,8 @@ A column is a range of pieces, and holds their runs in the vector's order. journ
 from typing import NamedTuple, Self
 
 BLOCK_FLOATS = 128
-FEWEST = 32
-"""A short vector has narrower runs, so that it fills at least so many pieces."""
+FEWEST = 15
+"""A short vector has narrower runs, so that it fills so many pieces, and the columns of 100 members."""
 USUAL = 360
 """Most counts of columns divide it, or nearly. Every column is padded to the size of the largest."""
 MOST = 8 * USUAL

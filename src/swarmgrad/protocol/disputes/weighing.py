@@ -27,7 +27,7 @@ def weigh(health: Health, scope: Scope, claim: Claim, then: Callable[[Finding], 
         if result is Finding.INNOCENT or claim.accusation.charge is not Charge.GRADIENT:
             return confirmed(result)
         spec, _ = gradients.disputed(claim.accusation)
-        true = claim.view.state.rounds.get(spec.name)
+        true = claim.view.state.training.rounds.get(spec.name)
         if isinstance(claim.expected, bytes) and true and claim.expected == true.root:
             return confirmed(result)  # The round's checkers have made the second computation.
         return scope.run(Confirm(spec, claim), confirmed)

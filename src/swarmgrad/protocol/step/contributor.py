@@ -190,7 +190,7 @@ class Contributor:
     def _deposit(self) -> bool:
         """Upload what I will owe to its owners. True if a whole gradient is still on its way."""
         view, me = self._ctx.view, self._ctx.me
-        grid, now, owed = view.grid, view.state.step, unpaid(view.state.lanes, me)
+        grid, now, owed = view.grid, view.state.training.step, unpaid(view.state.training.lanes, me)
         self.deposits.sweep(blob for _, blob in self._sent.values())
         under_way = Counter[int]()
         for (spec, column), (given, blob) in self._sent.items() if me in grid.place else ():

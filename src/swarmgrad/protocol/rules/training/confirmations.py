@@ -30,7 +30,7 @@ def check(view: View, entry: Confirmed) -> Known:
         require(lineup.confirms(entry.trainer, signers), "a round that too few have confirmed")
         view.certificates.check_bls(signers, view.domain.round(name, entry.root), entry.certificate.signature)
         view.certificates.proven_rounds.add(entry)
-    return {name: TrueRound(entry.trainer, view.state.step + 1, entry.root)}
+    return {name: TrueRound(entry.trainer, view.state.training.step + 1, entry.root)}
 
 
 def enter(view: View, state: State, entry: Confirmed) -> None:
