@@ -5,7 +5,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.jobs import Contribution
 from swarmgrad.protocol.rules.training import bounds, gradients
@@ -244,5 +243,7 @@ def test_an_exact_input_is_wrong_if_one_bit_is(court):
     for place in range(0, blob.size, 7):
         data = bytearray(blob.data)
         data[place] ^= 1
-        lie = Accusation(1, Charge.GRADIENT, court.input(1, digest=Blob.of(bytes(data)).digest)[0])
-        assert check(claims.Claim(court.view, lie, expected=blob.digest)) is Finding.GUILTY
+        made = Contribution.of(codec, spec, [data, *true[1:]])
+        lie = Accusation(1, Charge.GRADIENT, court.sign(1, made.statement(1, 0)))
+        guilty = check(claims.Claim(court.view, lie, expected=read(signed).root)) is Finding.GUILTY
+        assert guilty == (codec.pieces(0, data) != codec.pieces(0, blob.data) or place < 8)

@@ -137,6 +137,9 @@ class Pacemaker:
         elif what == "plan":
             # Medians lag, and another column's tiles may have become much slower than mine.
             least = max(least, min(ctx.pace.last(what), ctx.step_seconds / 2))
+            # On slow links they may also take all of a usual step, however early mine were.
+            unspent = ctx.pace.typical("step", 0) - ctx.pace.typical("agreement", inf) - self._stage.elapsed
+            least = max(least, unspent)
         elif what == AUDITS:
             # Medians lag, so this alone shows that the work has suddenly become slow.
             least = max(least, ctx.gradient_seconds)
