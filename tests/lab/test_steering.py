@@ -28,7 +28,7 @@ def test_the_same_attackers_steer_if_unused_slices_are_forgotten(monkeypatch):
 def test_an_owner_gains_little_from_what_the_rounding_of_its_carry_loses(columns, bits):
     """No later tile makes up for that, so it adds up over a run. The unit is one input's deviation."""
     codec, chance, gains = Codec(128 * 66, columns, Precision(bits, bits, bits)), np.random.default_rng(0), []
-    for _ in range(50):
+    for _ in range(500):
         aim, *gradients = chance.standard_normal((5, codec.floats), np.float32)
         aim, inputs = codec.take(0, aim), [codec.encode(gradient, b"")[0] for gradient in gradients]
         leans = []

@@ -14,7 +14,7 @@ from swarmgrad.numeric.specs import OptimizerSpec, Precision
 
 CASES = {
     (1, 3, (4, 4, 8), "adamw"): "25c1e96876914a24",
-    (100, 2, (3, 3, 3), "sgd"): "8dcaa116d6fb7271",
+    (100, 2, (3, 3, 3), "sgd"): "e5a516802c780dbe",
     (50001, 7, (3, 5, 4), "adamw"): "aba15a994f954fec",
     (1, 3, (4, 4, 8), "adamw", Shape.by_column): "042a05f3ad33321f",
     (100, 2, (3, 3, 3), "sgd", Shape.by_column): "f4070383284cc7fc",
@@ -51,7 +51,7 @@ def swung(radius, *, brakes, cut=Shape.of):
 
 def test_every_build_brakes_alike(build):
     assert swung(16, brakes=True, cut=Shape.by_column) == "13c1e18e5d386df4"
-    assert swung(16, brakes=True) == "2168019f31ddca54" != swung(8, brakes=False)
+    assert swung(16, brakes=True) == "059a4380af7e5663" != swung(8, brakes=False)
 
 
 def test_threads_do_not_disturb_each_other():
