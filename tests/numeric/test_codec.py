@@ -54,7 +54,9 @@ def test_columns_share_out_every_coordinate_once():
 @pytest.mark.parametrize("columns", [4, 33])
 def test_a_short_vector_is_still_spread_over_the_columns(columns):
     codec, vector = Codec(1000, columns, Precision(4, 4, 4)), np.ones(1000, np.float32)
-    assert max(codec.take(j, vector).sum() for j in range(columns)) <= 1.1 * 1000 / min(columns, pieces.FEWEST)
+    assert max(codec.take(j, vector).sum() for j in range(columns)) <= 1.1 * 1000 / min(
+        columns, pieces.FEWEST
+    )
 
 
 def mixed_scales(floats):
