@@ -60,6 +60,7 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Gradient audit timing](gradient-audit-timing.md) | Audit after one's own gradient, or instead of it? | current |
 | [Batch size](batch-size.md) | Who chooses the size of a batch? | changed in part |
 | [Tile audit](tile-audit.md) | One auditor for a tile, or secret chunks? | reversed |
+| [Tile checks](tile-checks.md) | Can wrong tiles be kept out for fewer bytes? | raced, not built |
 | [Evidence and juries](evidence-and-juries.md) | Who may accuse, and what stops a storm of accusations? | changed in part |
 | [Checked rounds](checked-rounds.md) | Who must repeat a round before it counts? | changed in part |
 | [No inexact rounds](no-inexact-rounds.md) | Why do rounds need an exact task? | current |
