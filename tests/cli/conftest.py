@@ -11,7 +11,7 @@ import pytest
 
 from swarmgrad.cli.main import main
 from swarmgrad.lab.local.sites import Loopback
-from swarmgrad.node.events import parse_events
+from swarmgrad.lab.local.watch import Tail
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 
@@ -23,11 +23,12 @@ class Running:
 
     def __init__(self, home, process, log):
         self.home, self.process, self.log = home, process, log
+        self._tail, self._events = Tail(home / "events.jsonl"), []
         self._earlier = len(self._all_events())
 
     def _all_events(self):
-        path = self.home / "events.jsonl"
-        return list(parse_events(path.read_bytes())) if path.exists() else []
+        self._events += self._tail.read()
+        return self._events
 
     def events(self, name):
         return [event for event in self._all_events()[self._earlier :] if event["event"] == name]

@@ -12,7 +12,7 @@ from itertools import count
 
 import pytest
 
-from swarmgrad.node.events import parse_events
+from swarmgrad.node.events import recent_events
 from swarmgrad.node.home import Home
 
 NAMES = "organizer", "a", "b"
@@ -52,7 +52,7 @@ class History:
             self.stop(name)
 
     def step(self, name):
-        events = parse_events((self.home(name) / "events.jsonl").read_bytes())
+        events = recent_events(self.home(name) / "events.jsonl")
         return max((event["step"] for event in events if event["event"] == "applied"), default=0)
 
     def all_train(self):

@@ -8,7 +8,7 @@ from swarmgrad.cli.options import add_folder
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import check_earlier_steps
 from swarmgrad.node.inspect.retrial import Ban
-from swarmgrad.node.inspect.verification import verify
+from swarmgrad.node.inspect.verification import Report, verify
 from swarmgrad.node.migration.procedure import Checked, check_old_ledgers
 from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.run import FORMAT
@@ -32,9 +32,11 @@ def run(arguments: Namespace) -> None:
     earlier += [Checked(FORMAT, last.step, last.height) for last in report.earlier]
     check_earlier_steps(home, [old.steps for old in earlier])
     say(f"Run {report.name!r} ({report.run_id.hex()[:12]})")
-    say(
-        f"Checked the certificates, audits and verdicts of {report.blocks} blocks, with {report.steps} steps."
-    )
+    ruled = len(report.ruled)
+    if ruled == report.blocks:
+        say(f"Checked the certificates, audits and verdicts of {ruled} blocks, with {report.steps} steps.")
+    else:
+        _say_what_is_pruned(report)
     if home.run().task.has_rounds:
         say("Checked that each round in those steps was confirmed by its checkers.")
     for format_, steps, blocks in earlier:
@@ -49,7 +51,18 @@ def run(arguments: Namespace) -> None:
         say(f"Not recomputed, so resting on their certificates alone: steps {_ranges(skipped)} ({why}).")
     for ban in report.bans:
         say(f"Peer {ban.news.peer} was banned in block {ban.height} ({ban.news.reason}): {_grounds(ban)}.")
+    for peer, height in sorted(report.unseen_bans.items()):
+        say(f"Peer {peer} was banned in block {height}: this peer never held the trial's blocks.")
     say("No fault found.")
+
+
+def _say_what_is_pruned(report: Report) -> None:
+    lacking = report.blocks - len(report.ruled) - len(report.signed)
+    say(f"The run has {report.blocks} blocks, with {report.steps} steps.")
+    say(f"This peer has pruned or never held {lacking} of them. An archive can check them all.")
+    say(f"Checked only the signatures of blocks {_ranges(report.signed)}, and the states that they name.")
+    if report.ruled:
+        say(f"Checked the certificates, audits and verdicts of blocks {_ranges(report.ruled)}.")
 
 
 def _grounds(ban: Ban) -> str:

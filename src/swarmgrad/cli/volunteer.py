@@ -64,7 +64,7 @@ def take_part(arguments: Namespace) -> NoReturn:
     breaks = None
     if not arguments.for_good:
         with home.locked():
-            trim_log(home.events_file, home.settings().ledger_bytes)
+            trim_log(home.events_file, home.settings().log_room)
         kept = history_needed(home.run(), home.settings())
         breaks = Breaks(home, home.settings(), pruned_bytes=kept, returning=arguments.returning)
         _sit_out(home, breaks)

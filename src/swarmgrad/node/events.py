@@ -1,6 +1,7 @@
 """events.jsonl: one JSON object a line, for people, dashboards and outside checks."""
 
 import os
+import re
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -9,7 +10,9 @@ from typing import Any
 
 import msgspec
 
-ROTATE_BYTES = 64 << 20
+ROTATE_BYTES, VOLUNTEERS_BYTES = 64 << 20, 2 << 20
+SUMMARY_BYTES = 256 << 10
+_LASTING = re.compile(rb'^\{"event":"(?:loss|continued)".*', re.MULTILINE)
 Event = dict[str, Any]
 
 
@@ -21,13 +24,48 @@ def parse_events(data: bytes) -> Iterator[Event]:
 
 
 def recent_events(path: Path, size: int = 1 << 20) -> list[Event]:
-    """The events in the file's last `size` bytes."""
-    try:
-        with path.open("rb") as file:
-            file.seek(max(0, path.stat().st_size - size))
-            return list(parse_events(file.read()))
-    except FileNotFoundError:
-        return []
+    """The events in the log's last `size` bytes."""
+    data = b""
+    for part in path, older(path):
+        with suppress(FileNotFoundError), part.open("rb") as file:
+            file.seek(max(0, os.fstat(file.fileno()).st_size - size + len(data)))
+            data = file.read() + b"\n" + data
+    return list(parse_events(data))
+
+
+def older(path: Path) -> Path:
+    return path.with_suffix(".jsonl.1")
+
+
+def summary(path: Path) -> Path:
+    """What lasts of the lines before those of the `older` file: changes of run, and some losses."""
+    return path.with_name("losses.jsonl")
+
+
+def summarize(path: Path, dropped: bytes) -> None:
+    """Add to the summary. Its losses are thinned evenly, so that it always spans the whole run."""
+    target, draft = summary(path), summary(path).with_suffix(".draft")
+    # A crash may have come between the summary and the dropping.
+    lines = dict.fromkeys(_LASTING.findall((target.read_bytes() if target.exists() else b"") + dropped))
+    events, stride = list(parse_events(b"\n".join(lines))), 1
+    while len(data := msgspec.json.Encoder().encode_lines(events)) > SUMMARY_BYTES and stride < 1 << 32:
+        stride *= 2
+        events = list(_thinned(events, stride))
+    with draft.open("wb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(target)
+
+
+def _thinned(events: list[Event], stride: int) -> Iterator[Event]:
+    last = None
+    for event in events:
+        if event["event"] != "loss" or not isinstance(step := event.get("step"), int):
+            yield event
+        elif step // stride != last:
+            last = step // stride
+            yield event
 
 
 def _in_utf8(value: Any) -> Any:
@@ -36,14 +74,14 @@ def _in_utf8(value: Any) -> Any:
 
 
 def file_limit(room: int) -> int:
-    return min(ROTATE_BYTES, room // 4 or ROTATE_BYTES)
+    return min(VOLUNTEERS_BYTES, room // 4) or ROTATE_BYTES
 
 
 class EventLog:
     """A log that cannot be written loses lines, and never stops the peer."""
 
     def __init__(self, path: Path, room: int = 0) -> None:
-        """Its two files take at most half of the `room`, if one is given."""
+        """It is kept short if it has only a limited `room`."""
         self._path, self._most = path, file_limit(room)
         self._file = self._open()
         self._size = os.fstat(self._file).st_size
@@ -59,7 +97,9 @@ class EventLog:
             self._torn = os.write(self._file, line) < len(line)
             self._size += len(line)
             if self._size > self._most:
-                self._path.replace(self._path.with_suffix(".jsonl.1"))
+                with suppress(OSError):
+                    summarize(self._path, older(self._path).read_bytes())
+                self._path.replace(older(self._path))
                 old, self._file, self._size = self._file, self._open(), 0
                 os.close(old)
         return event

@@ -65,5 +65,10 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """By default, the run's last step."""
 
     @property
+    def log_room(self) -> int:
+        """0 leaves the log long."""
+        return 0 if self.archive else self.ledger_bytes
+
+    @property
     def disk_limit(self) -> int:
         return self.disk_bytes + (self.data_bytes or 0) + self.ledger_bytes

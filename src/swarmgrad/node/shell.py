@@ -83,7 +83,7 @@ class Shell:
             # A start that fails lets go of the folder, so that it can be tried again.
             store = opened.enter_context(closing(Store(home.path, mapped_bytes=mapped_bytes(run, settings))))
             home.mark_running()
-            self._log = opened.enter_context(closing(EventLog(home.events_file, settings.ledger_bytes)))
+            self._log = opened.enter_context(closing(EventLog(home.events_file, settings.log_room)))
             self._scrubber = Scrubber(store)
             if damaged := self._scrubber.sample():
                 self._log.write("repaired", {"files": damaged})

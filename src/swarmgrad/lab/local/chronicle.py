@@ -1,13 +1,14 @@
 """What a report needs of one peer's ledger."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextlib import closing, suppress
 
 from msgspec import Struct
 
 from swarmgrad.crypto.keys import TrustingVerifier
 from swarmgrad.errors import Invalid
-from swarmgrad.node.compute.history import commits
+from swarmgrad.node.compute import bases
+from swarmgrad.node.compute.history import commits, sound_blocks
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules import ledger
@@ -35,30 +36,67 @@ class Chronicle(Struct):
     late_rounds: int = 0
 
 
-def read_chronicle(home: Home) -> Chronicle:
-    first = ledger.genesis(home.run(), home.run_blob().digest, TrustingVerifier())
-    return replay(first, _commits(home))
+UNKNOWN = Turnout(b"", b"", [])
+"""A step of an earlier run, or one that every peer had pruned before it was read."""
 
 
-def _commits(home: Home) -> Iterator[Commit]:
-    with closing(Store(home.path, readonly=True)) as store:
-        yield from commits(store)
+class Chronicler:
+    """Follows a run's ledger from any of its peers. It must keep up, since they prune."""
+
+    def __init__(self, view: View) -> None:
+        self.view, self.chronicle = view, Chronicle()
+        self._skip_to(view)
+
+    @classmethod
+    def for_run(cls, home: Home) -> "Chronicler":
+        return cls(ledger.genesis(home.run(), home.run_blob().digest, TrustingVerifier()))
+
+    def _skip_to(self, view: View) -> None:
+        self.view, step, chronicle = view, view.state.training.step, self.chronicle
+        chronicle.steps += [UNKNOWN] * (step - len(chronicle.steps))
+        chronicle.banned = dict.fromkeys(map(int, view.state.membership.banned), step) | chronicle.banned
+
+    def read(self, home: Home, *, skipping: bool = True) -> bool:
+        """Read on, if need be `skipping` what the peer lacks. Returns whether it has all that I have read."""
+        with closing(Store(home.path, readonly=True)) as store:
+            view = self.view
+            if view.height < store.first():
+                if not (state := bases.oldest(store) if skipping else None):
+                    return False
+                self._skip_to(View(view.run, view.domain, view.verifier, state))
+                for peer, height in state.membership.banned_at.items():
+                    for block in sound_blocks(store, height, height):
+                        self.chronicle.banned[peer] = block.step
+            self.follow(commits(store, self.view.height))
+            return store.height() >= self.view.state.height
+
+    def follow(self, history: Iterable[Commit]) -> Chronicle:
+        """As far as it is sound."""
+        chronicle = self.chronicle
+        with suppress(Invalid):
+            for commit in history:
+                before, (block, view) = self.view, ledger.accept(self.view, commit)
+                self.view = view
+                chronicle.late_rounds += commit.certificate.round > 0
+                if block.work:
+                    used = [result.contributors for result in block.work.slices]
+                    seated, banned = bitmap.pack(before.grid.place), bitmap.pack(view.state.membership.banned)
+                    chronicle.steps.append(Turnout(seated, banned, used))
+                chronicle.banned |= {news.peer: block.step for news in view.news if news.event == "banned"}
+                chronicle.suspended |= {news.peer for news in view.news if news.event == "suspended"}
+        chronicle.keys = [member.key for member in self.view.state.membership.members]
+        return chronicle
+
+
+def read_chronicle(home: Home, begun: Chronicler | None = None) -> Chronicle:
+    """That of one peer's ledger. What has been read of the run already fills in what it has pruned."""
+    own = Chronicler.for_run(home)
+    with suppress(Invalid):
+        if begun and begun.read(home):
+            return begun.chronicle
+        own.read(home)
+    return own.follow(())
 
 
 def replay(view: View, history: Iterable[Commit]) -> Chronicle:
-    """Follows the ledger from its first view, as far as it is sound."""
-    chronicle = Chronicle()
-    chronicle.steps = [Turnout(b"", b"", [])] * view.run.start
-    chronicle.banned = dict.fromkeys(view.state.membership.banned, view.run.start)
-    with suppress(Invalid):
-        for commit in history:
-            before, (block, view) = view, ledger.accept(view, commit)
-            chronicle.late_rounds += commit.certificate.round > 0
-            if block.work:
-                used = [result.contributors for result in block.work.slices]
-                seated, banned = bitmap.pack(before.grid.place), bitmap.pack(view.state.membership.banned)
-                chronicle.steps.append(Turnout(seated, banned, used))
-            chronicle.banned |= {news.peer: block.step for news in view.news if news.event == "banned"}
-            chronicle.suspended |= {news.peer for news in view.news if news.event == "suspended"}
-    chronicle.keys = [member.key for member in view.state.membership.members]
-    return chronicle
+    return Chronicler(view).follow(history)

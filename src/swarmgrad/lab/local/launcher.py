@@ -3,11 +3,12 @@
 import signal
 import time
 from contextlib import closing, suppress
+from itertools import product
 
 from msgspec.structs import replace
 
 from swarmgrad.errors import Diverged, Invalid, UserError
-from swarmgrad.lab.local.chronicle import Chronicle, read_chronicle
+from swarmgrad.lab.local.chronicle import Chronicle, Chronicler, read_chronicle
 from swarmgrad.lab.local.crew import Crew
 from swarmgrad.lab.local.faults import Faults
 from swarmgrad.lab.local.nursery import OUTPUT, Exited
@@ -29,6 +30,8 @@ OWNER_SECONDS = 3.0
 """A peer that asks for `--moved` gets it once no peer has caught up any further for this long."""
 BANNED_SECONDS = 60.0
 """Banned peers hear nothing more, so a machine that holds only attackers stops after this much silence."""
+CHRONICLE_STEPS = 32
+"""The ledger is read this often, before the peers can prune it."""
 NEWS = {"banned": -1, "suspended": 0, "joined": 1, "left": -1, "evicted": -1, "readmitted": 1}
 """What is worth a line, and how it changes the number of members."""
 SIGNS_OF_CATCHING_UP = ("started", "committed", "applied", "replayed", "loaded", "downloading", "finished")
@@ -53,6 +56,7 @@ class Launcher:
         self._launched = self._stirred = self._looked_at = time.time()
         self._finished_at: float | None = None
         self._last_exit = ""
+        self._chronicler, self._chronicled = Chronicler.for_run(swarm.home(swarm.numbers[0])), 0
         self._read()
         self._progress.members -= len(self.trace.banned)
 
@@ -103,7 +107,19 @@ class Launcher:
             peers = ", ".join(map(str, fault.named))
             self._progress.say(f"step {self.trace.last_step}: {fault.action} {peers}".strip())
         self._give_owners_word()
+        self._keep_chronicle()
         self._progress.show()
+
+    def _foremost(self) -> list[int]:
+        return sorted(self.swarm.numbers, key=lambda number: -self.trace.applied[number])
+
+    def _keep_chronicle(self) -> None:
+        if self.trace.last_step >= self._chronicled + CHRONICLE_STEPS:
+            self._chronicled = self.trace.last_step
+            for skipping, number in product((False, True), self._foremost()[:3]):
+                with suppress(UserError, Invalid, OSError):  # The scenario may be wiping that disk.
+                    if self._chronicler.read(self.swarm.home(number), skipping=skipping):
+                        return
 
     def _give_owners_word(self) -> None:
         """Make the check that a lost disk asks for, and stop its peer, to start it with `--moved`."""
@@ -222,9 +238,9 @@ class Launcher:
     def chronicle(self) -> tuple[int, Chronicle]:
         """The longest ledger that an honest peer holds, with that peer's number."""
         best = self.swarm.numbers[0], Chronicle()
-        for number in sorted(self.swarm.numbers, key=lambda number: -self.trace.applied[number]):
+        for number in self._foremost():
             with suppress(UserError):
-                found = read_chronicle(self.swarm.home(number))
+                found = read_chronicle(self.swarm.home(number), self._chronicler)
                 best = max((number, found), best, key=lambda pair: len(pair[1].steps))
                 if len(found.steps) >= self.trace.last_step:
                     break

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from swarmgrad.lab.local.chronicle import Chronicle
+from swarmgrad.lab.local.chronicle import UNKNOWN, Chronicle
 from swarmgrad.lab.local.watch import Trace
 from swarmgrad.node.events import Event
 from swarmgrad.node.storage.files import write_durably
@@ -108,6 +108,7 @@ def build_report(
     numbers = [by_key.get(key, peer) for peer, key in enumerate(chronicle.keys)]
     durations = _durations(trace)
     seconds = list(durations.values())
+    unread = {step for step, record in enumerate(chronicle.steps, 1) if record == UNKNOWN}
     per_step, used, due = _gradients(trace, chronicle, numbers)
     banned = sorted(numbers[peer] for peer in {*chronicle.banned, *trace.banned} if peer < len(numbers))
     losses = sorted(trace.losses.items())
@@ -117,7 +118,7 @@ def build_report(
         "peers": len(numbers),
         "steps": len(chronicle.steps),
         "violations": _violations(trace, chronicle, banned),
-        "goodput": _goodput(trace, per_step, durations),
+        "goodput": _goodput(trace, per_step, {step: durations[step] for step in durations.keys() - unread}),
         "honest_share": _ratio(sum(per_step), due.total()),
         "median_step_seconds": _percentile(seconds, 50),
         "p99_step_seconds": _percentile(seconds, 99),

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from swarmgrad.node.events import Event, parse_events
+from swarmgrad.node.events import Event, older, parse_events
 from swarmgrad.protocol.types.run import FULL_EFFORT
 
 
@@ -15,7 +15,7 @@ class Tail:
 
     def __init__(self, path: Path) -> None:
         self._path, self._offset = path, 0
-        self._rotated = path.with_suffix(".jsonl.1")
+        self._rotated = older(path)
         self._inode: int | None = None
 
     def read(self) -> list[Event]:

@@ -283,6 +283,14 @@ def _pass_old_damage(store: Store, run: Run, sound: set[int]) -> int:
     return 1
 
 
+def _lacks_first_base(store: Store, run: Run) -> bool:
+    """That shows a pruned ledger even if the record of its start is lost."""
+    with suppress(Invalid):
+        oldest = bases.decode_state(bases.unchecked(store, min(bases.heights(store), default=0)))
+        return oldest.training.checkpoint[0] > run.start + run.rules.checkpoint_steps
+    return False
+
+
 def _find_damage(store: Store, run: Run) -> Gaps:
     """No sound block is deleted, since nobody else may have it."""
     store.gaps, sound = (), store.sound_heights()
@@ -294,7 +302,7 @@ def _find_damage(store: Store, run: Run) -> Gaps:
 
     first = store.first()
     whole = sound.issuperset(range(first, end)) and any(_stored_states(store))
-    if not whole and (first > 1 or end - len(sound) > RECENT):
+    if not whole and (first > 1 or end - len(sound) > RECENT or _lacks_first_base(store, run)):
         first = _pass_old_damage(store, run, sound)
 
     def parent_of(height: int) -> bytes | None:

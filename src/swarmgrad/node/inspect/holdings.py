@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from swarmgrad.errors import Diverged, Invalid
-from swarmgrad.node.events import EventLog, parse_events, recent_events
+from swarmgrad.node.events import EventLog, older, parse_events, recent_events
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.packs import Packs, check_packs
 from swarmgrad.node.storage.records import cast_suspicion
@@ -38,7 +38,7 @@ def milestones(home: Home) -> list[Milestone]:
 def _milestones_by_run(home: Home) -> list[list[Milestone]]:
     """Oldest first. What came before an undo may be the present run's, and is left out."""
     found: list[list[Milestone]] = [[]]
-    for path in (home.events_file.with_suffix(".jsonl.1"), home.events_file):
+    for path in (older(home.events_file), home.events_file):
         with suppress(FileNotFoundError):
             for event in parse_events(path.read_bytes()):
                 if event.get("event") == "continued":

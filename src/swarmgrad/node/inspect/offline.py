@@ -133,10 +133,10 @@ class Reader:
         model = history.model_at(max(state.training.hashed_step, self.run.start), exactly=False)
         if model is None:
             raise UserError(f"{self.home.path} holds no model yet: let the peer run until it has caught up")
-        self.check_published(model)
-        if model.step == state.training.step - 1 and (
-            work := history.block(history.height_of(state.training.step)).work
-        ):
+        # A peer that has gone on from a later state may lack the block after its old ledger's last.
+        if model.step == self.run.start or history.publisher(model.step) or history.find(model.step + 1):
+            self.check_published(model)
+        if model.step == state.training.step - 1 and (work := next(history.works(model.step + 1, 1), None)):
             history.advance(model, work)
         return model
 

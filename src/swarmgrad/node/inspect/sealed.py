@@ -107,6 +107,14 @@ class _Snapshot(Struct, frozen=True):
     height: int
 
 
+class _Membership(Struct, frozen=True):
+    members: list[_Member]
+
+
+class _State(Struct, frozen=True):
+    membership: _Membership
+
+
 def height_of(snapshot: bytes) -> int:
     return _decode(snapshot, _Snapshot).height
 
@@ -117,7 +125,30 @@ def links(run_file: bytes, records: Iterable[bytes], verifier: Verifier) -> Iter
     keys = [_voting_key(member, verifier) for member in run.founders]
     _require(len(set(keys)) == len(keys), "two founders share a key")
     yield (link := _first_link(run, run_id))
-    for height, record in enumerate(records, 1):
+    yield from _follow(link, run_id, keys, records, verifier)
+
+
+def links_from(run_file: bytes, state: bytes, records: Iterator[bytes], verifier: Verifier) -> Iterator[Link]:
+    """Those of a pruned ledger, whose first record names the `state`. That has the members' keys."""
+    members, founders = _decode(state, _State).membership.members, _decode(run_file, _Run).founders
+    keys = [_voting_key(member, verifier) for member in members]
+    _require(keys[: len(founders)] == [founder.bls_key for founder in founders], "a state of other founders")
+    data = _decode(next(records, b""), _Commit).block
+    link = _link(_decode(data, _Block), digest(data))
+    _require(link.names(state), f"the stored state is not the one that block {link.height} names")
+    yield link
+    yield from _follow(link, digest(run_file), keys, records, verifier)
+
+
+def _link(block: _Block, tip: bytes) -> Link:
+    seal = block.seal
+    return Link(block.height, tip, block.step, _marked(seal.voters), _marked(seal.banned), seal.state)
+
+
+def _follow(
+    link: Link, run_id: bytes, keys: list[bytes], records: Iterable[bytes], verifier: Verifier
+) -> Iterator[Link]:
+    for height, record in enumerate(records, link.height + 1):
         commit = _decode(record, _Commit)
         block, tip = _decode(commit.block, _Block), digest(commit.block)
         _require((block.height, block.parent) == (height, link.tip), f"block {height} is misplaced")
@@ -132,9 +163,9 @@ def links(run_file: bytes, records: Iterable[bytes], verifier: Verifier) -> Iter
             _require(signed, f"block {height} has a forged certificate")
         joined = (_decode(entry.first, _Member) for entry in block.entries if entry.tag == "application")
         keys += (_voting_key(member, verifier) for member in joined)
-        voters, banned = _marked(block.seal.voters), _marked(block.seal.banned)
-        _require(max(voters, default=0) < len(keys), f"block {height} names a voter that is no member")
-        yield (link := Link(height, tip, block.step, voters, banned, block.seal.state))
+        link = _link(block, tip)
+        _require(max(link.voters, default=0) < len(keys), f"block {height} names a voter that is no member")
+        yield link
 
 
 def _first_link(run: _Run, run_id: bytes) -> Link:

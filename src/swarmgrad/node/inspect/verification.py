@@ -1,18 +1,20 @@
-"""Checks a peer's folder from genesis, trusting nothing in it. Any fault raises `Invalid`."""
+"""Checks a peer's folder from its oldest state, or from genesis. Any fault raises `Invalid`."""
 
+from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass, field
-from itertools import islice
 
 import msgspec
 
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.checkpoints import Checkpoint, Cutter
-from swarmgrad.node.compute.history import PAGE, SNAPSHOT, WAL_RECORD, commits
+from swarmgrad.node.compute.history import PAGE, SNAPSHOT, WAL_RECORD
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect import holdings, sealed
-from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect import holdings, sealed, stretches
+from swarmgrad.node.inspect.offline import TRIES, Reader
 from swarmgrad.node.inspect.retrial import Ban, retry
 from swarmgrad.node.storage.packs import check_packs
 from swarmgrad.node.storage.pruning import pruned_below
@@ -20,9 +22,10 @@ from swarmgrad.node.storage.store import DATABASE, Store
 from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.jobs import WalRecord
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
-from swarmgrad.protocol.types.blocks import Work, parse, require
+from swarmgrad.protocol.types.blocks import Block, Commit, Work, decode_block, parse, require
 from swarmgrad.protocol.types.run import FORMAT, format_of
 
 
@@ -31,23 +34,39 @@ class Report:
     name: str
     run_id: bytes
     blocks: int = 0
+    ruled: list[int] = field(default_factory=list)
+    """The heights of the blocks that were checked by the rules."""
+    signed: list[int] = field(default_factory=list)
+    """Those that no stored state comes before, so that only their signatures could be checked."""
     steps: int = 0
     files: int = 0
     replayed: list[int] = field(default_factory=list)
     """The steps whose state hash was recomputed from their aggregate."""
     checkpoints: list[int] = field(default_factory=list)
     bans: list[Ban] = field(default_factory=list)
+    unseen_bans: dict[int, int] = field(default_factory=dict)
+    """By peer, the height of each ban whose blocks the folder never had."""
     earlier: list[sealed.Link] = field(default_factory=list)
     """The last of each earlier run of today's format."""
     obstacle: str = ""
     """Why the initial parameters could not be computed here."""
 
 
-def verify(home: Home) -> Report:
+def _check_present(home: Home, tries: int = TRIES) -> Report:
     # The log is read before the store is opened, so a running peer can only have more than it claims.
     log = holdings.milestones(home)
     with closing(Reader(home)) as reader:
-        report = _Verification(reader, log).run()
+        first = reader.store.first()
+        try:
+            return _Verification(reader, log).run()
+        except Invalid:
+            if not tries or reader.store.first() == first:
+                raise
+    return _check_present(home, tries - 1)  # Its peer may have pruned what was being read.
+
+
+def verify(home: Home) -> Report:
+    report = _check_present(home)
     for folder in holdings.earlier_runs(home):
         try:
             report.files += _check_earlier(folder, report)
@@ -69,17 +88,23 @@ def _check_earlier(folder: Home, report: Report) -> int:
 
 def _check_seals(run_file: bytes, store: Store) -> sealed.Link:
     """Returns the last."""
-    records = (
-        record for first in range(1, store.height() + 1, PAGE) for record in store.records(first, PAGE)
-    )
-    snapshot = store.get(SNAPSHOT)
+    snapshot, first, links = store.get(SNAPSHOT), store.first(), None
     saved = sealed.height_of(snapshot) if snapshot else 0
-    for link in sealed.links(run_file, records, Verifier()):
+    if first > 1:
+        base = next((height for height in bases.heights(store) if height >= first), saved)
+        state = bases.unchecked(store, base) or snapshot or b""
+        links = sealed.links_from(run_file, state, _records(store, base), Verifier())
+    for link in links or sealed.links(run_file, _records(store, 1), Verifier()):
         if snapshot and link.height == saved:
             require(link.names(snapshot), "the stored snapshot is not the state that its block names")
     saved = max(saved, _voted_after(store))
     require(saved <= link.height, f"the ledger ends at block {link.height}, but had reached block {saved}")
     return link
+
+
+def _records(store: Store, start: int) -> Iterator[bytes]:
+    for first in range(start, store.height() + 1, PAGE):
+        yield from store.records(first, PAGE)
 
 
 def _voted_after(store: Store) -> int:
@@ -92,7 +117,7 @@ class _Verification:
     def __init__(self, reader: Reader, log: list[holdings.Milestone]) -> None:
         self._reader, self._log, self._run, self._store = reader, log, reader.run, reader.store
         self._report = Report(reader.run.name, reader.run_id)
-        self._step_at = [reader.run.start]
+        self._step_at = {0: reader.run.start}
         self._hashes = {reader.run.start: reader.run.calibration.initial_digest}
         self._manifests = {reader.run.start: reader.run.checkpoint}
         self._duty = holdings.Duty()
@@ -106,33 +131,73 @@ class _Verification:
         return self._report
 
     def check_ledger(self) -> View:
-        store, report, view = self._store, self._report, self._reader.genesis()
-        founders = self._run.founders
-        require(len({member.bls_key for member in founders}) == len(founders), "two founders share a key")
-        for peer, member in enumerate(founders):
-            proved = view.verifier.verify_possession(member.key, member.bls_key, member.bls_proof)
-            require(proved, f"founder {peer} has no proof of its key")
-        snapshot = parse(msgspec.msgpack.Decoder(State), data) if (data := store.get(SNAPSHOT)) else None
-        report.blocks = store.height()
-        self._require_height(max(snapshot.height if snapshot else 0, _voted_after(store)))
+        store, report, genesis = self._store, self._report, self._reader.genesis()
+        snapshot = bases.decode_state(data) if (data := store.get(SNAPSHOT)) else None
+        voted, report.blocks = _voted_after(store), store.height()
+        self._require_height(max(snapshot.height if snapshot else 0, voted))
+        require(store.has_all_kept(), "the ledger has lost an old block that it had kept")
+        known = self._reader.view() if store.first() > 1 else genesis
+        self._check_members(known)
 
-        for commit in islice(commits(store), report.blocks):
-            before = view.state
+        view, last = genesis, dict[int, Commit]()
+        for height, commit in stretches.held(store, report.blocks):
+            cached = snapshot if snapshot and snapshot.height == height else None
             try:
-                block, view = ledger.accept(view, commit)
+                if view.height == height:
+                    block, view = self._accept(view, commit)
+                else:
+                    block = stretches.check_signed(known, height, commit, last.get(height - 1))
+                    report.signed.append(height)
+                    state = bases.state_at(store, height) or cached
+                    if state and (state.tip, seal_of(state)) == (digest(commit.block), block.seal):
+                        view = View(view.run, view.domain, view.verifier, state)
             except Invalid as error:
-                raise Invalid(f"block {view.height} is not valid: {error}") from error
-            if block.state_hash:
-                agreed = self._hashes.setdefault(block.hashed_step, block.state_hash) == block.state_hash
-                require(agreed, f"block {block.height} publishes a second hash for step {block.hashed_step}")
-            if block.checkpoint:
-                self._manifests[block.hashed_step] = block.checkpoint
-            if snapshot and snapshot.height == block.height:
-                require(snapshot == view.state, "the stored snapshot is not the state that the blocks imply")
-            self._step_at.append(block.step)
-            report.bans += [Ban(news, block.height, before) for news in view.news if news.event == "banned"]
+                raise Invalid(f"block {height} is not valid: {error}") from error
+            require(
+                cached in (None, view.state), "the stored snapshot is not the state that the blocks imply"
+            )
+            self._note(block)
+            last = {height: commit}
+        require(view.state.height == report.blocks, "the ledger has lost the state that it began with")
+        self._add_old_bans(view)
         report.steps = view.state.training.step
         return view
+
+    def _check_members(self, view: View) -> None:
+        members, founders = view.state.membership.members, self._run.founders
+        keys = [member.bls_key for member in members]
+        require(len(set(keys)) == len(keys), "two members share a key")
+        require(keys[: len(founders)] == [member.bls_key for member in founders], "a state of other founders")
+        for peer, member in enumerate(members):
+            proved = view.verifier.verify_possession(member.key, member.bls_key, member.bls_proof)
+            require(proved, f"member {peer} has no proof of its key")
+
+    def _accept(self, before: View, commit: Commit) -> tuple[Block, View]:
+        block, view = ledger.accept(before, commit)
+        before.successors.clear()  # Or the first view would keep every later one in memory.
+        banned = (news for news in view.news if news.event == "banned")
+        self._report.bans += [Ban(news, block.height, before.state) for news in banned]
+        self._report.ruled.append(block.height)
+        return block, view
+
+    def _note(self, block: Block) -> None:
+        if block.state_hash:
+            agreed = self._hashes.setdefault(block.hashed_step, block.state_hash) == block.state_hash
+            require(agreed, f"block {block.height} publishes a second hash for step {block.hashed_step}")
+        if block.checkpoint:
+            self._manifests[block.hashed_step] = block.checkpoint
+        self._step_at[block.height] = block.step
+
+    def _add_old_bans(self, view: View) -> None:
+        report, replayed = self._report, {ban.news.peer for ban in self._report.bans}
+        for peer, height in view.state.membership.banned_at.items():
+            if peer in replayed:
+                continue
+            if news := stretches.old_ban(self._store, view, peer, height):
+                report.bans.append(Ban(news, height, view.state))
+            else:
+                report.unseen_bans[peer] = height
+        report.bans.sort(key=lambda ban: ban.height)
 
     def _require_height(self, height: int) -> None:
         last = self._report.blocks
@@ -153,7 +218,7 @@ class _Verification:
                     entry.step <= state.training.hashed_step,
                     "the ledger has lost the block that ended the run",
                 )
-        self._duty = holdings.duty_of(self._log, self._step_at.__getitem__)
+        self._duty = holdings.duty_of(self._log, lambda height: self._step_at.get(height, -1))
         if not self._reader.home.events_file.exists():
             # Nothing shows that the peer ever skipped a step, so it is held to them all.
             self._duty.aggregates.update(range(self._run.start + 1, state.training.hashed_step + 1))
@@ -170,8 +235,9 @@ class _Verification:
         for ban in self._report.bans:
             bans.setdefault(ban.needs_step, []).append(ban)
         model = self._initial()
-        for block in islice(self._reader.history.blocks(1), self._report.blocks):
-            if block.work:
+        for _, commit in stretches.held(self._store, self._report.blocks):
+            if (block := decode_block(commit.block)).work:
+                model = model if model and model.step == block.step - 1 else None
                 for ban in bans.pop(block.step - 1, ()):
                     retry(ban, self._reader, view, model)
                 model = self._checkpoint(self._step(model, block.step, block.work), block.step)

@@ -10,12 +10,12 @@ from swarmgrad.crypto.keys import TrustingVerifier
 from swarmgrad.errors import Invalid
 from swarmgrad.node.compute.history import commits, latest_view, sound_blocks
 from swarmgrad.node.overview.bans import BanFinder
-from swarmgrad.node.overview.credit import Credit
 from swarmgrad.node.overview.log import RECENT_STEPS
 from swarmgrad.node.overview.report import Audits, OpenCase, PeerRow, Radius, Standing
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.braking import widening
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.parts import credit
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.trials.juries import votes_needed
 from swarmgrad.protocol.types import bitmap
@@ -51,12 +51,11 @@ class Chain:
         self.juries: dict[int, int] = {}
         """The size of the jury that banned each peer, where the replay saw it."""
         self.votes_needed: dict[int, int] = {}
-        self._credit = Credit()
         self._recent: deque[_Summary] = deque(maxlen=RECENT_STEPS)
 
     def refresh(self, store: Store) -> None:
         before = self.view.state.height
-        if store.height() - before > REPLAY_BLOCKS:
+        if store.height() - before > REPLAY_BLOCKS or before + 1 < store.first():
             view = latest_view(store, self.view)
         else:
             try:
@@ -71,7 +70,6 @@ class Chain:
         self.view = view
         with suppress(Invalid):
             self.bans.refresh(store, view)
-        self._credit.refresh(store, view.state.height, len(view.state.membership.members))
 
     def _replay(self, store: Store) -> View:
         view = self.view
@@ -111,6 +109,7 @@ class Chain:
 
     def peers(self) -> list[PeerRow]:
         state, recent = self.view.state, self._recent
+        batches = credit.batches(state.training.credit, len(state.membership.members)).tolist()
         audited = Counter(peer for summary in recent for peer in summary.audited)
         used = [0.0] * len(state.membership.members)
         steps: dict[int, int] = {}
@@ -127,17 +126,19 @@ class Chain:
                 self._standing(peer),
                 self.view.grid.place.get(peer),
                 {role: state.trials.suspensions[role][peer].until for role in roles if peer in roles[role]},
-                used[peer] / self._steps_due(peer, used[peer], steps.get(peer, 0)) if recent else None,
+                used[peer] / self._steps_due(peer, used[peer], batches[peer], steps.get(peer, 0))
+                if recent
+                else None,
                 audited[peer],
-                self._credit.batches(peer),
+                batches[peer],
                 state.membership.names.get(peer, ""),
             )
             for peer in map(PeerId, range(len(state.membership.members)))
         ]
 
-    def _steps_due(self, peer: PeerId, used: float, since_first: int) -> int:
+    def _steps_due(self, peer: PeerId, used: float, batches: float, since_first: int) -> int:
         """The recent steps that count for a peer: for a newcomer, only those since its first."""
-        is_new = peer >= len(self.view.run.founders) and 0 < self._credit.batches(peer) <= used + 1e-6
+        is_new = peer >= len(self.view.run.founders) and 0 < batches <= used + 1e-6
         return since_first if is_new else len(self._recent)
 
     def cases(self) -> list[OpenCase]:

@@ -10,7 +10,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from swarmgrad.node.events import Event, parse_events
+from swarmgrad.node.events import Event, older, parse_events, summary
 from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import Condition, Happening, Resources, Step
 from swarmgrad.node.overview.timing import Stopwatch
@@ -117,7 +117,10 @@ class Log:
             self._read(file, following=0)
 
     def _finish_rotated(self, following: int) -> None:
-        with suppress(FileNotFoundError), self._path.with_suffix(".jsonl.1").open("rb") as file:
+        if self._inode is None:
+            with suppress(FileNotFoundError), summary(self._path).open("rb") as file:
+                self._read(file, following)
+        with suppress(FileNotFoundError), older(self._path).open("rb") as file:
             if os.fstat(file.fileno()).st_ino != self._inode:
                 self._offset = 0
             self._read(file, following)

@@ -3,7 +3,7 @@
 from contextlib import suppress
 from pathlib import Path
 
-from swarmgrad.node.events import file_limit
+from swarmgrad.node.events import file_limit, older, summarize
 from swarmgrad.node.storage.files import write_durably
 
 LINE_BYTES = 64 << 10
@@ -12,11 +12,16 @@ LINE_BYTES = 64 << 10
 
 def trim_log(path: Path, room: int) -> None:
     """Drop its oldest lines. No peer may be writing it."""
-    most, older = file_limit(room), path.with_suffix(".jsonl.1")
-    for long in path, older:
-        with suppress(OSError), long.open("rb") as file:
-            if (excess := long.stat().st_size - most) > LINE_BYTES:
-                if long == path:
-                    older.unlink(missing_ok=True)  # Readers rely on a log without gaps.
-                file.seek(excess)
-                write_durably(long, file.read().partition(b"\n")[2])
+    most = file_limit(room)
+    with suppress(OSError):
+        if path.stat().st_size > most + LINE_BYTES:
+            with suppress(OSError):
+                summarize(path, older(path).read_bytes())
+            path.replace(older(path))
+            path.touch()
+    with suppress(OSError):
+        if (excess := older(path).stat().st_size - most) > LINE_BYTES:
+            data = older(path).read_bytes()
+            cut = data.find(b"\n", excess) + 1 or len(data)
+            summarize(path, data[:cut])
+            write_durably(older(path), data[cut:])

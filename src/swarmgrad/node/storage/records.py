@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import sqlite3
+import struct
 import tempfile
 import threading
 import time
@@ -27,6 +28,7 @@ CACHE = "state-"
 """A record whose name starts like this can be computed again, so its damage harms no other."""
 
 _FIRST = f"{CACHE}first".encode()
+_BOUNDARY = struct.Struct("<QQ")
 
 _TABLES = (
     "CREATE TABLE ledger (height INTEGER PRIMARY KEY, checksum BLOB NOT NULL, value BLOB NOT NULL)",
@@ -95,13 +97,13 @@ class Records:
     def begin_at(self, first_height: int, records: Iterable[bytes]) -> None:
         with self._writing() as database:
             _insert(database, first_height, records)
-            _put(database, _FIRST, first_height.to_bytes(8))
+            _set_first(database, first_height)
 
     def prune(self, below: int, kept: Collection[int]) -> None:
         bounds = [0, *sorted(height for height in kept if height < below), below]
         with self._writing() as database:
             database.executemany("DELETE FROM ledger WHERE height > ? AND height < ?", pairwise(bounds))
-            _put(database, _FIRST, max(below, _first(database)).to_bytes(8))
+            _set_first(database, max(below, _first(database)))
 
     def compact(self) -> None:
         """New blocks reuse the pages of pruned ones, so the file shrinks only if most of it is unused."""
@@ -118,8 +120,14 @@ class Records:
         return self._read(_first)
 
     def kept(self) -> list[int]:
-        query = "SELECT height FROM ledger WHERE height < ? ORDER BY height"
-        return self._read(lambda database: [row[0] for row in database.execute(query, (_first(database),))])
+        return self._read(lambda database: _heights_below(database, _first(database)))
+
+    def has_all_kept(self) -> bool:
+        def count(database: sqlite3.Connection) -> bool:
+            first, kept = _boundary(database)
+            return len(_heights_below(database, first)) >= kept
+
+        return self._read(count)
 
     def records(self, start: int, limit: int) -> list[bytes]:
         start = min(max(start, 1), _MAX_INTEGER)
@@ -380,10 +388,26 @@ def _height(database: sqlite3.Connection) -> int:
     return database.execute("SELECT max(height) FROM ledger").fetchone()[0] or 0
 
 
-def _first(database: sqlite3.Connection) -> int:
-    """Without a sound record of it, all that is missing counts as damage."""
+def _boundary(database: sqlite3.Connection) -> tuple[int, int]:
+    """The first height of the unbroken ledger, and how many records were kept before it.
+
+    Without a sound record of that, all that is missing counts as damage.
+    """
     rows = database.execute("SELECT name, checksum, value FROM named WHERE name = ?", (_FIRST,)).fetchall()
-    return int.from_bytes(rows[0][2]) if rows and _is_sound(*rows[0]) else 1
+    return _BOUNDARY.unpack(rows[0][2]) if rows and _is_sound(*rows[0]) else (1, 0)
+
+
+def _first(database: sqlite3.Connection) -> int:
+    return _boundary(database)[0]
+
+
+def _heights_below(database: sqlite3.Connection, first: int) -> list[int]:
+    query = "SELECT height FROM ledger WHERE height < ? ORDER BY height"
+    return [height for (height,) in database.execute(query, (first,))]
+
+
+def _set_first(database: sqlite3.Connection, first: int) -> None:
+    _put(database, _FIRST, _BOUNDARY.pack(first, len(_heights_below(database, first))))
 
 
 def _insert(database: sqlite3.Connection, first_height: int, records: Iterable[bytes]) -> None:

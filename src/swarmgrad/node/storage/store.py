@@ -95,6 +95,10 @@ class Store:
         """The heights of the records before `first`, ascending."""
         return self._records.kept()
 
+    @disk_errors()
+    def has_all_kept(self) -> bool:
+        return self._records.has_all_kept()
+
     def _fill(self, heights: range) -> None:
         self.gaps = tuple(height for height in self.gaps if height not in heights)
 

@@ -9,7 +9,7 @@ from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules.membership import admission, membership, resting, shortage
-from swarmgrad.protocol.rules.parts import forfeits, radius
+from swarmgrad.protocol.rules.parts import credit, forfeits, radius
 from swarmgrad.protocol.rules.parts.carries import Carries
 from swarmgrad.protocol.rules.parts.debts import LANES, NOTHING_OWED
 from swarmgrad.protocol.rules.parts.exchange import Cast
@@ -270,6 +270,8 @@ def _do_work(view: View, state: State, block: Block, work: Work, *, vouched: boo
         state.training.step, state.training.step - view.run.start, view.dues, work, excused
     )
     resting.note_deliveries(view, state, work)
+    before, members = view.state.training, len(view.state.membership.members)
+    state.training.credit = credit.after(before.credit, members, work, before.efforts)
     return [news for target in sorted(targets) for news in membership.count_audit(state, target, work)]
 
 

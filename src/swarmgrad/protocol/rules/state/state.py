@@ -225,6 +225,8 @@ class Training(_Part, kw_only=True):
     speeds: Speeds = Speeds()
     turnout: float = 0.0
     """How many inputs a slice has lately had."""
+    credit: bytes = b""
+    """The work that each member has done. No rule reads it."""
 
     hands: dict[PeerId, bytes] = {}
     """The numbers of the dataset's batches that each member has been dealt and has not used."""

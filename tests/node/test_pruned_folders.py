@@ -1,0 +1,204 @@
+"""A folder whose ledger has been pruned: what stays in it, and that every reader still works on it."""
+
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from swarmgrad.cli.main import main
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.attacks import parts_for
+from swarmgrad.lab.local.chronicle import UNKNOWN, Chronicler, read_chronicle
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.node.compute import bases, horizon, upkeep
+from swarmgrad.node.compute.history import SNAPSHOT, remember
+from swarmgrad.node.events import EventLog
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect import offline, verification
+from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.salvage import course_of
+from swarmgrad.node.inspect.verification import verify
+from swarmgrad.node.overview.watcher import Watcher
+from swarmgrad.node.storage.records import cast_suspicion
+from swarmgrad.node.storage.store import DATABASE, EARLIER, Store
+from swarmgrad.protocol.types.run import Rules
+
+STEPS, BEST, LIAR = 140, 43, 6
+
+
+class OnDisk(Simulation):
+    """Its first host has a real store."""
+
+    def __init__(self, home, profiles):
+        self.home = home
+        super().__init__(profiles, seed=1, steps=STEPS, rules=Rules(checkpoint_steps=8), true_id=True)
+        home.save_run(self.run.encode())
+        self.chronicler = Chronicler.for_run(home)
+
+    def _add(self, profile):
+        host = super()._add(profile)
+        host.store = host.store if host.number else Store(self.home.path)
+        return host
+
+
+@pytest.fixture(scope="module")
+def swarm(tmp_path_factory):
+    profiles = [Profile() for _ in range(LIAR + 1)]
+    profiles[LIAR].parts = parts_for("bad-tile", first_step=12, settings={}, allies=[LIAR])
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(upkeep, "PRUNES_LEDGER", True)
+        patch.setattr(horizon, "RECENT_BLOCKS", 8)
+        swarm = OnDisk(Home(tmp_path_factory.mktemp("pruned")), profiles)
+        host = swarm.hosts[0]
+        host.engine._keeper.note_loss(BEST, 0.0)
+        host.store.write_pack("evidence", 3, [swarm.home.run_blob()])
+        for step in range(20, STEPS + 1, 20):
+            assert swarm.run_until(lambda: swarm.step_of(host) >= step, 120)  # noqa: B023
+            swarm.chronicler.read(swarm.home)
+        swarm.run_until(lambda: False, 2)
+    swarm.state = host.peer.ctx.view.state
+    assert swarm.state.membership.banned == {LIAR} and host.store.first() > 2 * BEST
+    host.store.close()
+    with closing(EventLog(swarm.home.events_file)) as log:
+        for note in (note for _, number, note in swarm.notes if number == 0):
+            log.write(note.event, note.fields)
+    return swarm
+
+
+@pytest.fixture
+def home(swarm, tmp_path, monkeypatch):
+    for module in offline, verification:
+        monkeypatch.setattr(module, "Verifier", FakeVerifier)
+    return Home(shutil.copytree(swarm.home.path, tmp_path / "home"))
+
+
+def edit(home, statement, *values):
+    with closing(sqlite3.connect(home.path / DATABASE)) as database, database:
+        assert database.execute(statement, values).rowcount
+
+
+def heights(home):
+    with closing(Store(home.path, readonly=True)) as store:
+        return store.kept(), store.first()
+
+
+def restart(swarm, home):
+    cast_suspicion(home.path / DATABASE)
+    with closing(Store(home.path)) as store:
+        return remember(store, swarm.run, swarm.run_id, FakeVerifier())
+
+
+def test_verify_says_what_is_pruned_and_tries_an_old_ban_again(swarm, home, capsys):
+    report = verify(home)
+    assert report.steps == report.replayed[-1] == STEPS and BEST in report.replayed
+    assert report.bans[0].height < heights(home)[1]
+    assert not main(["verify", str(home.path)])
+    said = capsys.readouterr().out
+    assert "has pruned" in said and "(wrong tile): recomputed the disputed work, which is wrong" in said
+
+
+def test_only_the_exhibits_of_the_ban_stay(home):
+    assert not list(home.packs.glob("evidence.3.*")) and list(home.packs.glob("evidence.*"))
+
+
+@pytest.mark.parametrize("which", ["kept", "first", "later"])
+def test_verify_tells_a_lost_block_from_a_pruned_one(home, which):
+    kept, first = heights(home)
+    lost = {"kept": kept[0], "first": first, "later": first + 9}[which]
+    edit(home, "DELETE FROM ledger WHERE height = ?", lost)
+    with pytest.raises(Invalid, match="lost"):
+        verify(home)
+
+
+@pytest.mark.parametrize("which", ["kept", "first"])
+def test_verify_checks_the_signatures_of_blocks_before_the_oldest_state(home, which):
+    kept, first = heights(home)
+    height = kept[0] if which == "kept" else first
+    with closing(Store(home.path)) as store:
+        (record,) = store.records(height, 1)
+        store.append(height, record[:-1] + bytes([record[-1] ^ 1]))
+    with pytest.raises(Invalid, match=f"block {height} is not valid"):
+        verify(home)
+
+
+def test_verify_checks_an_earlier_run_that_was_pruned(swarm, home):
+    earlier = Home(shutil.copytree(swarm.home.path, home.path / EARLIER / swarm.run_id.hex()[:12]))
+    assert [link.height for link in verify(home).earlier] == [swarm.state.height]
+    edit(earlier, "DELETE FROM ledger WHERE height = ?", swarm.state.height - 9)
+    with pytest.raises(Invalid, match="earlier run"):
+        verify(home)
+
+
+def test_the_overview_has_the_ban_and_the_credit_for_all_steps(swarm, home):
+    with closing(Watcher(home)) as watcher:
+        seen = watcher.look()
+    assert seen.step == STEPS and [(ban.peer, ban.reason) for ban in seen.bans] == [(LIAR, "wrong tile")]
+    assert all(0.9 * STEPS < row.batches <= STEPS for row in seen.peers[:LIAR])
+
+
+def test_the_last_step_and_the_best_one_can_be_exported(swarm, home, tmp_path, capsys):
+    assert not main(["export", str(home.path), str(tmp_path / "model.safetensors")])
+    assert swarm.hosts[1].engine.model.state_hash().hex() in capsys.readouterr().out
+    with closing(Reader(home)) as reader:
+        reader.check_published(next(course_of(reader, reader.task).models_from(BEST)))
+        assert reader.history.model_at(2 * BEST) is None
+
+
+def test_a_report_has_every_step_that_was_read_in_time(swarm, home):
+    followed, late = read_chronicle(home, swarm.chronicler), read_chronicle(home)
+    assert len(followed.steps) == len(late.steps) == STEPS and followed.banned == late.banned
+    assert UNKNOWN not in followed.steps and late.steps[0] == UNKNOWN
+    assert followed.steps[-24:] == late.steps[-24:]
+
+
+def lose_states(home):
+    for path in home.packs.glob(f"{bases.KIND}.*"):
+        path.unlink()
+
+
+def spoil(home, height):
+    edit(home, "UPDATE ledger SET value = x'00' WHERE height = ?", height)
+
+
+def spoil_header(home):
+    with (home.path / DATABASE).open("r+b") as file:
+        file.write(bytes(100))
+
+
+HARMS = {
+    "none": lambda home: None,
+    "cache": lambda home: edit(home, "DELETE FROM named WHERE name = ?", SNAPSHOT.encode()),
+    "boundary": lambda home: edit(home, "UPDATE named SET value = x'00' WHERE name = ?", b"state-first"),
+    "states": lose_states,
+    "kept block": lambda home: spoil(home, heights(home)[0][0]),
+    "old block": lambda home: spoil(home, heights(home)[1] + 1),
+    "header": spoil_header,
+}
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_restart_waits_for_nothing_that_others_may_have_pruned(swarm, home, harm):
+    HARMS[harm](home)
+    for _ in range(2):
+        memory = restart(swarm, home)
+        assert memory.view.state == swarm.state and not memory.gaps.blocks
+
+
+def test_a_restart_stops_before_a_recent_block_that_is_damaged(swarm, home):
+    spoil(home, damaged := swarm.state.height - 1)
+    memory = restart(swarm, home)
+    assert memory.view.height == damaged and list(memory.gaps.blocks) == [damaged]
+
+
+def test_a_peer_that_has_lost_every_state_keeps_its_blocks_and_may_not_vote(swarm, home):
+    first = heights(home)[1]
+    HARMS["cache"](home)
+    lose_states(home)
+    with pytest.raises(Invalid, match="the state that it began with"):
+        verify(home)
+    memory = restart(swarm, home)
+    assert memory.view.state.height == 0 and memory.gaps.end == swarm.state.height
+    with closing(Store(home.path)) as store:
+        assert store.sound_heights() >= set(range(first, swarm.state.height + 1))
