@@ -1,21 +1,18 @@
 """The block that an invitation names tells the true ledger from a second one."""
 
-from dataclasses import replace
-
-import pytest
 from msgspec import structs
 
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.sync.chain import HELD_LEDGER
 
 
 def restart_invited(swarm, host, state, **how):
+    host.anchor = state.height, state.tip
     swarm.restart([host], **how)
-    host.peer.ctx.options = replace(host.peer.ctx.options, anchor=(state.height, state.tip))
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="only a block that arrives is compared")
 def test_a_peer_does_not_resume_on_a_ledger_that_contradicts_its_new_invitation():
     swarm = WatchedSwarm(1)
     liar, victim = swarm.hosts[0], swarm.join(Profile())
@@ -35,6 +32,7 @@ def test_a_peer_does_not_resume_on_a_ledger_that_contradicts_its_new_invitation(
     restart_invited(swarm, victim, state)
     if swarm.run_until(lambda: len(swarm.noted("resumed", victim)) > starts, 10):
         raise BrokenPromise("it resumed on the second ledger")
+    assert swarm.noted("refused", victim)[-1]["reason"] == HELD_LEDGER
 
 
 def test_a_lost_disk_whose_invitation_names_a_block_that_nobody_has_goes_on_with_another():

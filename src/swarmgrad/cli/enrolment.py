@@ -60,18 +60,21 @@ def _prepare(home: Home, arguments: Namespace) -> None:
         )
     settings = home.settings() if home.settings_file.exists() else Settings()
     settings = _with_options(settings, arguments)
+    resuming = invite and not new and invite.run_id == home.run_blob().digest
     if invite:
         settings = replace(
             settings,
             network=invite.network,
             contacts=invite.callees,
-            invitation=invite.entry_pass,
+            invitation=invite.entry_pass or (settings.invitation if resuming else None),
             anchor=invite.anchor,
+            trust=invite.trust,
+            invited_at=invite.made_at,
         )
     data = _run_file(home, invite, settings.listen)
     run = decode_run(data)
     following = not new and data != home.run_blob().data
-    if invite and not _is_founder(home, run):
+    if invite and not _is_founder(home, run) and (invite.secret or not settings.invitation):
         check_admission(invite, run)
     if invite:
         _check_network(invite, run)

@@ -4,6 +4,7 @@ import dataclasses
 import os
 import secrets
 import shlex
+import time
 from argparse import ArgumentParser, Namespace
 from contextlib import closing, nullcontext
 from pathlib import Path
@@ -158,7 +159,9 @@ def _describe(founded: Run, home: Home, settings: Settings, expected: Expectatio
         say(f"At {address}, only peers {where} can join.")
     say(terms(founded))
     if founded.origin:
-        link = Invite(home.run_blob().digest, network, ((founded.inviter, address),), None)
+        link = Invite(
+            home.run_blob().digest, network, ((founded.inviter, address),), None, made_at=int(time.time())
+        )
         say(f"It starts after step {founded.start:,}. Members stop their peers, and follow with:")
         say(f"swarmgrad join {link}")
     say(f"Invite the volunteers: swarmgrad invite --count N{option}")

@@ -5,11 +5,15 @@ import time
 from argparse import ArgumentParser, Namespace
 from collections.abc import Sequence
 from contextlib import closing
+from itertools import islice
 
 from swarmgrad.arguments import between
 from swarmgrad.cli.options import add_home
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
+from swarmgrad.node.compute import bases
+from swarmgrad.node.compute.history import commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.net.addresses import run_network
@@ -18,7 +22,9 @@ from swarmgrad.node.setup.invitations import Invite, Secret, choose_contacts, ne
 from swarmgrad.node.succession.checks import continues
 from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile
 from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.rules.state.trust import trust_in
 from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.terminal import say
 
 PER_SECOND = 1 << 15
@@ -32,7 +38,10 @@ def configure(parser: ArgumentParser) -> None:
         "--count", type=between(1, 100_000), default=1, metavar="N", help="how many; each admits one peer"
     )
     what.add_argument(
-        "--renew", nargs="+", metavar="INVITE", help="give an invitation today's contacts; any member can"
+        "--renew",
+        nargs="*",
+        metavar="INVITE",
+        help="bring an invitation up to date, or give a line for a member who returns; any member can",
     )
     what.add_argument("--withdraw", nargs="+", metavar="INVITE", help="take back an unused invitation")
     what.add_argument("--withdraw-unused", action="store_true", help="take back all of them")
@@ -41,20 +50,26 @@ def configure(parser: ArgumentParser) -> None:
 def run(arguments: Namespace) -> None:
     home: Home = arguments.home
     with closing(Reader(home)) as reader:
-        view = reader.view()
+        view, base = reader.view(), bases.latest(reader.store)
     state, identity, settings = view.state, home.identity(), home.settings()
     if arguments.withdraw or arguments.withdraw_unused:
         return _withdraw(home, view, _read(home, view, arguments.withdraw) if arguments.withdraw else None)
     if not (contacts := choose_contacts(state, identity.key, settings.address)):
         raise UserError("no member can be dialled: start a peer with --address, and invite again")
     anchor = (state.height, state.tip) if state.height else None
+    trust: Trust | None = trust_in(view.run.rules, base or state)
+    made_at = int(time.time())
     secrets: Sequence[Secret | None]
     if arguments.renew and continues(home, read_invite(" ".join(arguments.renew)).run_id):
         say("That invitation is for an earlier run, so this line works only for a member's key.", sys.stderr)
         secrets = [None]
     elif arguments.renew:
         old = _read(home, view, arguments.renew)
-        secrets, anchor = [old.secret], old.anchor or anchor
+        secrets = [old.secret]
+        if not _holds_its_block(home, old):
+            anchor, trust, made_at = old.anchor, old.trust, old.made_at
+    elif arguments.renew is not None:
+        secrets = [None]
     elif view.run.rules.admission == "open":
         # A pass would skip probation and work only once, and an open run's string is made to be posted.
         secrets = [None]
@@ -63,7 +78,11 @@ def run(arguments: Namespace) -> None:
     else:
         raise UserError("only the run's organizer can invite: ask them, or --renew an invitation of theirs")
     for secret in secrets:
-        print(Invite(view.domain.run_id, run_network(settings, view.run), contacts, secret, anchor))
+        print(
+            Invite(
+                view.domain.run_id, run_network(settings, view.run), contacts, secret, anchor, trust, made_at
+            )
+        )
     return None
 
 
@@ -72,6 +91,16 @@ def _read(home: Home, view: View, words: Sequence[str]) -> Invite:
     if invite.run_id != view.domain.run_id:
         raise UserError(f"that invitation is for another run than the one in {home.path}: check --home")
     return invite
+
+
+def _holds_its_block(home: Home, invite: Invite) -> bool:
+    """Or has pruned it. A folder that is behind the invitation, or on another ledger, must not weaken it."""
+    if invite.anchor is None:
+        return True
+    height, named = invite.anchor
+    with closing(Reader(home)) as reader:
+        stored = islice(commits(reader.store, height, 1), 1)
+        return height <= reader.store.height() and all(digest(commit.block) == named for commit in stored)
 
 
 def _issue(home: Home, view: View, count: int) -> list[Secret]:

@@ -28,6 +28,8 @@ _SENTENCES = {
     "unpaused": "Enough peers are back.",
     "unreachable": "No peer can be reached ({reason}). Still trying.",
     "refused": "Not admitted: {reason}.",
+    "snapshot": "Going on from the signed state of step {step}.",
+    "forked": "Two blocks follow step {step}: {blocks[0]} and {blocks[1]}.",
     "downloading": "Downloading the model of step {step}.",
     "awaiting_data": "Waiting for training data. Peers {holders} may hold it, and {online} are in reach.",
     "stocking": "Downloading the task's files: {held} of {shards} are here.",

@@ -9,9 +9,10 @@ from swarmgrad.lab.simulator import Host, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.protocol import effects as fx
-from swarmgrad.protocol.jobs import SaveCommits, WalRecord
+from swarmgrad.protocol.jobs import SaveBase, SaveCommits, WalRecord
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, Certificate, Commit, Phase, Signed, decode_block
 from swarmgrad.protocol.types.statements import Statement, Vote
@@ -63,6 +64,10 @@ class Checker:
             case fx.Perform(SaveCommits(commits)):
                 for commit in commits:
                     self._on_commit(commit)
+            case fx.Perform(SaveBase(_, view)):
+                true = self._tips[view.state.height - 1 : view.state.height] == [view.state.tip]
+                true = true and self.blocks[view.state.height - 1].seal == seal_of(view.state)
+                _expect(true, f"host {host.number} has taken a false snapshot")
 
     def count_saved(self) -> None:
         """A step is saved once a majority of the honest voters have its block on disk. Call before a loss."""

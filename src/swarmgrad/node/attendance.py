@@ -18,8 +18,9 @@ from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import NOBODY, Options
 from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules.membership.membership import NO_ROOM_ON_PROBATION
-from swarmgrad.protocol.sync.chain import SECOND_LEDGER
+from swarmgrad.protocol.sync.chain import HELD_LEDGER, SECOND_LEDGER
 from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
+from swarmgrad.protocol.sync.snapshots import RENEW, TWO_LEDGERS
 from swarmgrad.protocol.types.blocks import encode
 from swarmgrad.protocol.types.messages import Status, Want
 from swarmgrad.protocol.types.run import PeerId
@@ -202,6 +203,12 @@ class Attendance:
             )
         if self._refusal == SECOND_LEDGER:
             raise UserError(f"{SECOND_LEDGER}: tell the other members, and join with a new --home")
+        if self._refusal == HELD_LEDGER:
+            raise UserError(
+                f"{HELD_LEDGER}: {RENEW}. If that fails too, tell the members, and join with a new --home"
+            )
+        if self._refusal == TWO_LEDGERS:
+            raise UserError(f"{TWO_LEDGERS}: tell the organizer, then {RENEW}")
         if self._refusal:
             raise UserError(
                 f"{self._refusal}: ask the organizer for a new one, or resume your peer with its --home"

@@ -98,6 +98,12 @@ class Marks:
             return vote if mark == self._inner(vote) else None
         return None
 
+    @property
+    def voted_at(self) -> float:
+        """When this folder last voted, in seconds since 1970, or 0."""
+        vote = self.last_vote()
+        return (self._home.path / INNER).stat().st_mtime if vote and vote.height else 0
+
     def recall(self, store: Store, run: Run, verifier: Verifier) -> RecoveredState:
         """What a starting peer knows, and how far it may trust that."""
         record = WalRecord(0)

@@ -3,7 +3,9 @@
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
+from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.protocol.types.run import Address, Name
 
 FORMAT = 1
@@ -41,6 +43,10 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     invitation: Pass | None = None
     anchor: tuple[int, bytes] | None = None
     """The height and digest of the block that the invitation names."""
+    trust: Trust | None = None
+    """The roll that it names."""
+    invited_at: int = 0
+    """When it was made, in seconds since 1970."""
     threads: Annotated[int, Meta(ge=1)] = 1
     device: str = "cpu"
     upload_mbit: Annotated[float, Meta(gt=0)] | None = None
@@ -63,6 +69,10 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     evaluate: bool = True
     stop_at: Annotated[int, Meta(ge=1)] | None = None
     """By default, the run's last step."""
+
+    def uninvited(self) -> "Settings":
+        """For a successor, whose peer would otherwise be held to the earlier run's invitation."""
+        return replace(self, invitation=None, anchor=None, trust=None, invited_at=0)
 
     @property
     def log_room(self) -> int:

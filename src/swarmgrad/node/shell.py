@@ -89,6 +89,10 @@ class Shell:
                 self._log.write("repaired", {"files": damaged})
             self.marks = Marks(home, run_id, parts.marks)
             memory = replace(self.marks.recall(store, run, Verifier()), owners_word=moved)
+            # A lost ledger is as old as the invitation, however lately its key has voted.
+            invited_at = settings.invited_at or home.run_file.stat().st_mtime
+            informed_at = max(invited_at, 0 if memory.blank else self.marks.voted_at)
+            memory = replace(memory, age=time.time() - informed_at)
             self._mended_at = memory.gaps.end
             self._later = later_addresses(store) if self._mended_at else {}
             """Whom to ask for a damaged block, since the members of its time may be gone."""
@@ -124,6 +128,7 @@ class Shell:
             settings.archive,
             data_bytes=room,
             anchor=settings.anchor,
+            trust=settings.trust,
             name=settings.name,
         )
         self.peer = parts.peer(options, memory)

@@ -34,12 +34,24 @@ from swarmgrad.protocol.pace import Pace
 from swarmgrad.protocol.rules.state.clock import Stopwatch
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed, encode
-from swarmgrad.protocol.types.messages import Apply, CallBack, Commits, Lack, Message, Refusal, Status, Want
+from swarmgrad.protocol.types.messages import (
+    Apply,
+    CallBack,
+    Commits,
+    Lack,
+    Message,
+    Refusal,
+    Status,
+    Trust,
+    Want,
+    WantBase,
+    WantCommits,
+)
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, Statement
 
 R = TypeVar("R")
-_FOR_ANYBODY = Status | Want | Lack | Apply | Refusal | CallBack
+_FOR_ANYBODY = Status | Want | WantBase | WantCommits | Lack | Apply | Refusal | CallBack
 """What a stranger may be sent, besides the run file. Its key may be in a later ledger than mine."""
 NOBODY = PeerId(-1)
 MISHAP_SECONDS = 10.0
@@ -59,6 +71,8 @@ class Options:
     archive: bool = False
     anchor: tuple[int, bytes] | None = None
     """The height and digest of a block that my invitation names. I follow no ledger without it."""
+    trust: Trust | None = None
+    """The roll that it names, for when that block is pruned."""
     name: str = ""
     data_bytes: int | None = None
     """The room for training data, if it is limited."""

@@ -13,6 +13,7 @@ from swarmgrad.protocol.rules.training import roots
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials.claims import Claim, Expected, Failure
 from swarmgrad.protocol.types.blocks import Commit, Finding, Outcome, Record, Signed, Work
+from swarmgrad.protocol.types.messages import Base, Trust
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Certified, Input, Recipe, Tile
 
@@ -273,6 +274,29 @@ class SaveCommits(Job[None]):
     """After the last of them."""
     bases: Sequence[State] = ()
     """The state after each of them that is the first to publish a checkpoint."""
+
+
+@dataclass(frozen=True)
+class SaveBase(Job[None]):
+    """Have my ledger begin with these blocks, and go on from the view after them."""
+
+    queue = Queue.DISK
+    vital = True
+    commits: Sequence[Commit]
+    view: View
+
+
+@dataclass(frozen=True)
+class FindBase(Job[Base | None]):
+    queue = Queue.SERVE
+    deferrable = foreign = True
+    trust: Trust
+
+
+class FindFirst(Job[int]):
+    """The height from which my ledger is unbroken."""
+
+    queue = Queue.SERVE
 
 
 @dataclass(frozen=True)

@@ -46,6 +46,7 @@ from swarmgrad.protocol.sync.giving_way import rest_seconds
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.sync.replica import Replica
 from swarmgrad.protocol.sync.rivals import Rivals
+from swarmgrad.protocol.sync.snapshots import Snapshots
 from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.sync.sync import Sync
 from swarmgrad.protocol.types import messages as wire
@@ -75,6 +76,8 @@ class RecoveredState:
     """Nothing outside the disk shows that it is not an old copy."""
     owners_word: bool = False
     """My owner says that no other copy has run, and that nobody has a later block."""
+    age: float = 0.0
+    """The seconds since my invitation was made or I last voted, by this machine's clock."""
 
 
 class Peer:
@@ -113,9 +116,10 @@ class Peer:
         self._departures = Departures(ctx, self._router, self._mempool.entries, self._reconsider)
         self._contributor = Contributor(ctx)
         self._sync = Sync(ctx, self._status)
-        self._rivals = Rivals(ctx)
+        self._rivals = Rivals(ctx, lambda: self.recovery.done)
+        self._snapshots = Snapshots(ctx, self.fetcher, self._jump, memory.age)
         self._status_poll = StatusPoll(ctx, self._router, self._status)
-        self.recovery = Recovery(
+        self.recovery: Recovery = Recovery(
             ctx,
             self._status_poll,
             partial(self._sync.say, "hello"),
@@ -180,6 +184,7 @@ class Peer:
                 self._guest_admission.link_up(event)
                 self._reachability.link_up(event)
                 self._puncher.link_changed(peer)
+                self._snapshots.link_changed(peer, incoming=event.incoming)
                 self.fetcher.linked()
                 self._sync.say("hello", [peer])
                 self._neighbourhood.addresses.tell(peer)
@@ -195,6 +200,7 @@ class Peer:
                 self._early.forget(peer)
                 self._spare_copies.forget(peer)
                 self._sync.forget(peer)
+                self._snapshots.link_changed(peer)
                 self.fetcher.refused(peer)
                 if self._cell and peer in ctx.down:
                     self._cell.on_link_down(peer)
@@ -217,6 +223,7 @@ class Peer:
             case fx.Start():
                 with own_state():
                     ctx.stopwatch.restart(ctx.now, exact=False)
+                    self._chain.compare_with_invitation(self._reconsider)
                     self._loader.start()
                     ctx.attempt(self._neighbourhood.update)
                     ctx.attempt(self._court.review)
@@ -305,6 +312,15 @@ class Peer:
             case wire.WantCommits(start) if ctx.serves(sender) and self._may_reply(sender):
                 if start <= self._sync.saved_height and self._may_read(sender, start):
                     self._sync.send_commits(sender, start)
+            case wire.Pruned(first):
+                self._snapshots.on_pruned(sender, first)
+                self._guest_admission.on_welcome(sender)
+            case wire.WantBase(trust) if ctx.serves(sender):
+                self._snapshots.serve(sender, trust)
+            case wire.Base():
+                self._snapshots.on_base(sender, message)
+            case wire.Commits() if self._snapshots.takes(sender, message):
+                pass
             case wire.Commits() if message.start <= ctx.view.height and not self._winding_down:
                 self._sync.mender.offer(sender, message)
                 taking_part = height is not None
@@ -386,6 +402,8 @@ class Peer:
     def _on_status(self, sender: PeerId, status: wire.Status) -> None:
         mine, served = self.ctx.view.height, self.ctx.serves(sender)
         self._sync.hear(sender, status.height, chosen=sender in self._neighbourhood.wanted)
+        self._snapshots.hear(sender, status)
+        self._rivals.on_status(sender, status, self._chain.last)
         if status.mode == "hello" and not status.model_step:
             self._server.lacks_model(sender)
         if status.mode != "tell" and self._may_reply(sender):
@@ -482,9 +500,25 @@ class Peer:
         with own_state():
             if not self._chain.extend(commits):
                 return False
-        ctx, view = self.ctx, self.ctx.view
         if predecessor is not None:
             self._announce(predecessor)
+        self._follow_view()
+        return True
+
+    def _jump(self, view: View, tail: Sequence[Commit]) -> None:
+        if self._winding_down:
+            return
+        with own_state():
+            self._drop_height()
+            self.recovery.end()
+            self.recovery.skip_to(view.state)
+            self.replica.halt()
+            blocks = [decode_block(commit.block) for commit in tail]
+            self._chain.jump(view, tail, partial(self.replica.begin_at, view.state, blocks))
+        self._follow_view()
+
+    def _follow_view(self) -> None:
+        ctx, view = self.ctx, self.ctx.view
         ctx.effects.append(fx.Expire(fx.expiry(view.opened, planned=False)))
         ctx.attempt(self._court.exhibits.keep)
         ctx.sweep()
@@ -498,7 +532,6 @@ class Peer:
         self._early.expire(view.height, view.opened)
         self._spare_copies.expire(view.height, view.opened)
         self._review_departures()
-        return True
 
     def _announce(self, predecessor: PeerId = NOBODY) -> None:
         """If I lead this height I say so at once, although I may have yet to get the last step's slices.
@@ -701,8 +734,9 @@ class Peer:
         self._reachability.review()
         self._puncher.review()
         self._status_poll.doubt_answers(self._departures.noticed_at)
-        complaint = self._chain.complaint or self.recovery.complaint
-        if (awaited := self._awaited_anchor) and ctx.links:
+        self._snapshots.review(self._status, taking_part=self._height is not None and self.recovery.done)
+        complaint = self._snapshots.complaint or self._chain.complaint or self.recovery.complaint
+        if (awaited := self._awaited_anchor) and ctx.links and not self._snapshots.complaint:
             complaint = f"my invitation names block {awaited:,}, and no peer has sent me the ledger that far"
         self._neighbourhood.watch(complaint, self._status_poll, counting=self._departures.counting)
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:

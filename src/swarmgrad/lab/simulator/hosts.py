@@ -15,6 +15,7 @@ from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.jobs import Queue
 from swarmgrad.protocol.peer import Peer
+from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.protocol.types.run import PeerId
 
 Action = Callable[[], object]
@@ -62,6 +63,9 @@ class Host:
     store: MemoryStore = field(default_factory=MemoryStore)
     port: int = 1
     """Change it while the host is down to give it a new address."""
+    anchor: tuple[int, bytes] | None = None
+    trust: Trust | None = None
+    """What its invitation names, from its next start on."""
     peer: Peer | None = None
     engine: Engine | None = None
     shelf: Shelf | None = None

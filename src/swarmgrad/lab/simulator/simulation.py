@@ -174,6 +174,7 @@ class Simulation:
         options = Options(
             host.identity, secret, address, self.stop_at, application, self.archive, data_bytes=room
         )
+        options = replace(options, anchor=host.anchor, trust=host.trust)
         # All hosts share one task, which reads the whole data. The protocol goes by the host's own shelf.
         folder = Path(self._shards.name, "all" if room is None else str(host.number))
         host.shelf = shelf = Shelf(folder, None, room, self.run.task)

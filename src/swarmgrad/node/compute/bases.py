@@ -68,6 +68,10 @@ def oldest(store: Store) -> State | None:
     return next(filter(None, (state_at(store, height) for height in heights(store) if height >= first)), None)
 
 
+def latest(store: Store) -> State | None:
+    return next(filter(None, (state_at(store, height) for height in reversed(heights(store)))), None)
+
+
 def begin_at(store: Store, commits: Sequence[Commit], state: State) -> None:
     """Go on from a base. `commits` lead to it from the first step of its checkpoint. Nothing is deleted."""
     save(store, state)

@@ -29,13 +29,15 @@ from swarmgrad.protocol import jobs
 from swarmgrad.protocol.containment import own_state
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.state import Case
+from swarmgrad.protocol.rules.state.trust import witnesses
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import gradients
 from swarmgrad.protocol.rules.training.gradients import GradientSpec
 from swarmgrad.protocol.rules.trials import cases, claims, evidence
+from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, Finding, Outcome, Work, encode
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.messages import MAX_COMMITS
+from swarmgrad.protocol.types.messages import MAX_COMMITS, Base
 from swarmgrad.protocol.types.run import FULL_EFFORT, Run
 from swarmgrad.protocol.types.statements import Charge
 from swarmgrad.tasks.base import DamagedData, HiddenState, Task, Vector
@@ -374,6 +376,27 @@ class Engine:
         if before // SNAPSHOT_BLOCKS != state.height // SNAPSHOT_BLOCKS:
             self.store.put(SNAPSHOT, canonical(state))
         self._keeper.saved = job.view
+
+    @perform.register
+    def _save_base(self, job: jobs.SaveBase) -> None:
+        bases.begin_at(self.store, job.commits, job.view.state)
+
+    @perform.register
+    def _find_first(self, job: jobs.FindFirst) -> int:
+        return self.store.first()
+
+    @perform.register
+    def _find_base(self, job: jobs.FindBase) -> Base | None:
+        for height in [
+            height for height in reversed(bases.heights(self.store)) if height >= job.trust.height
+        ]:
+            page = self._read_commits(jobs.ReadCommits(height))
+            state = bases.state_at(self.store, height) if witnesses(job.trust, page[1:]) else None
+            if state and (proofs := witnesses(job.trust, page[1:], len(state.membership.members))):
+                first = self.history.find(stripes.first_step(self.run, state.training.checkpoint[0])) or 0
+                proof, pieces = page[: page.index(proofs[-1]) + 1], bases.pieces(self.store, height)
+                return Base(tuple(proof), tuple(pieces), first if first >= self.store.first() else 0)
+        return None
 
     @perform.register
     def _save_blobs(self, job: jobs.SaveBlobs) -> None:

@@ -20,6 +20,7 @@ from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.settings import Contact, Network, Pass
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.types.blocks import Count, Digest, encode, parse
+from swarmgrad.protocol.types.messages import Trust
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.protocol.types.signing import Domain
 
@@ -46,6 +47,10 @@ class Invite(Struct, frozen=True, array_like=True):
     """An open run does without it."""
     anchor: tuple[Count, Digest] | None = None
     """The height and digest of the inviter's last block. The newcomer follows no ledger that lacks it."""
+    trust: Trust | None = None
+    """The roll of the inviter's last base, whose votes prove a later state once that block is pruned."""
+    made_at: Count = 0
+    """In seconds since 1970."""
 
     @property
     def entry_pass(self) -> Pass | None:

@@ -107,7 +107,7 @@ def found_successor(
     _check_same_model(reader, successor, home, parameters)
     tell("saving the first state")
     # They belong to the earlier run, and the successor's peer would be held to them.
-    home.save_settings(replace(settings, contacts=(), invitation=None, anchor=None))
+    home.save_settings(replace(settings.uninvited(), contacts=()))
     if home == old:
         make_room(home, successor, settings)
     (swap if home == old else settle)(home, successor.encode(), first_checkpoint, fresh=True)

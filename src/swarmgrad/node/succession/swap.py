@@ -10,8 +10,6 @@ import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 
-from msgspec.structs import replace
-
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.events import EventLog, recent_events
@@ -117,7 +115,7 @@ def _settings_for(ready: Home, settings: Settings) -> Settings:
         with suppress(UserError):
             settings = with_disk_limit(settings, ready.run(), settings.disk_limit)
     # They belong to the run that is left, and the peer would take the new one for its fork.
-    return replace(settings, anchor=None, invitation=None)
+    return settings.uninvited()
 
 
 def _goes_back(home: Home, ready: Home) -> bool:

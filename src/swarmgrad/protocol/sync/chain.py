@@ -3,18 +3,22 @@
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.containment import Damaged
 from swarmgrad.protocol.context import NOBODY, Context
-from swarmgrad.protocol.jobs import ReadCommits, SaveCommits
+from swarmgrad.protocol.jobs import ReadCommits, SaveBase, SaveCommits
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state.trust import lists
+from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.sync.gaps import Gaps
 from swarmgrad.protocol.types.blocks import Block, Commit, decode_block
 from swarmgrad.protocol.types.run import PeerId
 
 SECOND_LEDGER = "a peer shows another ledger than the one that this peer was invited to"
+HELD_LEDGER = "this peer holds another ledger than the one that its invitation names"
 MAX_UNSAVED_BLOCKS = 256
 """With a full disk I stop following the ledger here, so that memory stays bounded."""
 
@@ -38,11 +42,13 @@ class Chain:
         self._ctx, self._on_block, self._on_saved = ctx, on_block, on_saved
         self.last = last
         self._saved_height = ctx.view.state.height
+        self._doubted = self._contradicted = False
         self._find_myself(0)
 
     @property
     def durable(self) -> bool:
-        return self._saved_height == self._ctx.view.state.height and not self.mending
+        """My ledger is saved and whole, and nothing says that it is a second one."""
+        return self._saved_height == self._ctx.view.state.height and not (self.mending or self._doubted)
 
     @property
     def mending(self) -> bool:
@@ -53,19 +59,47 @@ class Chain:
     def complaint(self) -> str:
         height = self._ctx.view.height
         if not self.mending or height not in self._gaps.blocks:
-            return ""
+            return HELD_LEDGER if self._contradicted else ""
         return f"block {height} of my ledger is damaged, and no peer has sent a good copy yet"
 
     @property
     def anchored(self) -> bool:
         """My ledger has come as far as the block that my invitation names."""
         anchor = self._ctx.options.anchor
-        return anchor is None or self._ctx.view.state.height >= anchor[0]
+        return anchor is None or (self._ctx.view.state.height >= anchor[0] and not self._doubted)
+
+    def compare_with_invitation(self, then: Callable[[], None]) -> None:
+        """Call at a start. Later blocks are compared as they come."""
+        ctx, anchor, known = self._ctx, self._ctx.options.anchor, self._ctx.options.trust
+
+        def compare(named: bytes, stored: list[Commit]) -> None:
+            listed = known is None or lists(known, ctx.view.state.membership.members)
+            self._doubted = self._contradicted = not listed or any(
+                digest(c.block) != named for c in stored[:1]
+            )
+            return ctx.refused(HELD_LEDGER) if self._contradicted else then()
+
+        if anchor and self.anchored:
+            self._doubted = True
+            ctx.forever.run(ReadCommits(anchor[0]), partial(compare, anchor[1]))
+
+    def jump(self, view: View, tail: Sequence[Commit], then: Callable[[], None]) -> None:
+        """Go on from a proved view, which `tail` leads to. `then` runs once that is saved."""
+        ctx, known = self._ctx, len(self._ctx.view.state.membership.members)
+
+        def saved(_: None) -> None:
+            then()
+            self._saved(state, tail[-1])
+
+        ctx.view, self.last, state = view, tail[-1], view.state
+        self._find_myself(known)
+        ctx.note("snapshot", height=state.height, step=state.training.step)
+        ctx.forever.run(SaveBase(tail, view), saved)
 
     def extend(self, commits: Sequence[Commit]) -> bool:
         """Accept commits up to the first that is not valid. Returns whether there were any."""
         ctx, accepted, bases = self._ctx, [], []
-        for commit in commits[: self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height]:
+        for commit in commits[: max(0, self._saved_height + MAX_UNSAVED_BLOCKS - ctx.view.state.height)]:
             known = len(ctx.view.state.membership.members)
             foreign = self.mending and commits is not self._stored
             if foreign and not self._gaps.is_filled_by(ctx.view.height, commit):
@@ -88,16 +122,17 @@ class Chain:
             self._find_myself(known)
             self._report(block, commit.certificate.round, self._on_block(block))
         state = ctx.view.state
-
-        def saved(_: None) -> None:
-            self._saved_height = state.height
-            self._on_saved(state, accepted[-1])
-            if self.mending and state is ctx.view.state:
-                ctx.forever.run(ReadCommits(ctx.view.height), partial(self._go_on, ctx.view.height))
-
         if accepted:
-            ctx.forever.run(SaveCommits(accepted, ctx.view, bases), saved)
+            ctx.forever.run(
+                SaveCommits(accepted, ctx.view, bases), lambda _: self._saved(state, accepted[-1])
+            )
         return bool(accepted)
+
+    def _saved(self, state: State, last: Commit) -> None:
+        ctx, self._saved_height = self._ctx, state.height
+        self._on_saved(state, last)
+        if self.mending and state is ctx.view.state:
+            ctx.forever.run(ReadCommits(ctx.view.height), partial(self._go_on, ctx.view.height))
 
     def _check_own_state(self) -> None:
         """With one flipped bit in it I would refuse every block, and nothing would say so."""

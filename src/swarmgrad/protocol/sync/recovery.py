@@ -12,6 +12,7 @@ from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.parts.certificates import Forged
 from swarmgrad.protocol.rules.parts.grid import majority, quorum, tolerated
+from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.sync.status_poll import StatusPoll
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Commit, Phase
@@ -216,10 +217,22 @@ class Recovery:
             self._last_signers = commit.certificate.signers
             mine = ctx.me >= 0 and bitmap.contains(self._last_signers, ctx.me)
             # No mark shows a restore at a reboot, or a copy that has voted on another machine.
-            if mine and height > self._last_vote and not self._lost_disk:
-                self._lost_disk = self._suspect = ctx.membership.needs_entry = True
-                self._cleared = False
-                self._save(WalRecord(self._last_vote, doubt=ANY_HEIGHT))
+            if mine and height > self._last_vote:
+                self._count_as_lost()
+
+    def skip_to(self, state: State) -> None:
+        """Call before my view jumps over blocks, which might have shown me a vote that I do not recall."""
+        ctx, members = self._ctx, zip(state.membership.members, state.membership.seen, strict=True)
+        seen = next((seen for member, seen in members if member.key == ctx.options.identity.key), 0)
+        # A vote shows in the block after its own.
+        if seen > max(self._last_vote, ctx.view.state.height) + 1 and not self.done:
+            self._count_as_lost()
+
+    def _count_as_lost(self) -> None:
+        if not self._lost_disk:
+            self._lost_disk = self._suspect = self._ctx.membership.needs_entry = True
+            self._cleared = False
+            self._save(WalRecord(self._last_vote, doubt=ANY_HEIGHT))
 
     def _save(self, record: WalRecord) -> None:
         self._ctx.forever.run(SaveRecord(record), lambda _: None)

@@ -64,7 +64,7 @@ class Replica:
         self._rebuilt = -1
         self._lap: tuple[int, int] | None = None
         """The ledger's step when my present lap began, and how far behind my model was then."""
-        self._kept_up = False
+        self._kept_up = self._halted = False
         for block in tail:
             self.learn(block)
         self._load(self._saved.training.checkpoint)
@@ -126,6 +126,17 @@ class Replica:
         self._saved = state
         self.advance()
 
+    def halt(self) -> None:
+        """My ledger is about to begin anew, at a later state."""
+        self._scope.close()
+        self.model, self._halted = None, True
+
+    def begin_at(self, state: State, tail: Iterable[Block]) -> None:
+        self._saved, self._halted = state, False
+        for block in tail:
+            self.learn(block)
+        self._load(state.training.checkpoint)
+
     def rebuild(self) -> bool:
         """Compute my model again from the checkpoint, unless I have done so for this step."""
         if self.model is None or self.model.step == self._rebuilt:
@@ -137,6 +148,8 @@ class Replica:
         return True
 
     def advance(self) -> None:
+        if self._halted:
+            return
         if self.model and self._published.get(self.model.step, self.model) != self.model:
             self._ctx.note("diverged", step=self.model.step)
             self.model = None

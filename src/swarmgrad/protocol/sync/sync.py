@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Urgency
-from swarmgrad.protocol.jobs import ReadCommits
+from swarmgrad.protocol.jobs import FindFirst, ReadCommits
 from swarmgrad.protocol.sync.chain import MAX_UNSAVED_BLOCKS
 from swarmgrad.protocol.sync.mender import Mender
 from swarmgrad.protocol.types.blocks import Commit
-from swarmgrad.protocol.types.messages import MAX_COMMITS, Commits, Status
+from swarmgrad.protocol.types.messages import MAX_COMMITS, Commits, Pruned, Status
 from swarmgrad.protocol.types.run import PeerId
 
 RETRY_SECONDS = 0.5
@@ -187,10 +187,13 @@ class Sync:
         """Now, or once I have saved the first. Newcomers that it seats could go on without its voters."""
         ctx = self._ctx
 
+        def explain(first: int) -> None:
+            return ctx.send([peer], Pruned(first)) if 0 < start < first else self.mender.check(start)
+
         def send(commits: list[Commit]) -> None:
             self._reading.discard(peer)
             if not commits:
-                self.mender.check(start)
+                ctx.forever.run(FindFirst(), explain)
             urgency = self._send(peer, start, commits)
             if start + len(commits) <= self.saved_height:
                 self.say("tell", [peer], urgency)

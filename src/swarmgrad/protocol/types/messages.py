@@ -8,6 +8,7 @@ from msgspec import Meta
 from swarmgrad.protocol.types.blocks import (
     MAX_BLOCK_BYTES,
     Application,
+    Bitmap,
     BlockBytes,
     Commit,
     Count,
@@ -23,8 +24,10 @@ from swarmgrad.protocol.types.statements import AnyStatement, Certified, Fingerp
 
 MAX_MESSAGE_BYTES = 2 * MAX_BLOCK_BYTES + (1 << 16)
 MAX_COMMITS = 64
+MAX_STATE_PIECES, MAX_PIECE_BYTES = 32, 4 << 20
 MAX_REASON = 200
 MAX_ENDPOINTS = 3
+PieceBytes = Annotated[int, Meta(ge=1, le=MAX_PIECE_BYTES)]
 LastRound = Annotated[int, Meta(ge=-1, le=1 << 48)]
 """A round, or -1 for none."""
 
@@ -234,7 +237,7 @@ class Locked(Record, tag="locked", frozen=True):
 
 
 class WantCommits(Record, tag="want-commits", frozen=True):
-    """My copy of this block is damaged. Unlike a status, this says nothing of where I stand."""
+    """I lack this block, or my copy is damaged. Unlike a status, this says nothing of where I stand."""
 
     start: Count
 
@@ -242,6 +245,37 @@ class WantCommits(Record, tag="want-commits", frozen=True):
 class Commits(Record, tag="commits", frozen=True):
     start: Count
     commits: Annotated[tuple[Commit, ...], Meta(max_length=MAX_COMMITS)]
+
+
+class Pruned(Record, tag="pruned", frozen=True):
+    """I no longer have the block that you asked for. My ledger begins at this height."""
+
+    first: Count
+
+
+class Trust(Record, frozen=True):
+    """Whose votes prove a state from `height` on: those of more than `faulty` of `signers`."""
+
+    height: Count
+    members: Count
+    keys: Digest
+    """Of the first so many members. Any later state lists them."""
+    signers: Bitmap
+    faulty: Count
+
+
+class WantBase(Record, tag="want-base", frozen=True):
+    trust: Trust
+
+
+class Base(Record, tag="base", frozen=True):
+    """The latest of my signed states that I can prove to you, if any."""
+
+    commits: Annotated[tuple[Commit, ...], Meta(max_length=MAX_COMMITS)] = ()
+    """The block that names it, and the next ones."""
+    pieces: Annotated[tuple[tuple[Digest, PieceBytes], ...], Meta(max_length=MAX_STATE_PIECES)] = ()
+    first: Count = 0
+    """The first block that its checkpoint needs, unless I have pruned that."""
 
 
 class Compare(Record, tag="compare", frozen=True):
@@ -263,7 +297,7 @@ Message = (
     Signed | Certified | Routed | Abstain | Inspect | Part | Offer | Push | WantTile | Want | Give
     | Lack | WantHeader | WantHeaders | Submit | Deposit | Kept
     | Status | Locked | Commits | Ask | Apply | Refusal | CallBack
-    | Parcel | Returned | Meet | Compare | Rival | WantCommits
+    | Parcel | Returned | Meet | Compare | Rival | WantCommits | Pruned | WantBase | Base
 )  # fmt: skip
 _MESSAGE: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _SENT: msgspec.msgpack.Decoder[AnyStatement | Poll | StatusReply | Whereabouts] = msgspec.msgpack.Decoder(

@@ -1,0 +1,295 @@
+"""Going on from a signed state, when the blocks that lead to it are pruned or very many."""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+from functools import partial
+from math import inf
+
+from swarmgrad.crypto.hashing import Blob, digest
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol.context import Context, Scope
+from swarmgrad.protocol.jobs import FindBase
+from swarmgrad.protocol.net.fetch import SLOW_SECONDS_PER_BYTE, Fetcher
+from swarmgrad.protocol.rules.state import trust
+from swarmgrad.protocol.rules.state.roll import DAY_SECONDS
+from swarmgrad.protocol.rules.state.state import State
+from swarmgrad.protocol.rules.state.view import View
+from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.sync.sync import NEAR_BLOCKS
+from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, decode_block, require
+from swarmgrad.protocol.types.messages import MAX_COMMITS, Base, Commits, Status, Trust, WantBase, WantCommits
+from swarmgrad.protocol.types.run import PeerId
+
+FAR_BLOCKS = 1024
+"""From so far behind, only an archive replays the blocks."""
+STILL_SECONDS, ARCHIVE_STILL_SECONDS = 0.5, 30.0
+"""How long others have to send a block that one peer has pruned."""
+SOURCES = 3
+FIRST_PATIENCE_SECONDS, LAST_PATIENCE_SECONDS = 2.0, 64.0
+PAUSE_SECONDS = 0.2
+"""Before each search for a peer, which bounds what a liar can cost me."""
+RENEW = "ask a member whom you trust for a line from `swarmgrad invite --renew`, and join with that"
+TWO_LEDGERS = "members have signed two ledgers of this run"
+
+
+def _step_of(base: Base) -> int:
+    return decode_block(base.commits[0].block).hashed_step
+
+
+class _Transfer:
+    """One peer's offer: its state, and then the blocks before it that its checkpoint needs, last first."""
+
+    def __init__(
+        self,
+        ctx: Context,
+        fetcher: Fetcher,
+        scope: Scope,
+        known: Trust,
+        offer: tuple[PeerId, Base],
+        patience: float,
+        then: Callable[["_Transfer", str], None],
+    ) -> None:
+        """`then` gets what was wrong, if anything."""
+        self._ctx, self._fetcher, self._scope, self._known = ctx, fetcher, scope, known
+        (self.source, self.base), self._patience, self._then = offer, patience, then
+        self._pieces: list[Blob] = []
+        self._wait, self._span = scope.child(), MAX_COMMITS
+        self.view: View | None = None
+        self.tail = list(self.base.commits[:1])
+        self.awaited = 0
+        """Where the page begins that I have asked for."""
+        scope.after(0, partial(self._try, self._ask_for_piece))
+
+    def _try(self, work: Callable[[], None]) -> None:
+        self._wait.close()
+        self._wait, self.awaited = self._scope.child(), 0
+        try:
+            work()
+        except Invalid as error:
+            self._then(self, str(error))
+
+    def _allow_for(self, size: int) -> None:
+        late = partial(self._try, partial(require, False, "it did not arrive"))
+        self._wait.after(self._patience + 2 * size * SLOW_SECONDS_PER_BYTE, late)
+
+    def _ask_for_piece(self) -> None:
+        def arrived(piece: Blob) -> None:
+            self._pieces.append(piece)
+            self._try(self._ask_for_piece)
+
+        for name, size in self.base.pieces[len(self._pieces) :]:
+            self._allow_for(size)
+            return self._fetcher.get(name, size, self._wait, arrived, [self.source], bulk=True)
+        mine, data = self._ctx.view, b"".join(piece.data for piece in self._pieces)
+        self._pieces.clear()
+        state = trust.proved(mine, self._known, self.base.commits, data)
+        self.view = View(mine.run, mine.domain, mine.verifier, state)
+        return self._ask_for_page(self.view)
+
+    def _ask_for_page(self, view: View) -> None:
+        block, first = decode_block(self.tail[0].block), self.base.first
+        needed = stripes.first_step(view.run, view.state.training.checkpoint[0])
+        if not first or (block.work and block.step <= needed):
+            return self._then(self, "")
+        require(first < block.height, "it lacks the blocks of its checkpoint")
+        self.awaited = max(first, block.height - self._span)
+        self._allow_for(MAX_BLOCK_BYTES)
+        return self._ctx.send([self.source], WantCommits(self.awaited))
+
+    def on_page(self, page: Commits) -> None:
+        def take(view: View) -> None:
+            lacking = decode_block(self.tail[0].block).height - page.start
+            if len(page.commits) < lacking:
+                require(page.commits, "it lacks the blocks of its checkpoint")
+                self._span = min(len(page.commits), lacking // 2)
+            else:
+                joined = [*page.commits[:lacking], self.tail[0]]
+                require(trust.are_linked(joined), "its blocks are out of order")
+                trust.check_certificates(view, joined)
+                self.tail[:1] = joined
+            self._ask_for_page(view)
+
+        if self.view:
+            self._try(partial(take, self.view))
+
+
+class Snapshots:
+    """I ask a few peers for the latest base that my roll proves. An older one gives me a later roll."""
+
+    def __init__(
+        self, ctx: Context, fetcher: Fetcher, jump: Callable[[View, Sequence[Commit]], None], age: float
+    ) -> None:
+        """`age` is the seconds since my invitation was made or I last voted."""
+        self._ctx, self._fetcher, self._jump, self._age = ctx, fetcher, jump, age
+        self._informed_at, self._new = inf, not ctx.view.state.height
+        self._stuck = (0, 0.0)
+        """The height at which I last met a pruned block, and when."""
+        self._heard: dict[PeerId, Status] = {}
+        self._firsts: dict[PeerId, int] = {}
+        """Where the ledgers begin of those who have pruned a block that I asked for."""
+        self._callers: set[PeerId] = set()
+        self._failed: set[PeerId] = set()
+        self._tries: Counter[PeerId] = Counter()
+        self._proved: dict[int, bytes] = {}
+        """The digest of each step's base."""
+        self._reached: Trust | None = None
+        self._scope: Scope | None = None
+        self._asked: set[PeerId] = set()
+        self._offers: list[tuple[PeerId, Base]] = []
+        self._transfer: _Transfer | None = None
+        self._patience, self._fault, self._forked = FIRST_PATIENCE_SECONDS, "", False
+        self._serving: set[PeerId] = set()
+
+    def serve(self, peer: PeerId, known: Trust) -> None:
+        def found(base: Base | None) -> None:
+            self._serving.discard(peer)
+            self._ctx.send([peer], base or Base(), urgency="background")
+
+        if peer not in self._serving:
+            self._serving.add(peer)
+            self._ctx.forever.after(PAUSE_SECONDS, lambda: self._ctx.forever.run(FindBase(known), found))
+
+    def link_changed(self, peer: PeerId, *, incoming: bool = False) -> None:
+        for known in self._heard, self._firsts, self._tries:
+            known.pop(peer, None)
+        self._failed &= self._ctx.links
+        (self._callers.add if incoming else self._callers.discard)(peer)
+
+    def hear(self, peer: PeerId, status: Status) -> None:
+        self._heard[peer] = status
+
+    def on_pruned(self, peer: PeerId, first: int) -> None:
+        self._firsts[peer] = first
+
+    def _ahead(self, blocks: int) -> set[PeerId]:
+        return {peer for peer, said in self._heard.items() if said.height > self._ctx.view.height + blocks}
+
+    @property
+    def _pruners(self) -> set[PeerId]:
+        return {peer for peer, first in self._firsts.items() if first > self._ctx.view.height}
+
+    @property
+    def _outdated(self) -> bool:
+        return self._ctx.now - self._informed_at > trust.TRUST_DAYS * DAY_SECONDS
+
+    @property
+    def _known(self) -> Trust:
+        """Short of my invitation's block, my own may be a second ledger's."""
+        view, options = self._ctx.view, self._ctx.options
+        early = options.anchor and view.state.height < options.anchor[0]
+        own = (early and options.trust) or trust.trust_in(view.run.rules, view.state)
+        return self._reached if self._reached and self._reached.height > own.height else own
+
+    @property
+    def complaint(self) -> str:
+        if not self._pruners or not (self._outdated or self._fault):
+            return ""
+        if 2 * len(self._ahead(NEAR_BLOCKS)) < len(self._heard):
+            return ""
+        old = f"my invitation and my last vote are over {trust.TRUST_DAYS} days old"
+        cause = old if self._outdated else f"I cannot use the state that they offer, since {self._fault}"
+        return f"others have pruned block {self._ctx.view.height:,}, and {cause}: {RENEW}"
+
+    def review(self, status: Callable[[], Status], *, taking_part: bool) -> None:
+        """Call on each heartbeat."""
+        ctx, view = self._ctx, self._ctx.view
+        if taking_part or self._informed_at == inf:
+            self._informed_at = ctx.committed_at if taking_part else ctx.now - self._age
+        sources = self._ahead(FAR_BLOCKS)
+        # Where nobody may be hostile one signer proves a base, so a member prefers blocks.
+        if ctx.options.archive or not (self._new or view.hostile):
+            sources = set()
+        still = ARCHIVE_STILL_SECONDS if ctx.options.archive else STILL_SECONDS
+        self._stuck = (
+            self._stuck if self._pruners and self._stuck[0] == view.height else (view.height, ctx.now)
+        )
+        if ctx.now >= self._stuck[1] + still:
+            sources = self._pruners | self._ahead(NEAR_BLOCKS)
+        if not self._pruners:
+            self._fault = ""
+        if self._scope or self._forked or self._outdated or not (sources := sources & ctx.links):
+            return
+        told = (self._heard | {ctx.me: status()}).items()
+        level = (peer for peer, said in told if said.height <= view.height + NEAR_BLOCKS and not said.blank)
+        if len(view.grid.voters.intersection(level)) < view.quorum:
+            self._ask(ctx.random.sample(sorted(sources), len(sources)))
+
+    def _ask(self, sources: list[PeerId]) -> None:
+        """Callers may be any number of liars, so they get one place at most while there are others."""
+        sources.sort(key=self._tries.__getitem__)
+        dialled = [peer for peer in sources if peer not in self._callers][: SOURCES - 1]
+        self._asked = set([*dict.fromkeys(dialled + sources)][:SOURCES])
+        self._tries.update(self._asked)
+        self._scope, self._offers = self._ctx.forever.child(), []
+        self._ctx.send(sorted(self._asked), WantBase(self._known))
+        self._scope.after(self._patience, lambda: self._choose() if self._asked else None)
+
+    def on_base(self, peer: PeerId, base: Base) -> None:
+        if peer in self._asked:
+            if base.commits:
+                decode_block(base.commits[0].block)
+                self._offers.append((peer, base))
+            self._asked.remove(peer)
+            if not self._asked:
+                self._choose()
+
+    def _choose(self) -> None:
+        counts = Counter(base.commits[0].block for _, base in self._offers)
+
+        def rank(offer: tuple[PeerId, Base]) -> tuple[int, ...]:
+            """A false offer shows only once it is downloaded."""
+            (peer, base), block = offer, offer[1].commits[0].block
+            return peer in self._failed, -counts[block], not base.first, len(base.pieces), -_step_of(base)
+
+        self._asked, self._offers = set(), sorted(self._offers, key=rank)
+        self._go_on(None, "too few of the members that I know have signed any")
+
+    def _go_on(self, best: _Transfer | None, fault: str) -> None:
+        if self._offers and self._scope:
+            ended, offer = partial(self._ended, best), self._offers.pop(0)
+            self._transfer = _Transfer(
+                self._ctx, self._fetcher, self._scope, self._known, offer, self._patience, ended
+            )
+            return
+        if self._scope:
+            self._scope.close()
+        self._scope, self._transfer, self._fault = None, None, "" if best else fault
+        if best is None or best.view is None:
+            self._patience = min(2 * self._patience, LAST_PATIENCE_SECONDS)
+        elif not self._objection(best, best.view.state):
+            self._reached = trust.trust_in(best.view.run.rules, best.view.state)
+            if best.base.first:
+                self._jump(best.view, best.tail)
+
+    def _ended(self, best: _Transfer | None, transfer: _Transfer, fault: str) -> None:
+        """Once one base is proved, I look only at others of its step."""
+        block, step = transfer.base.commits[0].block, _step_of(transfer.base)
+        if transfer.view and self._proved.setdefault(step, digest(block)) != digest(block):
+            self._ctx.note("forked", step=step, blocks=[self._proved[step].hex(), digest(block).hex()])
+            self._ctx.refused(TWO_LEDGERS)
+            best, self._offers, self._forked = None, [], True
+        elif fault := fault or (self._objection(transfer, transfer.view.state) if transfer.view else ""):
+            self._failed.add(transfer.source)
+            self._ctx.note("rejected", peer=transfer.source, step=step, reason=fault)
+        else:
+            others = (offer for offer in self._offers if offer[1].commits[0].block != block)
+            best, self._offers = transfer, [offer for offer in others if _step_of(offer[1]) == step]
+        self._go_on(best, fault)
+
+    def _objection(self, transfer: _Transfer, state: State) -> str:
+        """Why a proved state is of no use, if so."""
+        mine, anchor, base = self._ctx.view.state, self._ctx.options.anchor, transfer.base
+        blocks = (commit.block for commit in (*transfer.tail, *base.commits))
+        if anchor and any(decode_block(b).height == anchor[0] and digest(b) != anchor[1] for b in blocks):
+            return "it is of another ledger than my invitation"
+        if state.height <= (mine.height if base.first else self._known.height):
+            return "too few of the members that I know have signed a later one"
+        return "" if trust.could_follow(mine, state) else "it is of another ledger than mine"
+
+    def takes(self, peer: PeerId, page: Commits) -> bool:
+        """Whether the page was for a transfer."""
+        transfer = self._transfer
+        if transfer and page.start and (peer, page.start) == (transfer.source, transfer.awaited):
+            transfer.on_page(page)
+            return True
+        return False

@@ -1,0 +1,282 @@
+"""Peers go on from a signed state once the blocks before it are pruned, and never from a false one."""
+
+from dataclasses import replace
+
+import pytest
+from msgspec import structs
+
+from swarmgrad.crypto.hashing import Blob, digest
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.simulator import Profile, Rules, Simulation
+from swarmgrad.lab.simulator.fakes import FakeVerifier, MemoryStore
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute import bases, horizon, upkeep
+from swarmgrad.node.compute.history import commits, remember
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol import jobs
+from swarmgrad.protocol.rules.state.seals import seal_of
+from swarmgrad.protocol.rules.state.trust import TRUST_DAYS, trust_in
+from swarmgrad.protocol.sync import snapshots
+from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Certificate, Phase, decode_block, encode
+from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.messages import MAX_PIECE_BYTES, MAX_STATE_PIECES, Base, decode_message
+from swarmgrad.protocol.types.statements import Vote
+
+RULES = {"checkpoint_steps": 4}
+
+
+@pytest.fixture(autouse=True)
+def _short_memories(monkeypatch):
+    monkeypatch.setattr(upkeep, "PRUNES_LEDGER", True)
+    monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+
+
+def outrun(swarm, height=1):
+    """Train until every running peer has pruned this block and the next few."""
+    running = [host for host in swarm.hosts if host.peer and host.paused is None]
+    assert swarm.run_until(lambda: all(host.store.first() > height + 8 for host in running), 300)
+
+
+def takes_part(swarm, host, seconds=60):
+    return swarm.run_until(lambda: swarm.contributed(host) and host.peer.recovery.done, seconds)
+
+
+def invite(swarm, host, inviter):
+    state = inviter.peer.ctx.view.state
+    host.anchor, host.trust = (
+        (state.height, state.tip),
+        trust_in(swarm.run.rules, bases.latest(inviter.store)),
+    )
+
+
+def left_behind(peers=7, **options):
+    swarm = WatchedSwarm(peers, rules=RULES, **options)
+    swarm.advance(10, swarm.hosts)
+    swarm.leave([sleeper := swarm.hosts[1]], 30)
+    outrun(swarm, sleeper.store.height())
+    return swarm, sleeper
+
+
+def test_a_newcomer_starts_from_the_latest_state_and_so_does_its_next_start():
+    swarm = WatchedSwarm(4, rules=RULES)
+    outrun(swarm)
+    latest, newcomer = bases.heights(swarm.hosts[0].store)[-1], swarm.join(Profile(dialable=False))
+    assert takes_part(swarm, newcomer)
+    assert [latest <= note["height"] for note in swarm.noted("snapshot")] == [True]
+    assert not list(commits(newcomer.store, 1))
+    swarm.restart([newcomer])
+    swarm.advance(5, [newcomer])
+    assert takes_part(swarm, newcomer) and len(swarm.noted("snapshot")) == 1
+
+
+@pytest.mark.parametrize("archive", [False, True])
+def test_only_an_archive_replays_a_long_ledger(monkeypatch, archive):
+    monkeypatch.setattr(snapshots, "FAR_BLOCKS", 16)
+    swarm = WatchedSwarm(2, rules=RULES, archive=True)
+    swarm.advance(260)
+    swarm.archive = archive
+    newcomer = swarm.join(Profile(delay_seconds=0.1))
+    assert swarm.run_until(lambda: newcomer.peer.ctx.seated, 60)
+    assert (newcomer.store.first() == 1) == archive
+
+
+def test_a_member_that_returns_goes_by_its_own_state():
+    swarm, sleeper = left_behind()
+    swarm.start(sleeper)
+    assert takes_part(swarm, sleeper) and swarm.noted("snapshot", sleeper)
+
+
+def test_a_peer_that_was_frozen_in_the_middle_of_a_step_needs_no_restart():
+    swarm = WatchedSwarm(5, rules=RULES)
+    swarm.advance(6, swarm.hosts)
+    swarm.pause(frozen := swarm.hosts[1])
+    swarm.partition([1], [0, 2, 3, 4])
+    swarm.wait(30)
+    outrun(swarm, frozen.store.height())
+    swarm.heal()
+    swarm.resume(frozen)
+    assert takes_part(swarm, frozen) and swarm.noted("snapshot", frozen)
+
+
+@pytest.mark.parametrize("seconds", [0, 0.002, 0.004, 0.03])
+def test_a_crash_while_a_snapshot_is_saved_costs_only_time(seconds):
+    swarm, sleeper = left_behind(4)
+    swarm.start(sleeper)
+    assert swarm.run_until(lambda: swarm.noted("snapshot"), 30)
+    swarm.wait(seconds)
+    swarm.restart([sleeper])
+    assert takes_part(swarm, sleeper)
+
+
+def test_a_member_hops_by_kept_bases_when_everybody_that_it_knew_has_gone():
+    swarm, sleeper = left_behind(3)
+    heirs = [swarm.join(Profile()) for _ in range(2)]
+    assert swarm.run_until(lambda: len(swarm.checker.view.grid.voters) == 4, 60)
+    swarm.advance(12, heirs)
+    for founder in swarm.hosts[0], swarm.hosts[2]:
+        swarm.leave([founder], 60, for_good=True)
+        swarm.advance(12, heirs)
+    outrun(swarm, swarm.checker.view.height)
+    swarm.start(sleeper)
+    assert takes_part(swarm, sleeper)
+
+
+@pytest.mark.parametrize("disk", ["lost", "restored"])
+def test_a_snapshot_lets_no_lost_disk_vote_before_a_block_holds_its_entry(disk):
+    swarm = WatchedSwarm(7, rules=RULES)
+    swarm.advance(6, swarm.hosts)
+    host = swarm.hosts[1]
+    backup = host.store.copy()
+    swarm.advance(10, swarm.hosts)
+    swarm.crash(host)
+    # No block that it gets will show its vote.
+    outrun(swarm, host.store.height())
+    host.store, votes = backup if disk == "restored" else MemoryStore(created=True), swarm.sent(Vote)
+    swarm.start(host)
+    assert swarm.run_until(lambda: swarm.noted("snapshot", host), 30) and host.peer.recovery.barred
+    assert swarm.run_until(lambda: host.peer.ctx.membership.in_ledger, 30)
+    assert host not in {voter for voter, _, _ in votes}
+    assert swarm.run_until(lambda: host in {voter for voter, _, _ in votes[-20:]}, 60)
+
+
+def test_an_old_roll_proves_nothing_and_a_renewed_invitation_does():
+    swarm, sleeper = left_behind(4)
+    memory = remember(sleeper.store, swarm.run, swarm.run_id, FakeVerifier())
+    swarm.start(sleeper, replace(memory, age=TRUST_DAYS * 86_400 + 1))
+    swarm.wait(8)
+    assert not swarm.noted("snapshot") and "invite --renew" in swarm.noted("paused", sleeper)[-1]["reason"]
+    invite(swarm, sleeper, swarm.hosts[0])
+    swarm.crash(sleeper)
+    outrun(swarm, sleeper.anchor[0])
+    swarm.start(sleeper)
+    assert takes_part(swarm, sleeper)
+
+
+def answer_with(host, change):
+    """The host's disk gives `change(job, result)` instead."""
+    perform = host.engine.perform
+    host.engine.perform = lambda job: change(job, perform(job))
+
+
+def forged(swarm, liar, true, *, sealed=True, signers=(), named=None):
+    """A true offer, with a state in which the liar is the only voter."""
+    base, child = (decode_block(commit.block) for commit in true.commits[:2])
+    state = bases.state_at(liar.store, base.height).draft()
+    state.membership.layout = structs.replace(state.membership.layout, seats=(liar.number,))
+    first = encode(structs.replace(base, seal=seal_of(state))) if sealed else true.commits[0].block
+    state.tip = digest(first)
+    second, proof = encode(structs.replace(child, parent=state.tip)), true.commits[1].certificate
+    if signers:
+        vote = liar.peer.ctx.view.domain.vote(child.height, 0, Phase.PRECOMMIT, digest(second))
+        signature = FakeVerifier().bls_combine([swarm.hosts[p].identity.bls_sign(vote) for p in signers])
+        proof = Certificate(0, bitmap.pack(named or signers), signature)
+    liar.store.write_pack("initial", 1, [piece := Blob.of(canonical(state))])
+    made = (
+        structs.replace(true.commits[0], block=first),
+        structs.replace(true.commits[1], block=second, certificate=proof),
+    )
+    return Base(made, ((piece.digest, piece.size),), true.first)
+
+
+LIES = {
+    "its block names another state": lambda swarm, liar, true: forged(swarm, liar, true, sealed=False),
+    "a certificate is forged": forged,
+    "too few known": lambda swarm, liar, true: forged(swarm, liar, true, signers=[0]),
+    "is forged": lambda swarm, liar, true: forged(swarm, liar, true, signers=[0], named=range(5)),
+    "did not arrive": lambda _, __, true: structs.replace(
+        true, pieces=((bytes(32), MAX_PIECE_BYTES),) * MAX_STATE_PIECES
+    ),
+    "lacks the blocks": lambda _, __, true: structs.replace(true, first=1 << 40),
+}
+
+
+@pytest.mark.parametrize("fault", LIES)
+def test_a_false_snapshot_is_rejected_and_the_true_one_taken(fault):
+    swarm, sleeper = left_behind()
+    liar = swarm.hosts[0]
+    answer_with(liar, lambda job, got: LIES[fault](swarm, liar, got) if isinstance(got, Base) else got)
+    swarm.partition([1], range(2, 7))
+    swarm.start(sleeper)
+    assert swarm.run_until(lambda: swarm.noted("rejected", sleeper), 30)
+    assert fault in swarm.noted("rejected", sleeper)[0]["reason"] and not swarm.noted("snapshot")
+    swarm.heal()
+    assert takes_part(swarm, sleeper)
+
+
+def test_a_true_snapshot_with_spoiled_certificates_is_not_stored():
+    swarm, sleeper = left_behind(2)
+
+    def spoil(job, got):
+        if isinstance(job, jobs.ReadCommits) and job.start >= swarm.hosts[0].store.first():
+            return [structs.replace(c, certificate=structs.replace(c.certificate, round=9)) for c in got]
+        return got
+
+    answer_with(swarm.hosts[0], spoil)
+    swarm.start(sleeper)
+    assert swarm.run_until(lambda: swarm.noted("rejected", sleeper), 30) and not swarm.noted("snapshot")
+
+
+@pytest.mark.parametrize("pieces", [[MAX_PIECE_BYTES + 1], [1] * (MAX_STATE_PIECES + 1)])
+def test_an_oversized_offer_is_no_message(pieces):
+    with pytest.raises(Invalid):
+        decode_message(encode(Base((), tuple((bytes(32), size) for size in pieces))))
+
+
+def test_a_peer_that_is_shown_two_proved_bases_of_one_step_stops():
+    swarm, sleeper = left_behind()
+    swarm.stop_running_peers_at(swarm.step + 2)
+    swarm.wait(3)
+    liar, stolen = swarm.hosts[0], [0, 2, 3]
+    answer_with(
+        liar, lambda _, got: forged(swarm, liar, got, signers=stolen) if isinstance(got, Base) else got
+    )
+    swarm.partition([1], range(2, 6))
+    swarm.start(sleeper)
+    swarm.wait(10)
+    assert swarm.noted("refused", sleeper) == [{"reason": snapshots.TWO_LEDGERS}]
+    assert len(set(swarm.noted("forked", sleeper)[0]["blocks"])) == 2 and not swarm.noted("snapshot")
+
+
+def two_ledgers(true_steps, copys_steps):
+    """A lone owner's old backup trains on by its false word, while the member that has the truth sleeps."""
+    swarm = Simulation([Profile(), Profile()], steps=10**6, rules=Rules(**RULES))
+    owner, member = swarm.hosts
+
+    def train(host, steps):
+        goal = max(0, swarm.step_of(host)) + steps
+        assert swarm.run_until(lambda: swarm.step_of(host) >= goal, 300)
+
+    train(owner, 5)
+    swarm.feed(member, fx.Leave())
+    assert swarm.run_until(lambda: owner.peer.ctx.view.grid.voters == {0}, 30)
+    train(owner, 5)
+    backup = owner.store.copy()
+    parted = backup.height()
+    swarm.crash(member)
+    swarm.start(member)
+    train(member, true_steps)
+    for host in swarm.hosts:
+        swarm.crash(host)
+    owner.store = backup
+    swarm.start(owner, replace(remember(backup, swarm.run, swarm.run_id, FakeVerifier()), owners_word=True))
+    train(owner, 1)
+    swarm.stop_running_peers_at(swarm.step_of(owner) + copys_steps)
+    train(owner, copys_steps)
+    assert max(host.store.first() for host in swarm.hosts) > parted + 2
+    swarm.start(member)
+    swarm.run_until(lambda: False, 20)
+    return [(who, note.event, note.fields.get("reason")) for _, who, note in swarm.notes]
+
+
+@pytest.mark.parametrize("copys_steps", [3, 90], ids=["far behind", "level"])
+def test_a_copy_stops_although_the_block_where_the_ledgers_parted_is_pruned(copys_steps):
+    assert {who for who, _, reason in two_ledgers(90, copys_steps) if reason == VOTED_ELSEWHERE} == {0}
+
+
+def test_a_member_does_not_give_up_its_saved_steps_for_a_copys_longer_ledger():
+    notes = two_ledgers(30, 150)
+    assert (1, "rejected", "it is of another ledger than mine") in notes
+    assert (1, "snapshot", None) not in notes

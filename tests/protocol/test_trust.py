@@ -1,0 +1,88 @@
+"""What proves a base, with real BLS keys."""
+
+import pytest
+from msgspec.structs import replace
+
+from swarmgrad.crypto.hashing import digest
+from swarmgrad.crypto.keys import Identity, Verifier, _add_keys
+from swarmgrad.errors import Invalid
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.state import trust
+from swarmgrad.protocol.rules.state.seals import seal_of
+from swarmgrad.protocol.types import bitmap
+from swarmgrad.protocol.types.blocks import Certificate, Commit, Phase, encode
+from swarmgrad.protocol.types.canonical import canonical
+from swarmgrad.protocol.types.signing import member_of
+
+KEYS = [Identity(bytes([number]) * 32) for number in range(12)]
+MEMBERS = [member_of(key, "") for key in KEYS]
+KNOWN = 7
+"""Two of so many may be faulty."""
+
+
+@pytest.fixture(scope="module")
+def prove():
+    swarm = WatchedSwarm(1)
+    swarm.advance(1)
+    view = ledger.genesis(replace(swarm.run, founders=tuple(MEMBERS[:KNOWN])), swarm.run_id, Verifier())
+
+    def check(*signers, members=MEMBERS, named=None, phase=Phase.PRECOMMIT, since=0, sent=bytes, order=list):
+        """`signers` are those of the base, and of each block after it."""
+        state, commits, parent = view.state.draft(), [], bytes(32)
+        state.height, state.membership.members = 100, members
+        for height, group in enumerate(signers, 100):
+            block = encode(
+                replace(swarm.checker.blocks[0], height=height, parent=parent, seal=seal_of(state))
+            )
+            vote = view.domain.vote(height, 0, phase, parent := digest(block))
+            signature = view.verifier.bls_combine([KEYS[peer].bls_sign(vote) for peer in group])
+            commits.append(Commit(block, None, Certificate(0, bitmap.pack(named or group), signature)))
+        state.tip, known = digest(commits[0].block), trust.trust_in(view.run.rules, view.state)
+        assert (
+            trust.proved(view, replace(known, height=since), order(commits), sent(canonical(state))) == state
+        )
+
+    return check
+
+
+def test_known_signers_add_up_over_the_descendants(prove):
+    prove([7], [0, 1, 2])
+    prove([7], [0, 8], [9], [0, 1], [2, 10])
+
+
+@pytest.mark.parametrize(
+    "signers",
+    [[range(7)], [range(7), [0, 1]], [[0], [0, 1], [0, 1]], [[0], [0, 1, *range(7, 12)]]],
+    ids=["a block that may have lost", "its child by the faulty", "the faulty twice", "strangers"],
+)
+def test_the_faulty_and_strangers_prove_nothing(prove, signers):
+    with pytest.raises(Invalid, match="too few"):
+        prove(*signers)
+
+
+def test_a_made_up_key_cannot_cancel_the_known_ones(prove, monkeypatch):
+    known = _add_keys(frozenset(member.bls_key for member in MEMBERS[:3]))
+    rogue = bytes((_add_keys(frozenset([KEYS[7].bls_key])) + -known).compress())
+    lie = {"members": [*MEMBERS[:7], replace(MEMBERS[7], bls_key=rogue)], "named": [0, 1, 2, 7]}
+    with pytest.raises(Invalid, match="no proof of its key"):
+        prove([7], [7], **lie)
+    monkeypatch.setattr(Verifier, "verify_possession", lambda *_: True)
+    prove([7], [7], **lie)
+
+
+@pytest.mark.parametrize(
+    ("fault", "lie"),
+    [
+        ("other members", {"members": MEMBERS[::-1]}),
+        ("other members", {"members": MEMBERS[:3]}),
+        ("forged", {"phase": Phase.EMPTY}),
+        ("forged", {"named": [3, 4, 5]}),
+        ("out of order", {"since": 101}),
+        ("out of order", {"order": lambda commits: commits[::2]}),
+        ("another state", {"sent": lambda data: data[:-1]}),
+    ],
+)
+def test_a_false_proof_is_refused(prove, fault, lie):
+    with pytest.raises(Invalid, match=fault):
+        prove([7], [0, 1, 2], [0, 1, 2], **lie)
