@@ -16,4 +16,4 @@ We left that to `--stay`, since scripts and services rely on the exit. Nothing i
 
 **Test.** `test_a_peer_on_a_break_at_the_end_gets_the_last_step` and `test_both_owners_learn_what_to_do_if_a_member_comes_back_too_late` in `tests/cli/test_stragglers.py`.
 
-For what remains, `test_a_finished_peer_leaves_no_absent_member_behind` in `tests/node/test_lingering.py` is expected to fail.
+For what remains, `test_a_finished_peer_leaves_no_absent_member_behind` in `tests/faults/test_lingering.py` is expected to fail.

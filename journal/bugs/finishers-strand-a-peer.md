@@ -12,4 +12,4 @@
 
 **Test.** `test_finished_peers_stay_until_a_slow_download_ends` in `tests/cli/test_stragglers.py`.
 
-**A second way**, found by the second reader of changed tests when that test failed on a busy machine. The finisher looked at its neighbours once, as it began to linger. The member linked 0.9 s later and got the ledger. It then asked for nothing for 3 s, and the finisher left. The finisher now looks again before it exits. `tests/node/test_lingering.py` forces that order, and fails without the fix.
+**A second way**, found by the second reader of changed tests when that test failed on a busy machine. The finisher looked at its neighbours once, as it began to linger. The member linked 0.9 s later and got the ledger. It then asked for nothing for 3 s, and the finisher left. The finisher now looks again before it exits. `tests/faults/test_lingering.py` forces that order, and fails without the fix.

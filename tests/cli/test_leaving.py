@@ -7,7 +7,7 @@ from contextlib import closing
 
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.protocol.consensus.departures import NOTICE_SECONDS, QUICK_SECONDS
+from swarmgrad.protocol.attendance.leaving import NOTICE_SECONDS, QUICK_SECONDS
 
 TASK = """
 import os
@@ -200,9 +200,9 @@ PATIENT = """
 import sys
 
 from swarmgrad.cli.main import main
-from swarmgrad.node import attendance
+from swarmgrad.protocol.attendance import course
 
-attendance.QUIET_SECONDS = 60
+course.QUIET_SECONDS = 60
 sys.exit(main(sys.argv[4:]))
 """
 """So that a busy machine cannot make the heir look uninterested."""

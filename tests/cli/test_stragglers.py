@@ -139,10 +139,10 @@ IMPATIENT = """
 import sys
 
 from swarmgrad.cli.main import main
-from swarmgrad.node import attendance
+from swarmgrad.protocol.attendance import lingering
 
-assert attendance.ABSENT_SECONDS
-attendance.ABSENT_SECONDS = 0
+assert lingering.ABSENT_SECONDS
+lingering.ABSENT_SECONDS = 0
 sys.exit(main(sys.argv[4:]))
 """
 """Otherwise the wait for absent members keeps a finisher for the whole test, whether or not it serves one."""

@@ -42,9 +42,9 @@ DROWSY = """
 import sys
 
 from swarmgrad.cli.main import main
-from swarmgrad.node import attendance
+from swarmgrad.protocol.attendance import course
 
-attendance.POLL_SECONDS *= 40
+course.REVIEW_SECONDS *= 20
 sys.exit(main(sys.argv[4:]))
 """
 """Many steps fit between two of this peer's looks at whether it should leave."""

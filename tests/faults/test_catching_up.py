@@ -193,7 +193,7 @@ def test_distant_newcomers_get_seats_in_a_swarm_that_takes_many_steps_in_a_round
 def test_a_founder_that_wants_to_leave_does_not_outrun_its_successor():
     """It keeps the least history, which at full speed is gone before a request for it arrives."""
     swarm = quick_swarm(1, 0.005, rules={"checkpoint_steps": 1})
-    swarm.feed(swarm.hosts[0], fx.Leave())
+    swarm.give_notice(swarm.hosts[0])
     successor = swarm.join(Profile(delay_seconds=0.6))
     assert swarm.run_until(lambda: votes(swarm, successor), 15)
 

@@ -9,6 +9,8 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.jobs import Queue
+from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import admission, membership
 from swarmgrad.protocol.rules.state import roll
@@ -112,16 +114,10 @@ def test_leavers_hand_over_beside_silent_and_dead_voters():
     for host in going[:4]:
         swarm.crash(host)
     swarm.wait(5)
-
-    def go(host, effect):
-        if isinstance(effect, fx.Note) and effect.event == "departed":
-            swarm.at(0.2, lambda: swarm.crash(host))
-
-    swarm.observers.append(go)
     for host in going[4:]:
         swarm.feed(host, fx.Leave())
     swarm.wait(60)
-    assert [host.number for host in going if host.peer] == []
+    assert [host.number for host in going if host.peer] == [] and len(swarm.noted("departed")) == 4
 
 
 def test_a_newcomer_contributes_although_invitations_are_spare():
@@ -261,15 +257,22 @@ def test_a_swarm_goes_on_at_once_when_two_of_its_three_owners_die(seed):
     assert goes_on(swarm, 30) and not swarm.noted("evicted")
 
 
-def test_a_peer_that_winds_down_takes_no_more_blocks_and_gets_their_aggregates():
-    swarm = training(4)
-    swarm.feed(host := swarm.hosts[3], fx.Leave())
-    peer = host.peer
-    assert swarm.run_until(lambda: not peer.ctx.seated and not peer.replica.stocked, 30)
-    height = peer.ctx.view.height
-    peer.wind_down()
-    swarm.advance(20)
-    assert peer.ctx.view.height == height and peer.replica.stocked
+@pytest.mark.parametrize("lag", [0, 100])
+def test_a_peer_that_closes_takes_no_more_blocks_and_gets_their_aggregates(lag):
+    swarm = training(4, rules={"checkpoint_steps": 1024})
+    host, work = swarm.hosts[3], swarm._work
+    if lag:
+        swarm._work = lambda one, queue: None if queue is Queue.MODEL and one is host else work(one, queue)
+        swarm.advance(lag)
+    peer, host.profile.disk_seconds = host.peer, 0.2
+    swarm.feed(host, fx.Leave())
+    while peer.ctx.life.course in (Course.LEAVING, Course.RELEASED):
+        swarm.wait(0.001)
+    height = peer.ctx.view.state.height
+    assert not peer.replica.stocked and peer.replica.nearly_current != bool(lag)
+    assert swarm.run_until(lambda: host.stop, 30) and host.store.height() == height
+    works = [block.work for block in swarm.checker.blocks[:height] if block.work]
+    assert all(host.store.has(digest) for work in works for digest in work.digests)
 
 
 def test_a_run_begins_without_the_founders_who_have_left_for_good():

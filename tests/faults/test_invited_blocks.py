@@ -5,6 +5,7 @@ from msgspec import structs
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol.lifecycle import Standing
 from swarmgrad.protocol.sync.chain import HELD_LEDGER
 
 
@@ -26,7 +27,7 @@ def test_a_peer_does_not_resume_on_a_ledger_that_contradicts_its_new_invitation(
     liar.store = early
     swarm.restart([victim], wipe=True)
     swarm.start(liar)
-    liar.peer.recovery.done = True
+    liar.peer.ctx.life.standing = Standing.FOLLOWING
     assert swarm.run_until(lambda: victim.store.height() > state.height, 60)
     starts = len(swarm.noted("resumed", victim))
     restart_invited(swarm, victim, state)

@@ -1,15 +1,13 @@
 """A liar tries to undo a leave, and to make a leaver trust an old ledger."""
 
-from types import SimpleNamespace
-
 import pytest
 
-from swarmgrad.errors import UserError
+from swarmgrad.cli.endings import explain
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node import attendance
-from swarmgrad.node.farewell import DOWNLOAD_SECONDS, LAST_BLOCKS_SECONDS, PAUSE_SECONDS, Farewell
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.attendance.resignation import DOWNLOAD_SECONDS, LAST_BLOCKS_SECONDS, PAUSE_SECONDS
+from swarmgrad.protocol.lifecycle import Wait
 from swarmgrad.protocol.rules.state import roll
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import Status, Submit
@@ -32,83 +30,87 @@ def test_a_leaver_that_has_moved_signs_nothing_that_could_bring_it_back(for_good
     assert roll.has_left(swarm.checker.view.state, 7) == for_good
 
 
+def outcome(swarm, host, seconds):
+    """What `leave` has to complain of, or None if it is still running after so long."""
+    return explain(host.stop) if swarm.run_until(lambda: host.stop, seconds) else None
+
+
 class Leaver:
     """A late joiner that has lost its ledger. The test says what it hears, and when."""
 
-    def __init__(self, monkeypatch):
-        swarm = WatchedSwarm(7)
-        host = swarm.join(Profile())
+    def __init__(self):
+        self.swarm = swarm = WatchedSwarm(7)
+        self.host = host = swarm.join(Profile())
         assert swarm.run_until(lambda: swarm.contributed(host), 60)
+        for other in swarm.hosts[:7]:
+            swarm.crash(other)
+        swarm.partition([7], range(7))
         swarm.restart([host], wipe=True)
-        self.peer, self.now = host.peer, 0.0
-        self.farewell = Farewell(self.peer.ctx, self.now)
-        monkeypatch.setattr(attendance, "time", SimpleNamespace(monotonic=lambda: self.now))
+        swarm.feed(host, fx.Leave(for_good=True))
 
     def hear(self, peers, height):
         for peer in peers:
-            self.peer.ctx.links.add(peer)
-            self.peer.handle(fx.Received(peer, Status("tell", height), None), self.peer.ctx.now)
+            self.host.peer.ctx.links.add(peer)
+            self.host.peer.handle(fx.Received(peer, Status("tell", height), None), self.host.peer.ctx.now)
 
-    def is_done_within(self, seconds):
-        for _ in range(round(10 * seconds)):
-            self.now += 0.1
-            if attendance._Listener.has_left(self.peer, self.farewell):
-                return True
-        return False
+    def outcome(self, seconds):
+        peer = self.host.peer
+        for _ in range(round(20 * seconds)):
+            for effect in peer.handle(fx.Tick(), peer.ctx.now + 0.05):
+                if isinstance(effect, fx.Stop):
+                    return explain(effect)
+        return None
 
 
-def test_a_liar_that_answers_first_does_not_convince_a_member_that_it_never_joined(monkeypatch):
-    leaver = Leaver(monkeypatch)
+def test_a_liar_that_answers_first_does_not_convince_a_member_that_it_never_joined():
+    leaver = Leaver()
     leaver.hear([LIAR], 1)
-    assert not leaver.is_done_within(0.5)
+    assert leaver.outcome(0.5) is None
     leaver.hear(HONEST, 200)
-    assert not leaver.is_done_within(3 * LAST_BLOCKS_SECONDS)
+    assert leaver.outcome(3 * LAST_BLOCKS_SECONDS) is None
 
 
-def test_a_stranger_that_keeps_falling_behind_still_learns_that_it_never_joined(monkeypatch):
-    leaver = Leaver(monkeypatch)
-    with pytest.raises(UserError, match="never joined"):
-        for height in [1, 200] * 4:
-            leaver.hear(HONEST, height)
-            assert not leaver.is_done_within(LAST_BLOCKS_SECONDS / 3)
+def test_a_stranger_that_keeps_falling_behind_still_learns_that_it_never_joined():
+    leaver, outcomes = Leaver(), []
+    for height in [1, 200] * 4:
+        leaver.hear(HONEST, height)
+        outcomes.append(leaver.outcome(LAST_BLOCKS_SECONDS / 3))
+    (said,) = set(outcomes) - {None}
+    assert "never joined" in said
 
 
-def test_a_liar_that_alone_answers_does_not_convince_a_member_that_it_never_joined(monkeypatch):
-    leaver = Leaver(monkeypatch)
+def test_a_liar_that_alone_answers_does_not_convince_a_member_that_it_never_joined():
+    leaver = Leaver()
     leaver.hear([LIAR], 1)
-    assert not leaver.is_done_within(2 * LAST_BLOCKS_SECONDS)
-    with pytest.raises(UserError, match=r"too few voters confirm.*Keep its folder"):
-        leaver.is_done_within(PAUSE_SECONDS)
+    assert leaver.outcome(2 * LAST_BLOCKS_SECONDS) is None
+    assert "too few voters confirm its copy of the ledger. Keep its folder" in leaver.outcome(PAUSE_SECONDS)
 
 
 def test_a_leave_waits_while_it_gains_on_the_run_and_fails_once_it_is_outrun():
     swarm = WatchedSwarm(2)
-    farewell = Farewell(swarm.hosts[1].peer.ctx, 0)
-
-    def ask(turn, lag):
-        swarm.advance(1, swarm.hosts)
-        said = {"abreast": False, "behind": True, "paused": False, "level_voters": 0}
-        assert not farewell.is_done(turn * DOWNLOAD_SECONDS / 3, lag=lag, **said)
-
-    for turn in range(12):
-        ask(turn, 1000 - turn)
-    with pytest.raises(UserError, match=r"faster than they arrive.*Keep its folder"):
-        for turn in range(12, 20):
-            ask(turn, 1000 + turn)
+    for voter in swarm.hosts:
+        voter.profile.gradient_seconds = 5
+    host, turning = swarm.hosts[1], 4 * DOWNLOAD_SECONDS
+    host.peer._sync.lag = lambda _: 1000 + round(abs(swarm.now - turning))
+    swarm.feed(host, fx.Leave(for_good=True))
+    assert outcome(swarm, host, turning) is None
+    assert "faster than they arrive. Keep its folder" in outcome(swarm, host, 2.5 * DOWNLOAD_SECONDS)
 
 
 @pytest.mark.parametrize("restarted", [False, True])
 def test_one_voter_is_believed_only_about_a_leave_that_has_just_been_signed(restarted):
     swarm = WatchedSwarm(8)
     swarm.advance(2)
-    swarm.feed(leaver := swarm.hosts[7], fx.Leave(for_good=True))
-    assert swarm.run_until(lambda: 7 not in leaver.peer.ctx.view.grid.voters, 30)
-    swarm.wait(0.02)
+    leaver = swarm.hosts[7]
     if restarted:
-        swarm.restart([leaver])
-    farewell, said = Farewell(leaver.peer.ctx, 0), {"abreast": True, "behind": False, "paused": False}
-    assert farewell.is_done(1, level_voters=1, **said) != restarted
-    assert farewell.is_done(2, level_voters=3, **said)
+        swarm.leave([leaver], 30, for_good=True)
+        swarm.start(leaver)
+    leaver.peer._sync.level_with = lambda _: 1
+    swarm.feed(leaver, fx.Leave(for_good=True))
+    if restarted:
+        assert outcome(swarm, leaver, 5) is None and leaver.peer.attendance.wait is Wait.WITNESSES
+        leaver.peer._sync.level_with = lambda _: 3
+    assert outcome(swarm, leaver, 5) == ""
 
 
 @pytest.mark.parametrize("asker", ["applicant", "former member"])
@@ -122,11 +124,8 @@ def test_a_leave_waits_for_a_request_to_join_that_the_voters_still_hold(asker):
     swarm.join(Profile()) if asker == "applicant" else swarm.start(swarm.hosts[2])
     swarm.wait(5)
     swarm.restart([host := swarm.hosts[2]])
-    swarm.feed(host, fx.Leave(for_good=True))
-    farewell = Farewell(host.peer.ctx, swarm.now, swarm.noted("asking", host)[-1]["height"])
-    said = {"abreast": True, "behind": False, "paused": False, "level_voters": 2}
-    assert swarm.run_until(lambda: farewell.is_done(swarm.now, **said), 300)
-    swarm.crash(host)
+    swarm.feed(host, fx.Leave(for_good=True, requested_at=swarm.noted("asking", host)[-1]["height"]))
+    assert outcome(swarm, host, 300) == ""
     for voter in swarm.hosts[:2]:
         voter.profile.gradient_seconds = Profile().gradient_seconds
     swarm.advance(5, seconds=300)
@@ -139,17 +138,11 @@ def test_a_leave_by_the_last_member_awake_fails_and_works_once_another_is_back()
     sleeper, last = swarm.hosts
     swarm.leave([sleeper], 30)
     swarm.feed(last, fx.Leave(for_good=True))
-
-    def leaves(seconds):
-        ctx = last.peer.ctx
-        farewell, said = Farewell(ctx, swarm.now), {"behind": False, "paused": False, "level_voters": 1}
-        return swarm.run_until(lambda: farewell.is_done(swarm.now, abreast=bool(ctx.links), **said), seconds)
-
-    with pytest.raises(UserError, match="take its seat"):
-        leaves(2 * PAUSE_SECONDS)
-    swarm.start(sleeper)
-    assert leaves(30)
-    swarm.crash(last)
+    assert "take its seat" in outcome(swarm, last, 2 * PAUSE_SECONDS)
+    for host in swarm.hosts:
+        swarm.start(host)
+    swarm.feed(last, fx.Leave(for_good=True))
+    assert outcome(swarm, last, 30) == ""
     swarm.advance(3)
 
 
@@ -194,33 +187,34 @@ def test_gossip_from_before_a_restore_does_not_undo_a_leave():
     assert roll.has_left(swarm.checker.view.state, 7)
 
 
-def test_a_leave_in_slow_steps_says_how_long_a_request_that_no_block_took_stays_valid():
+def test_a_leave_in_slow_steps_voids_a_request_that_no_block_took_within_a_few_steps():
     swarm = WatchedSwarm(2)
     host = swarm.join(Profile())
-    swarm.feed(host, fx.Leave(for_good=True))
+    swarm.feed(host, fx.Leave(for_good=True, requested_at=1))
     for voter in swarm.hosts:
         voter.profile.gradient_seconds = 40
-    farewell = Farewell(host.peer.ctx, swarm.now, 1)
-    said = {"abreast": True, "behind": False, "paused": False, "level_voters": 2}
-    with pytest.raises(UserError, match=r"stays valid up to block 65\. Keep its folder"):
-        swarm.run_until(lambda: farewell.is_done(swarm.now, **said), 1000)
+    assert outcome(swarm, host, 1000) == ""
+    assert swarm.step <= 5 and roll.has_left(swarm.checker.view.state, 2)
 
 
-NEVER_STALE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no block ages the request")
-
-
-@pytest.mark.parametrize("min_peers", [1, pytest.param(8, marks=NEVER_STALE)], ids=["begun", "not begun"])
-def test_a_request_that_a_liar_has_held_back_admits_nobody_who_was_told_that_it_never_joined(min_peers):
-    swarm, steps = WatchedSwarm(7, rules={"min_peers": min_peers}), 2 if min_peers == 1 else 0
-    swarm.advance(steps, swarm.hosts)
+@pytest.mark.parametrize(
+    ("min_peers", "steps", "said"), [(1, 2, ""), (1, 200, "never joined"), (8, 0, ""), (9, 0, "")]
+)
+def test_a_request_that_a_liar_has_held_back_admits_nobody_who_has_left(min_peers, steps, said):
+    swarm = WatchedSwarm(7, rules={"min_peers": min_peers})
+    for voter in swarm.hosts:
+        voter.profile.gradient_seconds = 1
+    swarm.advance(min(steps, 2), swarm.hosts)
     host, height = swarm.join(Profile()), swarm.checker.view.height
     request = host.peer.ctx.membership.application(host.address, height)
-    swarm.feed(host, fx.Leave(for_good=True))
-    swarm.advance(steps)
-    farewell = Farewell(host.peer.ctx, swarm.now, height)
-    said = {"abreast": True, "behind": False, "paused": False, "level_voters": 6}
-    with pytest.raises(UserError, match="never joined"):
-        swarm.run_until(lambda: farewell.is_done(swarm.now, **said), 60)
     swarm.crash(host)
-    the_liar_enters(swarm, request)
-    assert len(swarm.checker.view.state.membership.members) == 7
+    swarm.advance(steps, seconds=600)
+    swarm.start(host)
+    swarm.feed(host, fx.Leave(for_good=True, requested_at=height))
+    complaint = outcome(swarm, host, 60)
+    assert said in complaint and bool(said) == bool(complaint)
+    for number in HONEST:
+        swarm.feed(swarm.hosts[number], fx.Received(LIAR, Submit(request)))
+    swarm.wait(10)
+    state = swarm.checker.view.state
+    assert len(state.membership.members) == 7 if said else roll.has_left(state, 7)

@@ -96,7 +96,7 @@ def test_an_old_copy_that_catches_up_to_a_night_alone_does_not_go_on_from_there(
     backup = owner.store.copy()
     swarm.advance(3, swarm.hosts)
     if whole:
-        swarm.feed(sleeper, fx.Leave())
+        swarm.give_notice(sleeper)
         assert swarm.run_until(lambda: swarm.checker.view.grid.voters == {0}, 30)
         swarm.advance(2, swarm.hosts)
         swarm.stop_running_peers_at(swarm.step + 2)

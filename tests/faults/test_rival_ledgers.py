@@ -12,6 +12,7 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.history import commits, remember
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.lifecycle import Standing
 from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Phase, decode_block, encode
@@ -90,7 +91,7 @@ def lose_a_disk_beside_a_second_ledger(*, invited_again):
     if invited_again:
         lost.peer.ctx.options = replace(lost.peer.ctx.options, anchor=(state.height, state.tip))
     swarm.start(liar)
-    liar.peer.recovery.done = True
+    liar.peer.ctx.life.standing = Standing.FOLLOWING
     swarm.wait(5)
     assert lost.peer.ctx.seated
     return swarm, lost

@@ -6,6 +6,7 @@ from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.lifecycle import Wait
 from swarmgrad.protocol.rules.state import clock, roll
 
 COUP = "swarmgrad.lab.attacks.trials:Coup"
@@ -260,10 +261,11 @@ def test_unused_invitations_do_not_let_leavers_take_the_quorum_with_them():
     swarm.feed(last, fx.Leave(for_good=True))
     swarm.wait(15)
     assert roll.size(swarm.checker.view.state) == 5 and not swarm.noted("departed", last)
+    assert last.stop.wait is Wait.INVITATIONS
+    swarm.start(last)
     swarm.advance(3)
     swarm.feed(swarm.hosts[0], fx.Issued(9, frozenset(bytes([n]) * 32 for n in range(3))))
-    assert swarm.run_until(lambda: swarm.noted("departed", last), 30)
-    swarm.crash(last)
+    swarm.leave([last], 30, for_good=True)
     swarm.advance(3)
     assert roll.size(swarm.checker.view.state) == 4
 

@@ -2,10 +2,9 @@
 
 import pytest
 
-from swarmgrad.errors import UserError
+from swarmgrad.cli.endings import explain
 from swarmgrad.lab.simulator import Profile, wires
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.node.farewell import Farewell
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.jobs import SaveCommits
 from swarmgrad.protocol.rules.state import roll
@@ -130,9 +129,7 @@ def test_a_page_that_was_never_sent_can_be_asked_for_again():
     assert was_sent(5)
 
 
-@pytest.mark.parametrize("for_good", [False, True])
-@pytest.mark.parametrize("peers", [2, 4])
-def test_leavers_stay_until_their_heir_has_saved_the_block_that_seats_it(peers, for_good):
+def with_an_heir_that_lost_its_block(peers, for_good):
     swarm = training(peers)
     *leavers, heir = swarm.hosts
 
@@ -149,12 +146,18 @@ def test_leavers_stay_until_their_heir_has_saved_the_block_that_seats_it(peers, 
     swarm.crash(heir)
     swarm.wait(10)
     assert not swarm.noted("departed")
-    if for_good:
-        farewell = Farewell(leavers[0].peer.ctx, 0)
-        said = {"abreast": True, "behind": False, "paused": False, "level_voters": 1, "awaits_heirs": True}
-        assert not farewell.is_done(1, **said)
-        with pytest.raises(UserError, match="has not finished leaving"):
-            farewell.is_done(100, **said)
+    return swarm, leavers, heir
+
+
+def test_a_leave_for_good_fails_if_the_heir_never_saves_the_block_that_seats_it():
+    swarm, (leaver,), _ = with_an_heir_that_lost_its_block(2, for_good=True)
+    assert swarm.run_until(lambda: leaver.stop, 100) and "has not finished leaving" in explain(leaver.stop)
+
+
+@pytest.mark.parametrize("for_good", [False, True])
+@pytest.mark.parametrize("peers", [2, 4])
+def test_leavers_stay_until_their_heir_has_saved_the_block_that_seats_it(peers, for_good):
+    swarm, leavers, heir = with_an_heir_that_lost_its_block(peers, for_good)
     heir.store.full = False
     swarm.start(heir)
     assert swarm.run_until(lambda: len(swarm.noted("departed")) == len(leavers), 10)

@@ -6,11 +6,10 @@ import pytest
 
 from swarmgrad.lab.simulator.wires import Wires
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol import effects as fx
 
 
 def unseat(swarm, host):
-    swarm.feed(host, fx.Leave())
+    swarm.give_notice(host)
     assert swarm.run_until(lambda: host.number not in swarm.checker.view.grid.voters, 60)
     swarm.crash(host)
 
@@ -78,7 +77,7 @@ def test_a_sleeper_finds_the_swarm_through_a_member_that_had_no_seat_when_it_lef
     swarm.advance(3)
     organizer, other, sleeper, *awake = swarm.hosts
     unseat(swarm, other)
-    swarm.feed(sleeper, fx.Leave())
+    swarm.give_notice(sleeper)
     assert swarm.run_until(lambda: sleeper.number not in sleeper.peer.ctx.view.grid.voters, 60)
     swarm.advance(3, awake)
     swarm.crash(sleeper)

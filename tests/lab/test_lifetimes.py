@@ -4,7 +4,7 @@ import pytest
 
 from swarmgrad.lab.lifetimes import Lifetime
 from swarmgrad.lab.promises import BrokenPromise
-from swarmgrad.protocol.consensus.departures import Departures
+from swarmgrad.protocol.attendance.leaving import Leaver
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.state import roll
 
@@ -24,7 +24,7 @@ def no_plan(patch):
 
 
 def leavers_do_not_wait(patch):
-    patch.setattr(Departures, "_is_free", lambda self, **_: True)
+    patch.setattr(Leaver, "wait", lambda *_: None)
 
 
 def no_expiry(patch):

@@ -8,6 +8,7 @@ from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.schedules import Schedule
 from swarmgrad.protocol.consensus import agreement
 from swarmgrad.protocol.height import Height
+from swarmgrad.protocol.lifecycle import Standing
 from swarmgrad.protocol.rules.parts import certificates
 from swarmgrad.protocol.rules.parts.certificates import Certificates
 from swarmgrad.protocol.rules.parts.grid import majority, quorum
@@ -70,7 +71,9 @@ def resume_unasked(patch):
 
 
 def no_abstention(patch):
-    patch.setattr(recovery.Recovery, "begin", lambda *_: None)
+    patch.setattr(
+        recovery.Recovery, "begin", lambda self, _: setattr(self._ctx.life, "standing", Standing.VOTING)
+    )
 
 
 def ban_on_accusation(patch):

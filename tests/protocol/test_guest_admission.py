@@ -72,8 +72,9 @@ def test_a_stranger_gets_nothing_with_no_application_or_with_anothers():
 def test_an_uninvited_peer_is_told_why_and_learns_no_block():
     swarm = running()
     host = swarm.join(Profile(), invited=False)
+    peer = host.peer
     swarm.wait(3)
-    assert "invitation" in swarm.noted("refused", host)[0]["reason"] and host.peer.ctx.view.state.height == 0
+    assert "invitation" in host.stop.reason and peer.ctx.view.state.height == 0
 
 
 def test_an_open_run_serves_those_that_wait_for_room_on_probation():

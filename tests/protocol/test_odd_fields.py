@@ -98,6 +98,7 @@ def test_odd_messages_harm_nobody_but_their_sender(kind):
     options = ROUNDS if kind in OF_ROUNDS else None
     swarm = WatchedSwarm(8, hidden=[5, 6, 7], rules={"mesh_peers": 4}, options=options)
     guest = swarm.join(Profile(), invited=False)
+    guest.peer.ctx.refused = lambda _: None  # Or it would exit.
     swarm.advance(2)
     liar = Liar(swarm, kind)
     if kind is wire.Letter:

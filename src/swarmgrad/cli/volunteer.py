@@ -13,11 +13,11 @@ from typing import NoReturn, TypeVar
 from msgspec.structs import replace
 
 from swarmgrad.cli import forks, signals
+from swarmgrad.cli.endings import explain
 from swarmgrad.cli.enrolment import enrol
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.cli.outlet import outlet_of
 from swarmgrad.errors import DiskError, UserError, describe
-from swarmgrad.node.attendance import BREAK_POLL_SECONDS, POLL_SECONDS, Attendance
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.compute.workers import RETRY_SECONDS
 from swarmgrad.node.events import Event
@@ -26,6 +26,7 @@ from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.node.net.addresses import run_network, runner, split_address
 from swarmgrad.node.net.gauge import ALLOW_BBR, may_use_bbr
 from swarmgrad.node.setup.capacity import history_needed
+from swarmgrad.node.steward import BREAK_POLL_SECONDS, POLL_SECONDS, Steward
 from swarmgrad.node.storage.long_log import trim_log
 from swarmgrad.terminal import complain, inert
 
@@ -70,10 +71,11 @@ def take_part(arguments: Namespace) -> NoReturn:
         _sit_out(home, breaks)
 
     async def attend() -> signals.Relay | None:
-        attendance = _once_there_is_room(
-            lambda: Attendance(
+        steward = _once_there_is_room(
+            lambda: Steward(
                 home,
                 observers,
+                explain,
                 leave_at=arguments.steps,
                 stay=arguments.stay,
                 for_good=arguments.for_good,
@@ -81,19 +83,19 @@ def take_part(arguments: Namespace) -> NoReturn:
                 moved=arguments.moved,
             )
         )
-        narrator.ctx = attendance.shell.peer.ctx
+        narrator.ctx = steward.shell.peer.ctx
         for number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(number, attendance.interrupt)
+            asyncio.get_running_loop().add_signal_handler(number, steward.interrupt)
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
-            asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, attendance.ask_to_leave)
-        await attendance.run()
-        if not attendance.left_for_a_break:
+            asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, steward.ask_to_leave)
+        await steward.run()
+        if not steward.left_for_a_break:
             if not arguments.for_good:
-                attendance.shell.evaluator.require_success()
+                steward.shell.evaluator.require_success()
             return None
         relay = signals.Relay()
         await asyncio.sleep(POLL_SECONDS)  # The loop may hold a signal that came before.
-        return relay if attendance.left_for_a_break else None
+        return relay if steward.left_for_a_break else None
 
     code = 0
     try:

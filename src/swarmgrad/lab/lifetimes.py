@@ -11,8 +11,8 @@ from dataclasses import dataclass, replace
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.simulator import Host, Profile, Simulation
-from swarmgrad.node.attendance import LEAVE_SECONDS
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.attendance.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.run import Rules
 
@@ -155,18 +155,12 @@ class Lifetime:
             self._pass(3)
         leavers = awake[: chance.randint(1, len(awake))]
         self._note("leave", leavers)
-
-        def exit_when_free(host: Host, effect: fx.Effect) -> None:
-            if isinstance(effect, fx.Reached) and effect.milestone is fx.Milestone.DEPARTED:
-                simulation.at(0.1, lambda: simulation.crash(host))
-
-        simulation.observers.append(exit_when_free)
+        seen = len(simulation.notes)
         for host in leavers:
             simulation.feed(host, fx.Leave())
         simulation.run_until(lambda: not any(host.peer for host in leavers), LEAVE_SECONDS)
-        simulation.observers.remove(exit_when_free)
-        simulation.run_until(lambda: False, 0.2)
-        if late := [host.number for host in leavers if host.peer]:
+        departed = {number for _, number, note in simulation.notes[seen:] if note.event == "departed"}
+        if late := [host.number for host in leavers if host.peer or host.number not in departed]:
             raise BrokenPromise(f"hosts {late} could not leave in {LEAVE_SECONDS:.0f} s")
         if self._could_carry():
             self._expect_steps("a polite leave")

@@ -71,7 +71,7 @@ class Mishaps:
                 invited = host.number not in self._uninvited
                 self._sim.start(host, replace(memory, owners_word=moved), invited=invited)
                 if host.number in self.leaving:
-                    self._sim.feed(host, fx.Leave())
+                    self._sim.give_notice(host)
 
     def awaiting_owners(self) -> list[Host]:
         """Those that ask for `--moved` and pass its check, if lost disks leave the honest no quorum."""
@@ -82,11 +82,7 @@ class Mishaps:
         if not lost or len(able) >= view.quorum:
             return []
         longest = max(host.store.height() for host in honest)
-        return [
-            h
-            for h, peer in peers.items()
-            if "--moved" in peer.recovery.complaint and h.store.height() == longest
-        ]
+        return [h for h, peer in peers.items() if peer.recovery.needs_word and h.store.height() == longest]
 
     def give_word(self, hosts: list[Host]) -> None:
         for host in hosts:
@@ -290,7 +286,7 @@ class Mishaps:
             self._note("leave", hosts := self._pick())
             for host in hosts:
                 self.leaving.add(host.number)
-                host.act(host.life, partial(self._sim.feed, host, fx.Leave()))
+                host.act(host.life, self._sim.give_notice, host)
 
     def come_back(self) -> None:
         """All that have left start again."""

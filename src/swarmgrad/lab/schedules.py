@@ -206,9 +206,7 @@ class Schedule:
                 state.training.hashed_step == step and host.peer.ctx.view.state.training.hashed_step == step
             )
         if host.number in self.mishaps.leaving:
-            return any(
-                note.event == "departed" for _, number, note in simulation.notes if number == host.number
-            )
+            return host.peer.attendance.leaver.wait(simulation.now) is None
         return me >= 0 and any(
             block.work
             and block.step <= step

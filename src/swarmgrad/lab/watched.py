@@ -11,6 +11,8 @@ from swarmgrad.lab.simulator import Host, Profile, Rules, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier, MemoryStore
 from swarmgrad.node.compute.history import remember
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.attendance.leaving import LEAVE_SECONDS
+from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Signed
 from swarmgrad.protocol.types.messages import read_sent
@@ -66,21 +68,18 @@ class WatchedSwarm(Simulation):
             self.start(host, replace(memory, owners_word=moved))
 
     def leave(self, hosts: Sequence[Host], seconds: float, *, for_good: bool = False) -> float:
-        """Each goes as soon as it is told that it may. Returns how long the last one took."""
-        start, staying = self.now, set(hosts)
-
-        def go(host: Host, effect: fx.Effect) -> None:
-            if isinstance(effect, fx.Note) and effect.event == "departed":
-                staying.discard(host)
-                self.at(0.2, lambda: self.crash(host))
-
-        self.observers.append(go)
+        """Returns how long the last one took to exit. None may have run out of patience."""
+        start, seen = self.now, len(self.notes)
         for host in hosts:
             self.feed(host, fx.Leave(for_good))
-        if not self.run_until(lambda: not staying, seconds):
-            raise BrokenPromise(f"{len(staying)} leavers are still there after {seconds} s")
-        self.wait(0.3)
-        self.observers.remove(go)
+        leavers = [host.peer.ctx.life for host in hosts if host.peer]
+        self.run_until(lambda: all(life.course is not Course.LEAVING for life in leavers), seconds)
+        departed = {number for _, number, note in self.notes[seen:] if note.event == "departed"}
+        if late := {host.number for host in hosts} - departed:
+            raise BrokenPromise(f"{len(late)} leavers are still there after {seconds} s")
+        if not self.run_until(lambda: not any(host.peer for host in hosts), 2 * LEAVE_SECONDS + 1):
+            raise BrokenPromise("a leaver that is free has not exited")
+        self.wait(0.1)
         return self.now - start
 
     def noted(self, event: str, host: Host | None = None) -> list[dict[str, Any]]:

@@ -41,6 +41,7 @@ from swarmgrad.numeric.selftest import check_arithmetic
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import Options
 from swarmgrad.protocol.jobs import CHUNK_BYTES, Job, Queue, SaveRecord
+from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules.trials.evidence import largest_bundle
 from swarmgrad.protocol.types.blocks import encode
@@ -63,8 +64,8 @@ class Parts:
     """Stands for the router, which may let no link to some key be punched."""
     observers: list[Callable[[Event], None]] = field(default_factory=list)
     """They get each event of the log, to show or record it."""
-    on_outcome: Callable[[fx.Reached | fx.Refused], None] = lambda _: None
-    """Gets what a command may act on, such as by stopping the peer."""
+    on_stop: Callable[[fx.Stop], None] = lambda _: None
+    """Learns why the peer stops, while the log is still open."""
     marks: Path | None = None
     """Where the mark outside the peer's folder is kept, if not in this machine's memory."""
 
@@ -72,7 +73,9 @@ class Parts:
 class Shell:
     """Make it inside a running event loop."""
 
-    def __init__(self, home: Home, parts: Parts, *, moved: bool = False) -> None:
+    def __init__(
+        self, home: Home, parts: Parts, *, moved: bool = False, leave_at: int | None = None, stay: bool = True
+    ) -> None:
         """`moved` is the owner's word that the folder is the latest."""
         self._loop, self._home, self._parts = asyncio.get_running_loop(), home, parts
         self.settings = settings = home.settings()
@@ -130,11 +133,15 @@ class Shell:
             anchor=settings.anchor,
             trust=settings.trust,
             name=settings.name,
+            leave_at=leave_at,
+            stay=stay,
         )
+        self.first_events: list[fx.Event] = []
+        """The peer gets these just before it starts."""
         self.peer = parts.peer(options, memory)
         upload = settings.upload_mbit * 125_000 if settings.upload_mbit else None
         self.transport = Transport(identity, run_id, self, upload, parts.shaper, self._met_twin)
-        self._workers = Workers(self._perform, self._done, self._disk_failed, self._crashed)
+        self._workers = Workers(self._perform, self._done, self._disk_failed, self.crash)
         self.evaluator = Evaluator(self.engine, self._workers, partial(self.note, "loss"))
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         whole = Codec(run.calibration.floats, 1, run.precision)
@@ -157,7 +164,8 @@ class Shell:
         try:
             await self._listen()
             self.note("started", pid=os.getpid(), height=self.peer.ctx.view.state.height)
-            self.feed(fx.Start())
+            for event in *self.first_events, fx.Start():
+                self.feed(event)
             await self._stopped
         finally:
             self.stop()
@@ -181,7 +189,7 @@ class Shell:
         if not self._stopped.done():
             self._stopped.set_result(None)
 
-    def _crashed(self, error: BaseException) -> None:
+    def crash(self, error: BaseException) -> None:
         if not self._stopped.done():
             self.note_failure(error)
             self._stopped.set_exception(error)
@@ -193,7 +201,7 @@ class Shell:
             for effect in self.peer.handle(event, time.monotonic()):
                 self._carry_out(effect)
         except Exception as error:
-            return self._crashed(error)
+            return self.crash(error)
         if len(self.peer.ctx.view.state.membership.members) > self._known:
             self._loop.call_soon(self._learn_members)
         deadline = self.peer.deadline
@@ -222,9 +230,10 @@ class Shell:
                 self._on_note(effect.event, effect.fields)
             case fx.Reached():
                 self._on_milestone(effect)
-                self._parts.on_outcome(effect)
-            case fx.Refused():
-                self._parts.on_outcome(effect)
+            case fx.Stop():
+                self._on_stop(effect)
+            case fx.Inquire():
+                self._loop.call_soon(self._tell_occupation)
             case fx.Expire():
                 self.transport.expire(effect.below)
             case fx.Connect():
@@ -283,6 +292,19 @@ class Shell:
                 self._loop.call_soon(self._collector.collect)
         if self.settings.evaluate:
             self.evaluator.consider(reached)
+
+    def _on_stop(self, stop: fx.Stop) -> None:
+        if stop.turn is Turn.VOTED_ELSEWHERE:
+            self.marks.forfeit()
+        self._parts.on_stop(stop)
+        self.stop()
+
+    def _tell_occupation(self) -> None:
+        ctx = self.peer.ctx
+        peers = frozenset(peer for peer in ctx.links if self.transport.is_sending(self._keys.get(peer, b"")))
+        self.feed(
+            fx.Occupied(peers, self.settings.evaluate and self.evaluator.step < ctx.view.state.training.step)
+        )
 
     def _sample_load(self) -> None:
         """Over whole steps, and over long enough for the system's ticks to tell."""

@@ -24,13 +24,15 @@ from swarmgrad.protocol.effects import (
     Note,
     Perform,
     Reached,
-    Refused,
     Send,
+    Stop,
     Urgency,
 )
 from swarmgrad.protocol.jobs import Job, Queue
+from swarmgrad.protocol.lifecycle import Course, Lifecycle, Turn, Wait
 from swarmgrad.protocol.own_membership import OwnMembership
 from swarmgrad.protocol.pace import Pace
+from swarmgrad.protocol.rules.membership.membership import NO_ROOM_ON_PROBATION
 from swarmgrad.protocol.rules.state.clock import Stopwatch
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Application, Signed, encode
@@ -76,11 +78,16 @@ class Options:
     name: str = ""
     data_bytes: int | None = None
     """The room for training data, if it is limited."""
+    leave_at: int | None = None
+    """I give notice at this step, and train on until my seat is gone: an idle one could stall the others."""
+    stay: bool = True
+    """After the last step, I serve the model until I am told to leave."""
 
 
 class Context:
-    def __init__(self, options: Options, view: View) -> None:
+    def __init__(self, options: Options, view: View, *, lost: bool = False) -> None:
         self.options = options
+        self.life = Lifecycle(lost=lost)
         self.view = view
         self.me = NOBODY
         self.now = 0.0
@@ -223,9 +230,16 @@ class Context:
         self.note(milestone.name.lower(), step=step, **fields)
         self.effects.append(Reached(milestone, step))
 
-    def refused(self, reason: str) -> None:
+    def turn(self, turn: Turn, wait: Wait | None = None, reason: str = "") -> None:
+        if self.life.course_after(turn) is Course.STOPPED is not self.life.course:
+            self.effects.append(Stop(turn, self.view.state.height, wait, reason))
+        self.life.take(turn)
+
+    def refused(self, reason: str, turn: Turn = Turn.REFUSED) -> None:
         self.note("refused", reason=reason)
-        self.effects.append(Refused(reason))
+        # Room on probation comes with time. Nothing else that the ledger objects to ever changes.
+        if reason != NO_ROOM_ON_PROBATION:
+            self.turn(turn, reason=reason)
 
     def note(self, event: str, **fields: Any) -> None:
         self.effects.append(Note(event, fields))

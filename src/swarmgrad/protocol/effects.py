@@ -7,6 +7,7 @@ from typing import Any, Literal
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.jobs import Job
+from swarmgrad.protocol.lifecycle import Turn, Wait
 from swarmgrad.protocol.types.messages import Message
 from swarmgrad.protocol.types.run import Member, PeerId
 
@@ -105,8 +106,6 @@ class Milestone(Enum):
     """My own gradient is done."""
     APPLIED = auto()
     FINISHED = auto()
-    DEPARTED = auto()
-    """The others can do without me."""
 
 
 @dataclass(slots=True)
@@ -118,10 +117,19 @@ class Reached:
 
 
 @dataclass(slots=True)
-class Refused:
-    """The run does not admit me."""
+class Stop:
+    """Exit. This is the last effect that counts."""
 
-    reason: str
+    turn: Turn
+    height: int
+    wait: Wait | None = None
+    """What a leave for good still lacks."""
+    reason: str = ""
+    """Of a refusal, which may be in another member's words."""
+
+
+class Inquire:
+    """Answer with `Occupied`."""
 
 
 @dataclass(slots=True)
@@ -143,7 +151,8 @@ Effect = (
     | Note
     | Obtained
     | Reached
-    | Refused
+    | Inquire
+    | Stop
 )
 
 
@@ -218,6 +227,22 @@ class Leave:
     """Give up my seat, or `for_good` my membership."""
 
     for_good: bool = False
+    reason: str = ""
+    """For the log, if this is a break."""
+    requested_at: int = 0
+    """The height at which a past life last asked to be put on the roll."""
+
+
+class Quit:
+    """Stop at once."""
+
+
+@dataclass(frozen=True)
+class Occupied:
+    """What the host would cut short if it exited now."""
+
+    sending_to: frozenset[PeerId] = frozenset()
+    evaluating: bool = False
 
 
 @dataclass(frozen=True)
@@ -229,4 +254,19 @@ class Issued:
     void_below: int = 0
 
 
-Event = Start | Received | LinkUp | LinkDown | PortOpen | Done | Need | Rot | Tick | Load | Leave | Issued
+Event = (
+    Start
+    | Received
+    | LinkUp
+    | LinkDown
+    | PortOpen
+    | Done
+    | Need
+    | Rot
+    | Tick
+    | Load
+    | Leave
+    | Quit
+    | Occupied
+    | Issued
+)

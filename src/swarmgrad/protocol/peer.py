@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.attendance.bearings import Bearings
+from swarmgrad.protocol.attendance.course import Attendance
 from swarmgrad.protocol.consensus.departures import Departures
 from swarmgrad.protocol.consensus.pacemaker import OUTLIER
 from swarmgrad.protocol.consensus.stage import Stage
@@ -21,6 +23,7 @@ from swarmgrad.protocol.disputes.mempool import Mempool
 from swarmgrad.protocol.height import OF_A_HEIGHT, Height, ModelInDoubt
 from swarmgrad.protocol.jobs import ModelState, WalRecord
 from swarmgrad.protocol.leader import fitting
+from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.neighbourhood import Neighbourhood
 from swarmgrad.protocol.net.courier import Courier
 from swarmgrad.protocol.net.early import Early
@@ -82,7 +85,7 @@ class RecoveredState:
 
 class Peer:
     def __init__(self, options: Options, memory: RecoveredState) -> None:
-        self.ctx = ctx = Context(options, memory.view)
+        self.ctx = ctx = Context(options, memory.view, lost=memory.blank)
         self._record = memory.record
         self._committed_at: float | None = None
         self._height: Height | None = None
@@ -91,7 +94,6 @@ class Peer:
         """My last exchange of this step, if new seats or owners have ended it."""
         self._begun = 0
         """The last height that I have taken part in."""
-        self._finished = self._winding_down = False
         self._last_auditor: Auditor | None = None
         self._announced = 0
         """The last height whose first round I have announced as its leader."""
@@ -124,7 +126,6 @@ class Peer:
             self._status_poll,
             partial(self._sync.say, "hello"),
             self._reconsider,
-            blank=memory.blank,
             unproven=memory.unproven,
             owners_word=memory.owners_word,
             last_vote=memory.record.height if memory.record else 0,
@@ -139,15 +140,27 @@ class Peer:
         last = memory.tail[-1] if memory.tail else None
         self._chain = Chain(ctx, last, self._end_height, self._saved, memory.gaps, self._commit)
         self.recovery.see(last)
+        self._bearings = Bearings(
+            ctx,
+            self._chain,
+            self.replica,
+            self._sync,
+            self._status_poll,
+            self._neighbourhood,
+            self._departures,
+            self._mempool,
+            self._server,
+        )
+        self.attendance = Attendance(self._bearings, self._reconsider)
 
     @property
     def deadline(self) -> float | None:
         """When the host owes me a `Tick`."""
         return self.ctx.timers[0][0] if self.ctx.timers else None
 
-    def wind_down(self) -> None:
-        """Take no further block, so that I can stop with the aggregates of all those that I have."""
-        self._winding_down = True
+    @property
+    def finished(self) -> bool:
+        return self._bearings.finished
 
     def handle(self, event: fx.Event, now: float) -> list[fx.Effect]:
         ctx = self.ctx
@@ -213,8 +226,12 @@ class Peer:
                 self._sync.mender.check(min(through, self._sync.saved_height))
             case fx.Load(busy):
                 ctx.busy = busy
-            case fx.Leave(for_good):
-                ctx.membership.leaving, ctx.membership.for_good = True, for_good
+            case fx.Quit():
+                self.attendance.turn(Turn.QUIT)
+            case fx.Occupied():
+                self._bearings.host = event
+            case fx.Leave():
+                self.attendance.leave(event)
                 self._review_departures()
                 self._entry_batch_changed()
             case fx.Issued():
@@ -321,7 +338,7 @@ class Peer:
                 self._snapshots.on_base(sender, message)
             case wire.Commits() if self._snapshots.takes(sender, message):
                 pass
-            case wire.Commits() if message.start <= ctx.view.height and not self._winding_down:
+            case wire.Commits() if message.start <= ctx.view.height and ctx.life.takes_blocks:
                 self._sync.mender.offer(sender, message)
                 taking_part = height is not None
                 if self._commit(message.commits[ctx.view.height - message.start :]):
@@ -490,7 +507,7 @@ class Peer:
 
     def _review(self, height: Height) -> None:
         match height.review():
-            case Commit() as commit if not self._winding_down:
+            case Commit() as commit if self.ctx.life.takes_blocks:
                 self._commit([commit])
             case ModelInDoubt():
                 self._rebuild()
@@ -506,7 +523,7 @@ class Peer:
         return True
 
     def _jump(self, view: View, tail: Sequence[Commit]) -> None:
-        if self._winding_down:
+        if not self.ctx.life.takes_blocks:
             return
         with own_state():
             self._drop_height()
@@ -548,10 +565,9 @@ class Peer:
             self._router.spread(ctx.me, ctx.sign(NewRound(view.height, 0, opening)))
 
     def _review_departures(self) -> None:
-        near, polling = self._neighbourhood, self._status_poll.searching
-        self._departures.review(near.unanswered, polling=polling, paused=near.blocked)
-        if heirs := self._departures.awaited_heirs:
-            self._sync.say("hello", heirs)
+        self._departures.review(self._neighbourhood.unanswered)
+        self.attendance.review()
+        self.attendance.check()
 
     def _end_exchange(self, block: Block) -> dict[str, float]:
         """Returns the exchange's marks, which are none if I took no part in it."""
@@ -616,6 +632,7 @@ class Peer:
     def _begin(self) -> None:
         """Take part in the current height, once my ledger, my model and my standing allow it."""
         ctx, model, recovery = self.ctx, self.replica.current, self.recovery
+        self.attendance.check()
         if model and self._cell and self._cell.stage.behind and not ctx.view.handing_over:
             self._drop_height()
         if not model and self._departures.pressing and recovery.done:
@@ -627,7 +644,7 @@ class Peer:
         self._check_finished()
         if not ctx.seated:
             return self._knock()
-        if self._departures.standing_by:
+        if self.attendance.leaver.standing_by:
             return None
         rest = ctx.committed_at + rest_seconds(ctx.view) - ctx.now
         if rest > 0 and ctx.me in ctx.view.grid.voters:
@@ -671,11 +688,11 @@ class Peer:
     def _check_finished(self) -> None:
         ctx, model = self.ctx, self.replica.current
         saved = self._chain.durable and not self._court.exhibits.recording
-        if model and model.step >= ctx.options.stop_at and ctx.view.settled and saved and not self._finished:
+        if model and model.step >= ctx.options.stop_at and ctx.view.settled and saved and not self.finished:
             if self._mempool.holds_proof and ctx.now < ctx.committed_at + LAST_WORD_SECONDS:
                 return
-            self._finished = True
             ctx.reach(fx.Milestone.FINISHED, model.step)
+            self.attendance.finish()
 
     def _is_abreast(self) -> bool:
         return self._sync.is_abreast(self._neighbourhood.wanted)
@@ -742,7 +759,7 @@ class Peer:
         if self._neighbourhood.stalled or self._height is None or self._height.stage.settled:
             self._sync.say("ask" if self._height else "follow", ctx.some_links(1))
             self.replica.advance()
-        if self._winding_down:
+        if not ctx.life.takes_blocks:
             self.fetcher.hurry_all()
         self._check_finished()
         self._review_departures()

@@ -14,6 +14,7 @@ from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import jobs
 from swarmgrad.protocol.context import Options
+from swarmgrad.protocol.lifecycle import REJECTIONS
 from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.training import roots
@@ -57,6 +58,9 @@ class HostilePeer(Peer):
         self.ctx.nonce_for = lambda statement: self.ctx.nonce  # type: ignore[method-assign]
         # An honest peer stops computing once a jury has found against it.
         self._court.health.begin = lambda: None  # type: ignore[method-assign]
+        # It also exits once it is banned or refused.
+        obey = self.ctx.turn
+        self.ctx.turn = lambda turn, wait=None, reason="": None if turn in REJECTIONS else obey(turn, wait)  # type: ignore[method-assign]
         attack.enlist(self.ctx, allies, self._extra.append)
 
     @property

@@ -119,14 +119,7 @@ async def _serve(role: Role, wait_for_start: Callable[[], None] | None) -> None:
     home, traits, loop = Home(Path(role.home)), role.traits, asyncio.get_running_loop()
     line = EmulatedLink(traits.upload_mbit, traits.download_mbit, traits.delay_ms / 1000)
     parts = replace(_parts(role, line), punches=partial(lets_through, traits.punch_odds, home.identity().key))
-
-    def stop_once_departed(outcome: fx.Reached | fx.Refused) -> None:
-        if isinstance(outcome, fx.Reached) and outcome.milestone is fx.Milestone.DEPARTED:
-            shell.stop()
-
-    shell = Shell(
-        home, replace(parts, on_outcome=stop_once_departed, marks=Path(role.marks)), moved=role.moved
-    )
+    shell = Shell(home, replace(parts, marks=Path(role.marks)), moved=role.moved)
 
     def obey() -> None:
         orders = read_orders(home)
@@ -140,7 +133,7 @@ async def _serve(role: Role, wait_for_start: Callable[[], None] | None) -> None:
             _ = shell.engine.task
         wait_for_start()
     loop.add_signal_handler(ORDERS_SIGNAL, obey)
-    loop.add_signal_handler(signal.SIGTERM, shell.stop)
+    loop.add_signal_handler(signal.SIGTERM, shell.feed, fx.Quit())
     obey()
     await shell.run()
 

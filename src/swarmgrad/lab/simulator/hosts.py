@@ -40,6 +40,8 @@ class Profile:
     """It gives its address, but the port takes no calls. This may change while it runs."""
     data_bytes: int | None = None
     """Its room for training data. Without a limit, a founder starts with all the data."""
+    stays: bool = True
+    """After the last step, as with `--stay`."""
     parts: Parts = field(default_factory=Parts)
 
 
@@ -70,6 +72,8 @@ class Host:
     engine: Engine | None = None
     shelf: Shelf | None = None
     life: int = 0
+    stop: fx.Stop | None = None
+    """Why its peer has exited, if that was by itself."""
     paused: list[Action] | None = None
     links: dict[int, int] = field(default_factory=dict)
     """For each linked host, a serial number. Messages die with the link that they were sent on."""

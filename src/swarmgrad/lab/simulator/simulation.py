@@ -165,14 +165,21 @@ class Simulation:
         return host
 
     def start(self, host: Host, memory: RecoveredState | None = None, *, invited: bool = True) -> None:
-        host.life += 1
+        host.life, host.stop = host.life + 1, None
         domain, ticket = Domain(self.run_id), FakeIdentity(derive("simulated invitation", host.number))
         invitation = (ticket, self.hosts[0].identity.sign(domain.grant(ticket.key))) if invited else None
         address, secret = host.address, derive("simulated secret", self.seed, host.number, host.life)
         application = domain.apply(host.identity, address, invitation)
         room = host.profile.data_bytes
         options = Options(
-            host.identity, secret, address, self.stop_at, application, self.archive, data_bytes=room
+            host.identity,
+            secret,
+            address,
+            self.stop_at,
+            application,
+            self.archive,
+            data_bytes=room,
+            stay=host.profile.stays,
         )
         options = replace(options, anchor=host.anchor, trust=host.trust)
         # All hosts share one task, which reads the whole data. The protocol goes by the host's own shelf.
@@ -199,6 +206,11 @@ class Simulation:
         host.queues.clear()
         host.working.clear()
         self._wires.unplug(host, silently=power)
+
+    def give_notice(self, host: Host) -> None:
+        """Its peer gives up its seat as a leaver does, but keeps running."""
+        if host.peer:
+            host.peer.ctx.membership.leaving = True
 
     def pause(self, host: Host) -> None:
         if host.peer and host.paused is None:
@@ -260,6 +272,11 @@ class Simulation:
                 raise effect.error
             case fx.Note():
                 self.notes.append((self.now, host.number, effect))
+            case fx.Stop():
+                self._clock.later(host, 0, self._exit, host, effect)
+            case fx.Inquire():
+                peers = frozenset(host.names[u.to] for u in host.uploads if u.to in host.names)
+                self._clock.later(host, 0, self.feed, host, fx.Occupied(peers))
             case fx.Expire():
                 self._wires.expire(host, effect.below)
             case fx.Connect():
@@ -272,6 +289,11 @@ class Simulation:
                 self._wires.punch(host, effect.peer)
             case fx.Disconnect():
                 self._wires.disconnect(host, effect.peer)
+
+    def _exit(self, host: Host, stop: fx.Stop) -> None:
+        self.crash(host)
+        host.stop = stop
+        self.notes.append((self.now, host.number, fx.Note("exited", {})))
 
     def _work(self, host: Host, name: jobs.Queue) -> None:
         queue = host.queues[name]

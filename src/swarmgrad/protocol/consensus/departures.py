@@ -10,31 +10,24 @@ from collections.abc import Callable, Iterable, Iterator, Set
 from math import inf
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.consensus.heirs import unconfirmed_heirs
 from swarmgrad.protocol.context import NOBODY, Context
-from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.rules.state import roll
-from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.types.blocks import Entry, Signed
 from swarmgrad.protocol.types.messages import Submit
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.statements import Presence
 
-NOTICE_SECONDS = 3.0
-"""A leaver stays this long after its notice, to hear of the others who leave with it."""
 QUICK_SECONDS = 10.0
 """While blocks come quickly it stays up to this long for its seat to go, in case others are dead."""
 GRACE_SECONDS = 1.0
 """Quick steps free the seats by themselves, so nobody calls for a handover sooner than this."""
 LEADER_SECONDS = 4.0
 """A leader that has not proposed a due handover in this time loses its round."""
-SUCCESSOR_SECONDS = 45.0
-"""A leaver that the run needs waits this long for successors to get ready. A handover fills its minute."""
 CALL_ROUNDS = 8
 """So many leaders of one height are asked, and then its step goes on without a handover."""
 
@@ -53,10 +46,7 @@ class Departures:
         self._due_since: float | None = None
         self._first_call = (0, 0)
         """The height and round of my first call for a handover at that height."""
-        self._told_at: float | None = None
-        self._departed = self._had_a_vote = False
-        self.standing_by = False
-        """I stay only for successors that are catching up, and further steps would outrun them."""
+        self.told_at: float | None = None
 
     @property
     def notices(self) -> list[Signed]:
@@ -67,7 +57,7 @@ class Departures:
     def noticed_at(self) -> float:
         """When a voter last began to leave."""
         ctx = self._ctx
-        times = self._heard_at | ({} if self._told_at is None else {ctx.me: self._told_at})
+        times = self._heard_at | ({} if self.told_at is None else {ctx.me: self.told_at})
         return max((at for peer, at in times.items() if peer in ctx.view.grid.voters), default=-inf)
 
     @property
@@ -76,16 +66,9 @@ class Departures:
         return self._due_since is not None or self._ctx.now < self.noticed_at + QUICK_SECONDS
 
     @property
-    def awaited_heirs(self) -> list[PeerId]:
-        """Until they have saved my last block, a crash would leave them in a layout that needs me."""
-        ctx = self._ctx
-        if ctx.membership.for_good:
-            return unconfirmed_heirs(ctx)
-        return (
-            unconfirmed_heirs(ctx, {*ctx.view.state.membership.away, *self._notices})
-            if self._had_a_vote
-            else []
-        )
+    def hurried(self) -> bool:
+        """Blocks come at once for the sake of leavers, who must stay to vote in them."""
+        return self._due_since is not None or self._ctx.view.handing_over
 
     def hear(self, signed: Signed, presence: Presence) -> None:
         if signed.signer not in self._notices:
@@ -109,7 +92,7 @@ class Departures:
             return False
         return membership.changes_standing(self._ctx.view.state, signed.signer, presence)
 
-    def _gone(self) -> set[PeerId]:
+    def gone(self) -> set[PeerId]:
         return {*self._ctx.view.state.membership.away, *self._notices, *self._ctx.down, *self._unanswered}
 
     def _is_fickle(self, peer: PeerId) -> bool:
@@ -125,7 +108,7 @@ class Departures:
         The hostile could come and go for ever. So the fickle, up to that number, count only once the quorum
         is lost without them, when they could as well stop the run by silence.
         """
-        view, state, gone = self._ctx.view, self._ctx.view.state, self._gone()
+        view, state, gone = self._ctx.view, self._ctx.view.state, self.gone()
         if state.height >= state.membership.next_layout_at:
             gone |= state.membership.unanswered
         for seats in (
@@ -186,8 +169,8 @@ class Departures:
             return ctx.now >= began + LEADER_SECONDS * (1 + round // CALL_ROUNDS)
         return self.calls_for_handover(round) and ctx.now >= max(self._due_since or 0, began) + LEADER_SECONDS
 
-    def review(self, unanswered: Set[PeerId], *, polling: bool, paused: bool) -> None:
-        """Call after each block and heartbeat, with who has failed a poll, and whether any may yet."""
+    def review(self, unanswered: Set[PeerId]) -> None:
+        """Call after each block and heartbeat, with who has failed a poll."""
         ctx, self._unanswered = self._ctx, unanswered
         if ctx.me != NOBODY and ctx.me not in ctx.view.state.membership.away:
             ctx.membership.applied_at = None
@@ -199,80 +182,16 @@ class Departures:
             self._due_since = None
         elif self._due_since is None:
             self._due_since = ctx.now
-        stood_by = self.standing_by
-        self.standing_by = self._due_since is None and self._expects_successors(trainees=False)
-        if self._notices or self._due_since is not None or ctx.view.handing_over or stood_by:
+        if self._notices or self.hurried:
             self._on_change()
         if ctx.membership.leaving:
-            self._had_a_vote |= ctx.me in ctx.view.grid.voters
             self._give_notice()
-            if not self._departed and self._is_free(polling=polling, paused=paused):
-                self._departed = True
-                ctx.reach(Milestone.DEPARTED, ctx.view.state.training.step)
 
     def _give_notice(self) -> None:
         ctx = self._ctx
         if ctx.me != NOBODY and (ctx.links or ctx.view.grid.voters == {ctx.me}):
-            self._told_at = ctx.now if self._told_at is None else self._told_at
+            self.told_at = ctx.now if self.told_at is None else self.told_at
             self._notices.pop(ctx.me, None)
             self.hear(signed := ctx.sign(ctx.membership.presence), ctx.membership.presence)
             if ctx.me in self._notices and not ctx.seated:
                 ctx.send(sorted(ctx.member_links), signed)
-
-    def _is_free(self, *, polling: bool, paused: bool) -> bool:
-        """The ledger has my notice or will get it, and either nobody needs my vote or it cannot help."""
-        ctx, view = self._ctx, self._ctx.view
-        asked_at = ctx.membership.applied_at
-        if asked_at is not None and ctx.now < asked_at + MIN_TICK_SECONDS and not ctx.stopwatch.tick(ctx.now):
-            # A block that does not advance the clock takes my request for a seat as a sign that I am there.
-            return False
-        if ctx.me in view.state.membership.banned:
-            return True
-        if ctx.me == NOBODY:
-            return not ctx.membership.for_good
-        if self.awaited_heirs and (ctx.membership.for_good or ctx.now < ctx.committed_at + SUCCESSOR_SECONDS):
-            return False
-        recorded = not membership.changes_standing(view.state, ctx.me, ctx.membership.presence)
-        if ctx.membership.for_good and not (recorded and membership.can_spare(view.state, ctx.me)):
-            # Voters may lose a notice, and I will not be back to repeat it or to end a pause.
-            return False
-        counted = ctx.me in view.grid.voters or membership.is_due_a_seat(view.state, ctx.me)
-        if recorded and not counted:
-            return True
-        if self._told_at is None or ctx.now < self._told_at + NOTICE_SECONDS:
-            return False
-        if paused or not counted:
-            return True
-        if polling and ctx.now < self._told_at + QUICK_SECONDS:
-            return False
-        quick = ctx.now < min(ctx.committed_at + NOTICE_SECONDS, self._told_at + QUICK_SECONDS)
-        if quick and membership.needs_handover(view.run.rules, view.state):
-            return False
-        if self._expects_successors(trainees=ctx.now < ctx.committed_at + QUICK_SECONDS):
-            return False
-        return self._due_since is None and not view.handing_over
-
-    def _expects_successors(self, *, trainees: bool) -> bool:
-        """The run stops when I go, unless it passes to peers that are catching up, or to `trainees` too."""
-        ctx, view = self._ctx, self._ctx.view
-        if self._told_at is None or ctx.now >= self._told_at + SUCCESSOR_SECONDS or view.handing_over:
-            return False
-        if ctx.me not in view.grid.voters or len(view.grid.voters - (gone := self._gone())) >= view.quorum:
-            return False
-        rules, state = view.run.rules, ledger.foresee(view, [*self.notices, *self._pending()])
-        if membership.could_go_on(rules, state, gone):
-            return False
-        # Unlike a leaver that lingers, these have called since the ledger last heard of them.
-        callers = {
-            peer
-            for peer in ctx.links & state.membership.away
-            if ctx.linked.get(peer, 0) > state.membership.seen[peer]
-        }
-        guests = len(ctx.admitted) if rules.admission != "open" else 0
-        promoted = (
-            state.membership.probation.keys() - state.membership.away - state.membership.banned
-            if trainees
-            else set()
-        )
-        roll.imagine(rules, state, callers - state.membership.banned, promoted, guests)
-        return membership.could_go_on(rules, state, gone - callers)

@@ -36,7 +36,7 @@ class Mempool:
         self._refusal = ""
         self._knocked = (0, 0.0)
 
-    def _objection(self, entry: Entry) -> str:
+    def objection(self, entry: Entry) -> str:
         try:
             ledger.check_entry(self._ctx.view, entry)
         except Invalid as error:
@@ -54,7 +54,7 @@ class Mempool:
         if isinstance(entry, Signed) and isinstance(read(entry), Accusation):
             return  # An accuser has a seat, and so a route of its own.
         ranked = sorted([*self._waiting, entry], key=partial(ledger.priority, self._ctx.view))[:MAX_WAITING]
-        if entry in ranked and not self._objection(entry):
+        if entry in ranked and not self.objection(entry):
             # One that displaces another waits for my next batch, since a leader takes only so many.
             grew, self._waiting = len(ranked) > len(self._waiting), ranked
             if grew:
@@ -62,13 +62,13 @@ class Mempool:
 
     def entries(self) -> list[Entry]:
         """Those that the next block could take."""
-        self._waiting = [entry for entry in self._waiting if not self._objection(entry)]
-        return [entry for entry in self._own() if not self._objection(entry)] + self._waiting
+        self._waiting = [entry for entry in self._waiting if not self.objection(entry)]
+        return [entry for entry in self._own() if not self.objection(entry)] + self._waiting
 
     @property
     def holds_proof(self) -> bool:
         """Of two versions of a message, by a peer that the ledger has not yet banned."""
-        return any(isinstance(entry, Equivocation) and not self._objection(entry) for entry in self._waiting)
+        return any(isinstance(entry, Equivocation) and not self.objection(entry) for entry in self._waiting)
 
     def _own(self) -> list[Entry]:
         ctx = self._ctx
@@ -76,7 +76,7 @@ class Mempool:
             return (
                 [application]
                 if (application := ctx.membership.application(ctx.membership.address, ctx.view.height))
-                and not ctx.membership.leaving
+                and (ctx.membership.retracting or not ctx.membership.leaving)
                 else []
             )
         if ctx.me in ctx.view.state.membership.banned:
@@ -91,6 +91,7 @@ class Mempool:
         )
         return (
             ctx.membership.needs_entry
+            or ctx.membership.retracting
             or membership.changes_terms(state, ctx.me, ctx.membership.presence)
             or membership.changes_standing(state, ctx.me, ctx.membership.presence)
             or membership.owes_answer(view, ctx.me)
@@ -125,7 +126,7 @@ class Mempool:
         if ctx.view.height < height + KNOCK_BLOCKS and ctx.now < time + KNOCK_SECONDS:
             return
         for entry in self._own():
-            refusal = self._objection(entry)
+            refusal = self.objection(entry)
             if refusal and refusal != self._refusal and ctx.me == NOBODY:
                 ctx.refused(refusal)
             self._refusal = refusal

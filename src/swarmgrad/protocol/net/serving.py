@@ -39,7 +39,7 @@ class Server:
         self._given: dict[tuple[PeerId, bytes], tuple[int, bytes]] = {}
         """The unhurried blobs that I have sent, with the height at which the link came up and the account."""
         self._shards = frozenset(ctx.view.run.task.shards)
-        self._since = 0.0
+        self._since = self.asked_at = 0.0
         self._spent: Counter[PeerId] = Counter()
         self._urgent = Quota(URGENT_BLOBS)
         self._renewed = -1, 0.0
@@ -112,6 +112,7 @@ class Server:
         return allowed
 
     def want(self, sender: PeerId, digest: bytes) -> None:
+        self.asked_at = self._ctx.now
         busy = self._reading[sender] >= READS_PER_PEER and not self._ctx.blobs.held(digest)
         if busy and len(waiting := self._waiting.setdefault(sender, deque())) < WAITING_READS:
             waiting.append(digest)

@@ -8,6 +8,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.containment import Damaged
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.jobs import ReadCommits, SaveBase, SaveCommits
+from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state.seals import seal_of
 from swarmgrad.protocol.rules.state.state import State
@@ -77,7 +78,7 @@ class Chain:
             self._doubted = self._contradicted = not listed or any(
                 digest(c.block) != named for c in stored[:1]
             )
-            return ctx.refused(HELD_LEDGER) if self._contradicted else then()
+            return ctx.refused(HELD_LEDGER, Turn.HELD_LEDGER) if self._contradicted else then()
 
         if anchor and self.anchored:
             self._doubted = True
@@ -112,7 +113,7 @@ class Chain:
             except Invalid:
                 break
             if (anchor := ctx.options.anchor) and anchor[0] == block.height and anchor[1] != view.state.tip:
-                ctx.refused(SECOND_LEDGER)
+                ctx.refused(SECOND_LEDGER, Turn.SECOND_LEDGER)
                 break
             if view.state.training.checkpoint != ctx.view.state.training.checkpoint:
                 bases.append(view.state)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.jobs import ANY_HEIGHT, SaveRecord, WalRecord
+from swarmgrad.protocol.lifecycle import Standing, Turn
 from swarmgrad.protocol.rules.ledger import REDRAW_ROUND
 from swarmgrad.protocol.rules.membership import membership
 from swarmgrad.protocol.rules.parts.certificates import Forged
@@ -73,35 +74,37 @@ class Recovery:
         greet: Callable[[list[PeerId]], None],
         on_change: Callable[[], None],
         *,
-        blank: bool,
         unproven: bool,
         owners_word: bool,
         last_vote: int,
     ) -> None:
         """`greet` sends my status to neighbours, and asks for theirs. `last_vote` is a height."""
         self._ctx, self._status_poll, self._greet, self._on_change = ctx, status_poll, greet, on_change
-        self._lost_disk, self._suspect = blank, blank or unproven
-        ctx.membership.needs_entry = blank
+        self._lost_disk = ctx.membership.needs_entry = self.barred
+        self._suspect = self.barred or unproven
         self._owners_word, self._word_holds_at = owners_word, inf
         self._last_vote = last_vote
-        self._needs_word = self._cleared = False
+        self._needs_word = False
         self._boot_height = ctx.view.height
         self._first: dict[PeerId, Status] = {}
         self._last_signers = b""
         self._forged: set[Certified] = set()
         self._doubt = 0
-        self._fence: int | None = None
+        self._fence = 0
         self._missing: set[PeerId] = set()
         self._asking_since: float | None = None
         self._polling, self._first_poll = False, inf
         self._unweighed = 0
         """Answers since I last counted them."""
-        self.done = False
         self.muted_through = -1
 
     @property
     def barred(self) -> bool:
-        return self._ctx.membership.needs_entry and not self.done
+        return self._ctx.life.standing is Standing.LOST
+
+    @property
+    def done(self) -> bool:
+        return self._ctx.life.resumed
 
     @property
     def blank(self) -> bool:
@@ -111,7 +114,7 @@ class Recovery:
     @property
     def forgetful(self) -> bool:
         """My lock at this height may be lower than one that I have acted on."""
-        return self.barred or (self._lost_disk and self._fence is not None)
+        return self.barred or (self._lost_disk and self._ctx.life.standing is Standing.FENCED)
 
     @property
     def doubt(self) -> int:
@@ -167,16 +170,19 @@ class Recovery:
         )
 
     @property
+    def needs_word(self) -> bool:
+        """Only my owner can end my wait."""
+        stuck = self.barred and self._awaits_block_in_vain and self._ctx.me in self._ctx.view.grid.voters
+        return (self._alone_and_unproven or self._needs_word or stuck) and not (self.done or self._has_word)
+
+    @property
     def complaint(self) -> str:
         ctx, poll = self._ctx, self._status_poll
         if self._has_word and not self._vouched:
             return ""
         silent = self._missing.difference(poll.latest) | (self._missing & ctx.down)
         stuck = self.barred and self._awaits_block_in_vain
-        needs_word = (
-            self._alone_and_unproven or self._needs_word or (stuck and ctx.me in ctx.view.grid.voters)
-        )
-        if needs_word and not (self.done or self._has_word):
+        if self.needs_word:
             return self._plea + _advice_about(silent if self.barred else ())
         if ctx.membership.needs_entry:
             reason = "my ledger was lost, and too few peers that kept theirs have answered to vote safely"
@@ -209,7 +215,8 @@ class Recovery:
         ctx, height = self._ctx, self._ctx.view.state.height
         if self._lost_disk and not ctx.membership.needs_entry:
             self._lost_disk = self._suspect = False
-            self._cleared, self._doubt = True, 0
+            self._doubt = 0
+            ctx.turn(Turn.ENTERED)
             if not self.done:
                 # A restart before my first vote must not need another block, which may need that vote.
                 self._save(WalRecord(height, doubt=height))
@@ -231,7 +238,7 @@ class Recovery:
     def _count_as_lost(self) -> None:
         if not self._lost_disk:
             self._lost_disk = self._suspect = self._ctx.membership.needs_entry = True
-            self._cleared = False
+            self._ctx.turn(Turn.FORGOTTEN_VOTE)
             self._save(WalRecord(self._last_vote, doubt=ANY_HEIGHT))
 
     def _save(self, record: WalRecord) -> None:
@@ -250,8 +257,9 @@ class Recovery:
             ctx.forever.after(WORD_SECONDS, self._on_change)
         if (self.barred and not self._vouched) or self._unweighed < len(self._missing) // RECKONINGS:
             return False
-        if self._cleared:
-            self._missing, self._asking_since, self.done = set(), None, True
+        if ctx.life.standing is Standing.CLEARED:
+            self._missing, self._asking_since = set(), None
+            ctx.turn(Turn.ANSWERED)
             return True
         self._unweighed = 0
         level, sound = self._level()
@@ -276,7 +284,8 @@ class Recovery:
             self._doubt = reached + 1 if self._suspect or self._boot_height < reached else 0
             if undecided:
                 self._doubt = min(self._doubt, view.height)
-            self._suspect, self.done = not self._trusted, True
+            self._suspect = not self._trusted
+            ctx.turn(Turn.VOUCHED if self.barred and self._vouched else Turn.ANSWERED)
         return self.done
 
     def may_help(self) -> bool:
@@ -409,26 +418,37 @@ class Recovery:
     def begin(self, round: int) -> None:
         """Call with the round that `proofs` led to. No forgotten lock is later, and no vote by over one."""
         ctx = self._ctx
-        if self.barred and ctx.me in ctx.view.grid.voters:
+        if ctx.me not in ctx.view.grid.voters:
+            return
+        if self.barred:
             self._mute(EVERY_ROUND)
-        elif ctx.view.height <= self._doubt and ctx.me in ctx.view.grid.voters:
+        elif ctx.view.height <= self._doubt:
             self._fence = round
+            ctx.turn(Turn.SEATED_IN_DOUBT)
             self._mute(round + 1)
+        else:
+            ctx.turn(Turn.SEATED)
 
     def end(self) -> None:
         """The height is over."""
-        self._needs_word = False
-        self._fence, self.muted_through, self._missing, self._asking_since = None, -1, set(), None
+        ctx = self._ctx
+        self._needs_word, self.muted_through, self._missing, self._asking_since = False, -1, set(), None
+        ctx.turn(Turn.NEXT_HEIGHT)
+        if ctx.me not in ctx.view.grid.voters:
+            ctx.turn(Turn.UNSEATED)
 
     def may_vote(self, round: int) -> bool:
-        view, fence = self._ctx.view, self._fence
-        if fence is not None and round > fence:
+        """If I have a vote at all."""
+        ctx, view, fence = self._ctx, self._ctx.view, self._fence
+        if ctx.life.standing is Standing.FENCED and round > fence:
             level = {p: said for p, said in self._status_poll.latest.items() if said.height == view.height}
             past = [peer for peer, said in level.items() if said.round > fence]
             if self._enough(view.grid.voters, past, [p for p in past if level[p].saved_round > fence]):
-                self._fence = None
+                ctx.turn(Turn.PAST_THE_FENCE)
                 self._mute(round)
-        return self._fence is None and round > self.muted_through
+        return (
+            ctx.life.standing is Standing.VOTING and round > self.muted_through
+        ) or ctx.me not in view.grid.voters
 
     def _mute(self, round: int) -> None:
         if round > self.muted_through:

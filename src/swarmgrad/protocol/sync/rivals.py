@@ -8,6 +8,7 @@ from collections.abc import Callable
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.protocol.context import NOBODY, Context
 from swarmgrad.protocol.jobs import ReadCommits
+from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Commit, Phase, decode_block
 from swarmgrad.protocol.types.messages import Compare, Rival, Status
@@ -95,7 +96,7 @@ class Rivals:
             vote = view.domain.vote(block.height, certificate.round, Phase.PRECOMMIT, digest(commit.block))
             foreign = parent is None or block.parent != digest(parent.block)
             if foreign and view.certificates.verify_bls(signers, vote, certificate.signature):
-                ctx.refused(VOTED_ELSEWHERE)
+                ctx.refused(VOTED_ELSEWHERE, Turn.VOTED_ELSEWHERE)
 
         if ctx.me in signers and signers[-1] < len(view.state.membership.members):
             if block.height <= view.height + FAR_BLOCKS:

@@ -9,6 +9,7 @@ from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.jobs import FindBase
+from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.net.fetch import SLOW_SECONDS_PER_BYTE, Fetcher
 from swarmgrad.protocol.rules.state import trust
 from swarmgrad.protocol.rules.state.roll import DAY_SECONDS
@@ -266,7 +267,7 @@ class Snapshots:
         block, step = transfer.base.commits[0].block, _step_of(transfer.base)
         if transfer.view and self._proved.setdefault(step, digest(block)) != digest(block):
             self._ctx.note("forked", step=step, blocks=[self._proved[step].hex(), digest(block).hex()])
-            self._ctx.refused(TWO_LEDGERS)
+            self._ctx.refused(TWO_LEDGERS, Turn.TWO_LEDGERS)
             best, self._offers, self._forked = None, [], True
         elif fault := fault or (self._objection(transfer, transfer.view.state) if transfer.view else ""):
             self._failed.add(transfer.source)

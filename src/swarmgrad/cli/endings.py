@@ -1,0 +1,62 @@
+"""The words for each way in which a peer can stop without having done what its owner asked."""
+
+from swarmgrad.protocol.effects import Stop
+from swarmgrad.protocol.lifecycle import Turn, Wait
+from swarmgrad.protocol.sync.snapshots import RENEW
+
+_AGAIN = "run `swarmgrad leave` again"
+_WHILE_TRAINING = f"{_AGAIN} while the run is training"
+_NOT_LEFT: dict[Wait | None, tuple[str, str]] = {
+    Wait.LINK: ("no other member can be reached", _WHILE_TRAINING),
+    Wait.LEDGER: ("nobody has sent it the run's latest blocks", _WHILE_TRAINING),
+    Wait.OUTRUN: ("the run makes blocks faster than they arrive", f"{_AGAIN} over a faster link"),
+    Wait.WITNESSES: ("too few voters confirm its copy of the ledger", _WHILE_TRAINING),
+    Wait.PAUSE: ("the run is paused", _WHILE_TRAINING),
+    Wait.NEW_VOTERS: (
+        "the voters that take over have not shown that they have saved its last block",
+        _WHILE_TRAINING,
+    ),
+    Wait.SUCCESSOR: (
+        "too few members are awake to take its seat",
+        f"{_AGAIN} once more are, unless nobody wants the run or its model",
+    ),
+    Wait.INVITATIONS: (
+        "the run's unused invitations call for more voters than would remain",
+        "take part with `swarmgrad join` until the organizer has run `swarmgrad invite --withdraw-unused`. "
+        "Then leave again",
+    ),
+}
+
+
+def explain(stop: Stop) -> str:
+    """It is empty if all went well."""
+    match stop.turn:
+        case Turn.BANNED:
+            return (
+                "this peer has been banned: `swarmgrad verify` on any peer's folder shows the verdict, "
+                "and a new invitation with a new --home starts afresh"
+            )
+        case Turn.VOTED_ELSEWHERE:
+            return (
+                f"{stop.reason}, so two copies of its folder have gone on: stop both, and agree with the "
+                "members which one is to found a successor with `swarmgrad init --from`"
+            )
+        case Turn.SECOND_LEDGER:
+            return f"{stop.reason}: tell the other members, and join with a new --home"
+        case Turn.HELD_LEDGER:
+            return f"{stop.reason}: {RENEW}. If that fails too, tell the members, and join with a new --home"
+        case Turn.TWO_LEDGERS:
+            return f"{stop.reason}: tell the organizer, then {RENEW}"
+        case Turn.REFUSED if "invitation" in stop.reason:
+            return f"{stop.reason}: ask the organizer for a new one, or resume your peer with its --home"
+        case Turn.REFUSED:
+            return f"the run refuses this peer ({stop.reason}): ask its organizer"
+        case Turn.GAVE_UP if stop.wait is Wait.MEMBERSHIP:
+            return f"there is nothing to leave: up to block {stop.height}, this peer never joined"
+        case Turn.GAVE_UP:
+            return _not_left(*_NOT_LEFT[stop.wait])
+    return _not_left("it was stopped", _WHILE_TRAINING) if stop.wait else ""
+
+
+def _not_left(reason: str, advice: str) -> str:
+    return f"this peer has not finished leaving, since {reason}. Keep its folder, and {advice}"

@@ -1,0 +1,113 @@
+"""Turns a volunteer's signals, breaks and invitations into events for the peer."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+from swarmgrad.errors import UserError
+from swarmgrad.node.breaks import Breaks
+from swarmgrad.node.events import Event, recent_events
+from swarmgrad.node.home import Home
+from swarmgrad.node.setup import register
+from swarmgrad.node.shell import Parts, Shell
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.lifecycle import Course, Turn
+
+POLL_SECONDS, BREAK_POLL_SECONDS = 0.05, 1.0
+REPORT_SECONDS = 5.0
+
+
+class Steward:
+    """Make it inside a running event loop."""
+
+    def __init__(
+        self,
+        home: Home,
+        observers: list[Callable[[Event], None]],
+        explain: Callable[[fx.Stop], str],
+        *,
+        leave_at: int | None,
+        stay: bool,
+        for_good: bool = False,
+        breaks: Breaks | None = None,
+        moved: bool = False,
+    ) -> None:
+        """`explain` has the words for a stop that is a failure."""
+        parts = Parts(observers=observers, on_stop=self._on_stop)
+        self.shell = Shell(home, parts, moved=moved, leave_at=leave_at, stay=stay)
+        self._home, self._ctx, self._explain = home, self.shell.peer.ctx, explain
+        self._interrupted = self._for_good = for_good
+        self._register: tuple[int, int] | None = None
+        self._breaks, self._break_reason = breaks, ""
+        self._reported_at = self._asked_at = time.monotonic()
+        self._failure: UserError | None = None
+
+    @property
+    def left_for_a_break(self) -> bool:
+        wanted = self._ctx.options.stay or not self.shell.peer.finished
+        return bool(self._break_reason) and not self._interrupted and wanted
+
+    def interrupt(self) -> None:
+        """The first call leaves cleanly, and the second stops at once."""
+        if self._interrupted:
+            self.shell.feed(fx.Quit())
+        self.ask_to_leave()
+
+    def ask_to_leave(self) -> None:
+        self._interrupted = True
+        self.shell.feed(fx.Leave())
+
+    async def run(self) -> None:
+        self._pass_on_invitations()
+        if self._for_good:
+            asked = [e["height"] for e in recent_events(self._home.events_file) if e.get("event") == "asking"]
+            # Before the peer starts, or it would first ask for its seat back.
+            self.shell.first_events.append(fx.Leave(for_good=True, requested_at=asked[-1] if asked else 0))
+        watching = asyncio.create_task(self._watch())
+        try:
+            await self.shell.run()
+        finally:
+            watching.cancel()
+            if self._breaks:
+                self._breaks.save(self.shell.transport.sent_bytes)
+        if self._failure:
+            raise self._failure
+
+    def _on_stop(self, stop: fx.Stop) -> None:
+        if reason := self._explain(stop):
+            self._failure = UserError(reason)
+            if stop.turn not in (Turn.BANNED, Turn.QUIT):
+                self.shell.note_failure(self._failure)
+
+    async def _watch(self) -> None:
+        try:
+            while (course := self._ctx.life.course) is Course.STAYING or self._ctx.options.stay:
+                if course is Course.STAYING:
+                    self._pass_on_invitations()
+                    self._report_data()
+                if course in (Course.STAYING, Course.SERVING):
+                    self._consider_a_break()
+                await asyncio.sleep(POLL_SECONDS)
+        except Exception as error:
+            self.shell.crash(error)
+
+    def _consider_a_break(self) -> None:
+        if self._breaks and time.monotonic() > self._asked_at + BREAK_POLL_SECONDS:
+            self._asked_at = time.monotonic()
+            self._break_reason = self._breaks.reason(self.shell.transport.sent_bytes)
+            if self._break_reason:
+                self.shell.feed(fx.Leave(reason=self._break_reason))
+
+    def _pass_on_invitations(self) -> None:
+        if (version := register.version(self._home)) != self._register:
+            self._register = version
+            self.shell.feed(register.read_register(self._home).summary)
+
+    def _report_data(self) -> None:
+        """A pretrained model's shards can take many minutes."""
+        due = time.monotonic() - REPORT_SECONDS
+        if self._reported_at < due and self.shell.peer.replica.model is None:
+            self._reported_at, shards = time.monotonic(), set(self._ctx.view.run.task.shards)
+            held = sum((self._home.shards / shard.hex()).exists() for shard in shards)
+            if held < len(shards):
+                self.shell.note("stocking", held=held, shards=len(shards))

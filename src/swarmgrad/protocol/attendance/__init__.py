@@ -1,0 +1,1 @@
+"""When a peer stops: after leaving, or at the end of the run."""

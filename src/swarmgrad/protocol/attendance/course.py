@@ -1,0 +1,130 @@
+"""Takes a peer through `lifecycle.COURSES`. In each course it goes on once it has nothing to wait for."""
+
+from collections.abc import Callable
+
+from swarmgrad.protocol.attendance.bearings import QUIET_SECONDS, Bearings
+from swarmgrad.protocol.attendance.leaving import LEAVE_SECONDS, Leaver
+from swarmgrad.protocol.attendance.lingering import Lingerer
+from swarmgrad.protocol.attendance.resignation import Resignation
+from swarmgrad.protocol.context import NOBODY
+from swarmgrad.protocol.effects import Inquire, Leave
+from swarmgrad.protocol.lifecycle import Course, Turn, Wait
+
+REVIEW_SECONDS = 0.1
+
+
+class Attendance:
+    def __init__(self, bearings: Bearings, on_change: Callable[[], None]) -> None:
+        self.bearings, self._ctx, self._on_change = bearings, bearings.ctx, on_change
+        self.leaver = Leaver(bearings)
+        self.wait: Wait | None = None
+        self._lingerer = Lingerer(bearings)
+        self._resignation: Resignation | None = None
+        self._reason = ""
+        self._since, self._state = 0.0, self._ctx.view.state
+        """When my present wait began, and my ledger then."""
+        self._timer = self._ctx.forever.child()
+
+    def leave(self, order: Leave) -> None:
+        ctx = self._ctx
+        stranger = ctx.me == NOBODY and ctx.membership.applied_at is None
+        # The last voter can hand over only to somebody who has called.
+        unneeded = not order.for_good and (stranger or (ctx.view.grid.voters == {ctx.me} and not ctx.links))
+        if ctx.life.course is Course.STAYING:
+            self._reason = order.reason
+            ctx.membership.leaving, ctx.membership.for_good = not unneeded, order.for_good
+            if order.for_good:
+                self._resignation, self.wait = Resignation(self.bearings, order.requested_at), Wait.NOTICE
+            ctx.note("leaving", reason=order.reason)
+        self.turn(Turn.UNNEEDED if unneeded else Turn.NOTICE)
+
+    def finish(self) -> None:
+        self.check()
+        self.bearings.finished = True
+        self.turn(Turn.FINISHED)
+
+    def check(self) -> None:
+        """Call whenever my ledger or my model has moved."""
+        ctx, leave_at, model = self._ctx, self._ctx.options.leave_at, self.bearings.replica.model
+        if ctx.me in ctx.view.state.membership.banned and self.bearings.chain.durable:
+            self.turn(Turn.BANNED)
+        if leave_at and model and leave_at <= model.step < ctx.view.run.steps:
+            self.leave(Leave())
+
+    def turn(self, turn: Turn) -> None:
+        ctx, before = self._ctx, self._ctx.life.course
+        if (course := ctx.life.course_after(turn)) is before:
+            return
+        if (before, turn) in ((Course.LEAVING, Turn.DONE), (Course.STAYING, Turn.UNNEEDED)):
+            ctx.note("departed", step=ctx.view.state.training.step)
+        elif before is Course.CLOSING:
+            released, for_good = self.leaver.is_replaced, ctx.membership.for_good
+            ctx.note("stopped", seat_released=released, for_good=for_good, reason=self._reason)
+        elif course is Course.SERVING:
+            self._lingerer.begin()
+        elif before is Course.SERVING:
+            self._lingerer.end()
+        ctx.turn(turn, self.wait if self._resignation else None)
+        self._since, self._state = ctx.now, ctx.view.state
+        if course is not Course.LEAVING:
+            self._review_after(0)
+
+    def _review_after(self, seconds: float) -> None:
+        self._timer.close()
+        self._timer = self._ctx.forever.child()
+        self._timer.after(seconds, self.review)
+
+    def review(self) -> None:
+        """Call after each `Departures.review`, on whose count a leaver relies."""
+        ctx = self._ctx
+        if ctx.membership.leaving and self.leaver.review():
+            self._on_change()
+        course = ctx.life.course
+        if course in (Course.STAYING, Course.STOPPED) or (course is Course.SERVING and ctx.options.stay):
+            return
+        if course in (Course.RELEASED, Course.CLOSING):
+            self._review_after(REVIEW_SECONDS)
+        ctx.effects.append(Inquire())
+        if self._resignation:
+            self.wait, self._since = self._resignation.wait(), ctx.now
+            if self.wait:
+                if self._resignation.is_in_vain(self.wait):
+                    self.turn(Turn.GAVE_UP)
+                return
+            self._resignation = None
+        self.wait = self._wait(course)
+        if self.wait is None:
+            self.turn(Turn.DONE)
+        elif ctx.now >= self._since + LEAVE_SECONDS:
+            self.turn(Turn.OVERDUE)
+
+    def _wait(self, course: Course) -> Wait | None:
+        match course:
+            case Course.LEAVING:
+                return self.leaver.wait(self._since)
+            case Course.RELEASED:
+                return self._passing_on()
+            case Course.CLOSING:
+                return self._closing()
+        return self._lingerer.wait(self._since)
+
+    def _passing_on(self) -> Wait | None:
+        """The block that released me may have come from me. A new voter has yet to fetch the last step."""
+        ctx, bearings = self._ctx, self.bearings
+        behind = bearings.neighbours_lacking(height=self._state.height + 1)
+        if behind and ctx.now < self._since + QUIET_SECONDS:
+            bearings.greet(behind)
+            return Wait.LAST_BLOCK
+        voters = sorted(ctx.view.grid.voters & ctx.links)
+        wanted = ctx.now < max(self._since, bearings.wanted_at(voters)) + QUIET_SECONDS
+        if voters and wanted and all(bearings.lacks(peer, step=self._state.training.step) for peer in voters):
+            bearings.greet(voters)
+            return Wait.LAST_STEP
+        return None
+
+    def _closing(self) -> Wait | None:
+        """A folder that lacks a step of its ledger can found no successor."""
+        ctx, chain, replica = self._ctx, self.bearings.chain, self.bearings.replica
+        kept = (replica.model or ctx.life.resumed) and not ctx.membership.for_good
+        saving = not (chain.durable or chain.mending) and ctx.now < self._since + QUIET_SECONDS
+        return Wait.OWN_DISK if saving or (kept and replica.stocking) else None

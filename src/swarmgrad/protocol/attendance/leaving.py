@@ -1,0 +1,103 @@
+"""The rule for leaving: stay until a block holds my notice, and the voters can go on without me.
+
+One who means to come back may leave its notice with the voters, if they do not need its vote.
+"""
+
+from swarmgrad.protocol.attendance.bearings import QUIET_SECONDS, Bearings
+from swarmgrad.protocol.attendance.heirs import unconfirmed_heirs
+from swarmgrad.protocol.consensus.departures import QUICK_SECONDS
+from swarmgrad.protocol.context import NOBODY
+from swarmgrad.protocol.lifecycle import Wait
+from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.rules.membership import membership
+from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS
+from swarmgrad.protocol.types.run import PeerId
+
+LEAVE_SECONDS = 60.0
+"""The longest that a leaver waits, which it does only while the others need its vote and fail to use it."""
+NOTICE_SECONDS = 3.0
+"""A leaver stays this long after its notice, to hear of the others who leave with it."""
+SUCCESSOR_SECONDS = 45.0
+"""A leaver that the run needs waits this long for successors to get ready. Seating them fills its minute."""
+
+
+class Leaver:
+    def __init__(self, bearings: Bearings) -> None:
+        self._bearings, self._ctx, self._departures = bearings, bearings.ctx, bearings.departures
+        self._had_a_vote = False
+        self.standing_by = False
+        """I stay only for successors that are catching up, and further steps would outrun them."""
+
+    @property
+    def is_replaced(self) -> bool:
+        return self._ctx.me not in self._ctx.view.grid.voters and not self._awaited_heirs()
+
+    def _awaited_heirs(self) -> list[PeerId]:
+        ctx = self._ctx
+        leavers = {*ctx.view.state.membership.away, *(notice.signer for notice in self._departures.notices)}
+        return unconfirmed_heirs(ctx, leavers) if self._had_a_vote else []
+
+    def review(self) -> bool:
+        """Returns whether I have stopped standing by."""
+        self._had_a_vote |= self._ctx.me in self._ctx.view.grid.voters
+        stood_by = self.standing_by
+        self.standing_by = not self._departures.hurried and self._expects_successors(trainees=False)
+        return stood_by and not self.standing_by
+
+    def wait(self, since: float) -> Wait | None:
+        ctx, state = self._ctx, self._ctx.view.state
+        if self._bearings.finished or ctx.me in state.membership.banned:
+            return None
+        # One that has crashed may be back in a moment, and need my last block.
+        if (heirs := self._awaited_heirs()) and ctx.now < ctx.committed_at + SUCCESSOR_SECONDS:
+            self._bearings.greet(heirs)
+            return Wait.NEW_VOTERS
+        if not ctx.links:
+            # No block can come, but a peer that has only just started may get links yet.
+            return Wait.LINK if self._departures.told_at is None and ctx.now < since + QUIET_SECONDS else None
+        asked_at = ctx.membership.applied_at
+        if asked_at is not None and ctx.now < asked_at + MIN_TICK_SECONDS and not ctx.stopwatch.tick(ctx.now):
+            # A block that does not advance the clock takes my request for a seat as a sign that I am there.
+            return Wait.REQUEST
+        return None if ctx.me == NOBODY else self._wait_of_a_member()
+
+    def _wait_of_a_member(self) -> Wait | None:
+        ctx, view, told_at = self._ctx, self._ctx.view, self._departures.told_at
+        counted = ctx.me in view.grid.voters or membership.is_due_a_seat(view.state, ctx.me)
+        if not counted and not membership.changes_standing(view.state, ctx.me, ctx.membership.presence):
+            return None
+        if told_at is None or ctx.now < told_at + NOTICE_SECONDS:
+            return Wait.NOTICE
+        if self._bearings.near.blocked or not counted:
+            return None
+        # Others may be dead. Polls will tell, and quick blocks free my seat in any case.
+        quick = ctx.now < ctx.committed_at + NOTICE_SECONDS
+        soon = self._bearings.poll.searching or (
+            quick and membership.needs_handover(view.run.rules, view.state)
+        )
+        if self._departures.hurried or (soon and ctx.now < told_at + QUICK_SECONDS):
+            return Wait.SEAT
+        trainees = ctx.now < ctx.committed_at + QUICK_SECONDS
+        return Wait.SUCCESSOR if self._expects_successors(trainees=trainees) else None
+
+    def _expects_successors(self, *, trainees: bool) -> bool:
+        """The run stops when I go, unless it passes to peers that are catching up, or to `trainees` too."""
+        ctx, view, departures = self._ctx, self._ctx.view, self._departures
+        if departures.told_at is None or ctx.now >= departures.told_at + SUCCESSOR_SECONDS:
+            return False
+        if (
+            ctx.me not in view.grid.voters
+            or len(view.grid.voters - (gone := departures.gone())) >= view.quorum
+        ):
+            return False
+        state = ledger.foresee(view, [*departures.notices, *self._bearings.mempool.entries()])
+        rules, members = view.run.rules, state.membership
+        if membership.could_go_on(rules, state, gone):
+            return False
+        # Unlike a leaver that lingers, these have called since the ledger last heard of them.
+        callers = {peer for peer in ctx.links & members.away if ctx.linked.get(peer, 0) > members.seen[peer]}
+        guests = len(ctx.admitted) if rules.admission != "open" else 0
+        promoted = members.probation.keys() - members.away - members.banned if trainees else set()
+        roll.imagine(rules, state, callers - members.banned, promoted, guests)
+        return membership.could_go_on(rules, state, gone - callers)

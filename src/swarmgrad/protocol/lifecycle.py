@@ -1,0 +1,153 @@
+"""The life of a peer, in two tables: how far it may trust itself, and whether it is staying.
+
+They are apart because a leaver votes as it did before. `sync.recovery` finds the turns of the first and
+`attendance` those of the second. A turn that has no row changes nothing.
+"""
+
+from enum import Enum, auto
+
+
+class Standing(Enum):
+    LOST = auto()
+    """My disk was lost, damaged or old. I follow the ledger, but neither vote nor am a witness."""
+    CLEARED = auto()
+    """I am a witness again, and have yet to catch up."""
+    ASKING = auto()
+    """Others may have saved more than I have."""
+    FOLLOWING = auto()
+    FENCED = auto()
+    """I may have voted at this height in a past life."""
+    VOTING = auto()
+
+
+class Course(Enum):
+    STAYING = auto()
+    LEAVING = auto()
+    """I have given notice, and take part until the run can do without me."""
+    RELEASED = auto()
+    """I pass on what I may alone have."""
+    CLOSING = auto()
+    """I take no further block, and fetch the aggregates of those that I have."""
+    SERVING = auto()
+    """The run has ended, and others may lack its model."""
+    STOPPED = auto()
+
+
+class Turn(Enum):
+    FORGOTTEN_VOTE = auto()
+    """A certificate holds a vote of mine that my disk lacks."""
+    ENTERED = auto()
+    """A block holds an entry of this start."""
+    ANSWERED = auto()
+    """I know that nobody was ahead of where I am now."""
+    VOUCHED = auto()
+    """The same, by my owner's word."""
+    SEATED = auto()
+    SEATED_IN_DOUBT = auto()
+    UNSEATED = auto()
+    PAST_THE_FENCE = auto()
+    NEXT_HEIGHT = auto()
+
+    NOTICE = auto()
+    """A signal, a break, `--steps` or `leave`."""
+    UNNEEDED = auto()
+    """The same, with nobody to tell."""
+    FINISHED = auto()
+    DONE = auto()
+    """Nothing is left to wait for."""
+    OVERDUE = auto()
+    """A volunteer must be able to stop."""
+    GAVE_UP = auto()
+    """On leaving for good."""
+    QUIT = auto()
+    BANNED = auto()
+    REFUSED = auto()
+    SECOND_LEDGER = auto()
+    HELD_LEDGER = auto()
+    TWO_LEDGERS = auto()
+    VOTED_ELSEWHERE = auto()
+
+
+class Wait(Enum):
+    """What keeps a peer from stopping."""
+
+    LINK = auto()
+    LEDGER = auto()
+    OUTRUN = auto()
+    """Blocks are made faster than I get them."""
+    WITNESSES = auto()
+    """A liar may have shown me an old ledger."""
+    MEMBERSHIP = auto()
+    """No block that I have says that I have joined."""
+    INVITATIONS = auto()
+    """The unused ones call for more voters than would remain."""
+    PAUSE = auto()
+    REQUEST = auto()
+    """Somebody may still enter my request for a seat."""
+    NOTICE = auto()
+    SEAT = auto()
+    SUCCESSOR = auto()
+    NEW_VOTERS = auto()
+    """They have not shown that they can go on from the block that seats them."""
+    LAST_BLOCK = auto()
+    LAST_STEP = auto()
+    OWN_DISK = auto()
+    QUIET = auto()
+    ABSENTEES = auto()
+
+
+REJECTIONS = (
+    Turn.BANNED,
+    Turn.REFUSED,
+    Turn.SECOND_LEDGER,
+    Turn.HELD_LEDGER,
+    Turn.TWO_LEDGERS,
+    Turn.VOTED_ELSEWHERE,
+)
+
+STANDINGS = {
+    Standing.LOST: {Turn.ENTERED: Standing.CLEARED, Turn.VOUCHED: Standing.FOLLOWING},
+    Standing.CLEARED: {Turn.FORGOTTEN_VOTE: Standing.LOST, Turn.ANSWERED: Standing.FOLLOWING},
+    Standing.ASKING: {Turn.FORGOTTEN_VOTE: Standing.LOST, Turn.ANSWERED: Standing.FOLLOWING},
+    Standing.FOLLOWING: {Turn.SEATED: Standing.VOTING, Turn.SEATED_IN_DOUBT: Standing.FENCED},
+    Standing.FENCED: {Turn.PAST_THE_FENCE: Standing.VOTING, Turn.NEXT_HEIGHT: Standing.FOLLOWING},
+    Standing.VOTING: {Turn.UNSEATED: Standing.FOLLOWING, Turn.SEATED_IN_DOUBT: Standing.FENCED},
+}
+
+COURSES: dict[Course, dict[Turn, Course]] = {
+    Course.STAYING: {
+        Turn.NOTICE: Course.LEAVING,
+        Turn.UNNEEDED: Course.CLOSING,
+        Turn.FINISHED: Course.SERVING,
+        **dict.fromkeys((Turn.QUIT, *REJECTIONS), Course.STOPPED),
+    },
+    Course.LEAVING: {
+        **dict.fromkeys((Turn.DONE, Turn.OVERDUE), Course.RELEASED),
+        **dict.fromkeys((Turn.QUIT, Turn.GAVE_UP, Turn.VOTED_ELSEWHERE), Course.STOPPED),
+    },
+    Course.RELEASED: {Turn.DONE: Course.CLOSING, Turn.OVERDUE: Course.CLOSING, Turn.QUIT: Course.STOPPED},
+    Course.CLOSING: dict.fromkeys((Turn.DONE, Turn.OVERDUE, Turn.QUIT), Course.STOPPED),
+    Course.SERVING: dict.fromkeys((Turn.DONE, Turn.NOTICE, Turn.UNNEEDED, Turn.QUIT), Course.STOPPED),
+    Course.STOPPED: {},
+}
+
+
+class Lifecycle:
+    def __init__(self, *, lost: bool) -> None:
+        self.standing = Standing.LOST if lost else Standing.ASKING
+        self.course = Course.STAYING
+
+    def take(self, turn: Turn) -> None:
+        self.standing = STANDINGS[self.standing].get(turn, self.standing)
+        self.course = self.course_after(turn)
+
+    def course_after(self, turn: Turn) -> Course:
+        return COURSES[self.course].get(turn, self.course)
+
+    @property
+    def resumed(self) -> bool:
+        return self.standing in (Standing.VOTING, Standing.FOLLOWING, Standing.FENCED)
+
+    @property
+    def takes_blocks(self) -> bool:
+        return self.course not in (Course.CLOSING, Course.STOPPED)
