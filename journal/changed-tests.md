@@ -300,3 +300,20 @@ None of these was checked against a broken build.
 | `lab/mishaps.py` | Stricter: more voters count as able, so an owner speaks in fewer cases | 480 fresh schedules |
 | `test_fair_trials.py`, resumed twice | As strict. It still asserts two versions of one tile, which must now both be the victim's | Run |
 | `only-published` | The same for exact tasks. **Weaker** for others, and by more than it needs: it excuses any peer that has once computed that batch on published parameters, judge or not, at any distance. A first computation on a proposal still fails | Read |
+
+## With one lifecycle
+
+Simulated peers now exit by the code that real ones run. All of these await a second reader.
+
+| Old test | New test | Why |
+|---|---|---|
+| `WatchedSwarm.leave` and `Lifetime._exodus` killed a leaver 0.2 s after it was free | They wait for its own exit, and fail if it ran out of patience | The real code |
+| `Mishaps.leave`, and the set-ups in `test_stand_ins.py`, `test_old_disks.py` and `test_catching_up.py`, fed `Leave` to a peer that then ran on | `give_notice`, with the same seeds and assertions | `Leave` now ends the peer |
+| `test_leaving_among_liars.py` and the heir in `test_stalls.py` called `Farewell` with made-up answers | The same cases, on a whole peer, with the words that `leave` prints | `Farewell` is gone |
+| A leave in slow steps names the block up to which its request is valid | It voids the request within five steps | It no longer waits for that block |
+| A held-back request admits nobody who "never joined", expected to fail before the first step | Nobody is on the roll afterwards, in four cases | Fixed |
+| `test_roll.py`: an indispensable leaver waits until invitations are withdrawn | It gives up, joins again, and leaves after the withdrawal | That is what `leave` has always done |
+| `node/test_lingering.py`, on a mock | `faults/test_lingering.py`, on a swarm | The code has moved |
+| A peer that winds down gets its aggregates | The same through a whole leave, also with a model that lags | `wind_down` is gone |
+| `test_odd_fields.py`, `test_guest_admission.py`: a refused guest runs on | The first makes its guest ignore refusals | It now exits |
+| The broken builds `no_abstention` and `leavers_do_not_wait`, and the patched constants in `tests/cli` | The same, at their new places. The drowsy peer still looks every 2 s | Moved |

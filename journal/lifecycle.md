@@ -1,6 +1,6 @@
 # One lifecycle, and seats that follow the clock
 
-This is a design, and none of it is built. Its evidence is two models: [lifecycle.pml](lifecycle.pml) for safety, and [nights.py](nights.py), which only counts seats.
+This is a design, and none of it is built. Its evidence is two models: [lifecycle.pml](../tests/model/lifecycle.pml) for safety, and [nights.py](nights.py), which only counts seats.
 Neither runs the protocol, so the simulator must confirm each figure.
 
 ## The problem

@@ -20,7 +20,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [A new invitation does not expose a second ledger that a peer already holds](invitation-behind-the-ledger.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [A volunteer that first lacked a task's file could then train with any version of it](lacked-file-is-never-compared.md)
-- [`leave` can answer while the peer's own request to join is pending](leave-overtakes-a-request-to-join.md)
 - [The ledger and the exhibits are never pruned](ledger-never-pruned.md)
 - [The room for fitted models covers lies](lies-in-a-fitted-model.md)
 - [A lone relay outgrew its forecast, and can still pass its disk limit](lone-relay-outgrows-the-forecast.md)
@@ -44,6 +43,7 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 
 ## Limits of the design
 
+- [`leave` could answer while the peer's own request to join was pending](leave-overtakes-a-request-to-join.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)
 - [An honest owner that crashed was suspended, and still is if it loses its disk](crashed-owner-suspended.md)
 - [A flaky machine signed wrong results, and one whose fault repeats still does](flaky-machine-signs.md)

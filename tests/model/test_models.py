@@ -15,6 +15,7 @@ pytestmark = pytest.mark.skipif(not shutil.which("spin"), reason="spin is not in
 FORK = "committed[0]&&committed[1]"
 HOSTILE_THIRD = "3*bad"
 LIVE_MEMBER_EVICTED = "leaving&live"
+OTHER_VOTERS, STRANDED = "==dealt", "carried"
 
 
 def search(model, switches, folder, optimization):
@@ -41,6 +42,8 @@ def search(model, switches, folder, optimization):
         ("eviction", ""),
         ("roll", ""),
         ("roll", "PLANNED=7"),
+        ("lifecycle", "HEIGHTS=3 LOSSES=0"),
+        ("lifecycle", "HEIGHTS=2 LOSSES=2"),
     ],
 )
 def test_the_rules_are_safe(model, switches, tmp_path):
@@ -64,6 +67,11 @@ def test_the_rules_are_safe(model, switches, tmp_path):
         ("roll", "NO_PLAN", HOSTILE_THIRD),
         ("roll", "ANY_EXPIRY", HOSTILE_THIRD),
         ("roll", "NO_ROLL_CALL", "(awake+bad)>="),
+        ("lifecycle", "HEIGHTS=2 ASK_VOTERS", OTHER_VOTERS),
+        ("lifecycle", "HEIGHTS=2 ANY_ENTRY", OTHER_VOTERS),
+        ("lifecycle", "LOSSES=0 GO_AT_DEAL", STRANDED),
+        ("lifecycle", "LOSSES=0 GO_UNNOTICED", STRANDED),
+        ("lifecycle", "LOSSES=0 ANY_LAYOUT", STRANDED),
     ],
 )
 def test_each_mutant_is_caught(model, switches, broken, tmp_path):
@@ -81,6 +89,7 @@ def test_asking_once_after_a_lost_disk_can_fork_when_hostile_voters_are_at_their
         ("handover", "HEIGHTS=3 WITNESS", "voters[peer]"),
         ("eviction", "WITNESS", "leaving==0"),
         ("roll", "WITNESS", "asleep>0"),
+        ("lifecycle", "LOSSES=1 WITNESS", "once_lost"),
     ],
 )
 def test_the_models_are_not_safe_merely_by_standing_still(model, switches, reached, tmp_path):

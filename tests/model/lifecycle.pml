@@ -1,4 +1,4 @@
-/* The lifecycle of lifecycle.md: no fork after lost disks, and no run stranded by those who leave.
+/* The lifecycle of protocol/lifecycle.py: no fork after lost disks, and no run stranded by those who leave.
  *
  * Agreement is reduced to "a peer signs one block per height, and its disk remembers which". A block either
  * keeps the voters or deals new ones, and holds the entry of every start so far. Nobody lies here, but a lost
@@ -11,8 +11,6 @@
  *   GO_UNNOTICED a member without a seat stops before a block has its notice
  *   ANY_LAYOUT   a layout may need the votes of members that have given notice
  * WITNESS fails when a lost disk votes again in a run that a voter has left, to show that this is reached.
- *
- * spin -DLOSSES=1 -a journal/lifecycle.pml && gcc -O2 -DSAFETY -DMEMLIM=30000 -o pan pan.c && ./pan -E -w28
  */
 
 #define PEERS 3
@@ -64,6 +62,7 @@ byte once_lost;
 active [PEERS] proctype peer() {
     byte me = _pid, dealt;
     if :: me == 0 -> select(dealt : 1 .. 7); voters[0] = dealt; dealt = 0 :: else -> voters[0] fi;
+end:
     do
     :: atomic { /* voting */
         saved[me] < HEIGHTS && HAS(voters[saved[me]], me) && !LOST(me) && !voted[me] ->
@@ -107,5 +106,7 @@ active [PEERS] proctype peer() {
 
 /* Those who remain are a quorum, and unless disks were lost one of them has the last block. */
 active proctype watch() {
-    atomic { voters[0] && stopped -> assert(QUORATE(~stopped, voters[tip]) && (losses || SERVED(tip))) }
+    bool carried; /* it stays false, and names the assertion */
+end:
+    atomic { voters[0] && stopped && !(QUORATE(~stopped, voters[tip]) && (losses || SERVED(tip))) -> assert(carried) }
 }
