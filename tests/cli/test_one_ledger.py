@@ -112,9 +112,8 @@ class History:
         with suppress(ImportError):  # So that the test can be run on a release without marks.
             from swarmgrad.node.marks import Marks
 
-            Marks(Home(self.home(name)), Home(self.home(name)).run_blob().digest).outer.unlink(
-                missing_ok=True
-            )
+            for path in Marks(Home(self.home(name)), Home(self.home(name)).run_blob().digest).outers:
+                path.unlink(missing_ok=True)
 
     def mishap(self, victim, fault):
         """After its night one sleeper trains on without it. It then comes back beside the other sleeper."""

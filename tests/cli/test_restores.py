@@ -33,7 +33,8 @@ def restore_in_place(backup, home):
 
 def reboot(folder):
     home = Home(folder)
-    Marks(home, home.run_blob().digest).outer.unlink()
+    for path in Marks(home, home.run_blob().digest).outers:
+        path.unlink()
 
 
 @pytest.mark.parametrize("rebooted", [False, True])

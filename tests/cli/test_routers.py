@@ -1,6 +1,7 @@
 """Whole swarms behind the kernel's own NAT. No packet leaves the namespaces that each test makes."""
 
 import subprocess
+import sys
 from contextlib import ExitStack, closing
 from itertools import combinations
 
@@ -78,6 +79,37 @@ def test_a_volunteer_that_asks_has_its_port_opened_confirmed_and_closed_again(co
                 lambda address=address: latest(organizer)[0].state.membership.members[1].address == address
             )
             assert list(router.mappings) == [USUAL_PORT]
+            volunteer.leave()
+            assert not router.mappings
+        collective.close()
+
+
+EAGER = """
+import sys
+
+from swarmgrad.cli.main import main
+from swarmgrad.node.net import forwarding
+
+forwarding.LEASE_S, forwarding.RENEWAL_S = 3, 1
+sys.exit(main(sys.argv[4:]))
+"""
+
+
+@pytest.mark.parametrize("taken", [[], [USUAL_PORT]], ids=["at its address", "at another"])
+def test_a_port_comes_back_after_its_router_has_restarted(collective, taken):
+    with internet([Line(), Line("drop")]) as houses:
+        with upnp_router(house := houses[1]):
+            organizer, volunteer = start(collective, houses)
+            volunteer.leave()
+            prefix = [*house.prefix, sys.executable, "-c", EAGER]
+            volunteer = collective.join(house.address, "--temporary", "--open-port", prefix=prefix)
+
+            def is_listed_at(port):
+                return latest(organizer)[0].state.membership.members[1].address == f"{house.address}:{port}"
+
+            volunteer.takes_part().until(lambda: is_listed_at(USUAL_PORT))
+        with upnp_router(house, taken=taken) as router:
+            volunteer.until(lambda: any(map(is_listed_at, list(router.mappings))))
             volunteer.leave()
             assert not router.mappings
         collective.close()

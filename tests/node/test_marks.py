@@ -31,6 +31,7 @@ def run():
 @pytest.fixture
 def home(tmp_path, run, monkeypatch):
     monkeypatch.setattr(marks, "machines_place", lambda: tmp_path / "memory")
+    monkeypatch.setattr(marks, "_SPARE_MEMORIES", ())
     home = Home(tmp_path / "home")
     home.create_identity()
     settle(home, run, fresh=True)
@@ -58,7 +59,23 @@ def vote(home, round, *, marked=True, unproven_through=0):
 
 
 def reboot(home):
-    shutil.rmtree(marks_of(home).outer.parent)
+    for path in marks_of(home).outers:
+        shutil.rmtree(path.parent)
+
+
+@pytest.mark.parametrize(("kind", "outcomes"), [("tmpfs", ["current", "lost"]), ("ext4", ["unproven"] * 2)])
+def test_a_logout_keeps_a_spare_mark_in_memory_but_none_is_put_on_a_disk(
+    home, tmp_path, monkeypatch, kind, outcomes
+):
+    monkeypatch.setattr(marks, "_SPARE_MEMORIES", (tmp_path / "absent", tmp_path))
+    monkeypatch.setattr(marks, "file_system", lambda _: kind)
+    vote(home, 0)
+    shutil.copytree(home.path, tmp_path / "backup")
+    vote(home, 1)
+    shutil.rmtree(marks.machines_place())
+    assert start(home) == outcomes[0]
+    shutil.copytree(tmp_path / "backup", home.path, dirs_exist_ok=True)
+    assert start(home) == outcomes[1]
 
 
 def test_a_folder_is_current_until_a_reboot_even_if_it_was_killed_before_a_mark(home):
@@ -147,7 +164,7 @@ def test_a_damaged_mark_counts_as_a_loss_until_the_next_vote(home, damage):
 
 @pytest.mark.parametrize("trick", ["open", "link", "foreign"])
 def test_a_place_that_others_control_is_neither_trusted_nor_written(home, tmp_path, monkeypatch, trick):
-    outer = marks_of(home).outer
+    outer = marks_of(home).outers[0]
     before = outer.read_bytes()
     if trick == "open":
         outer.parent.chmod(0o777)
@@ -164,7 +181,7 @@ def test_a_start_sweeps_away_the_old_marks_of_folders_that_have_gone(home, run, 
     for name in "gone", "just gone", "asleep":
         (other := Home(tmp_path / name)).create_identity()
         settle(other, run, fresh=True)
-        outers[name] = marks_of(other).outer
+        outers[name] = marks_of(other).outers[0]
         if "gone" in name:
             shutil.rmtree(other.path)
         if "just" not in name:

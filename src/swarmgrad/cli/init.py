@@ -175,6 +175,8 @@ def _foretell(founded: Run, forecast: Forecast) -> None:
     computing = f"{duration(gradient)} for a gradient" if gradient else "without the time for gradients"
     say(f"Expected for {forecast.peers:,} peers with {forecast.mbit:g} Mbit/s up, and {computing}:")
     say(f"a step takes {duration(step)} and up to {upload} of upload, and the run {duration(steps * step)}.")
+    if turnout := forecast.expected.turnout(founded.rules):
+        say(f"{turnout}.")
 
 
 def _write_example(file: Path) -> None:

@@ -70,7 +70,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         breaks = Breaks(home, home.settings(), pruned_bytes=kept, returning=arguments.returning)
         _sit_out(home, breaks)
 
-    async def attend() -> signals.Relay | None:
+    async def attend(address: Callable[[], str] | None) -> signals.Relay | None:
         steward = _once_there_is_room(
             lambda: Steward(
                 home,
@@ -81,6 +81,7 @@ def take_part(arguments: Namespace) -> NoReturn:
                 for_good=arguments.for_good,
                 breaks=breaks,
                 moved=arguments.moved,
+                address=address,
             )
         )
         narrator.ctx = steward.shell.peer.ctx
@@ -102,8 +103,8 @@ def take_part(arguments: Namespace) -> NoReturn:
         network = run_network(home.settings(), home.run())
         if network == "internet" and not may_use_bbr():
             _tell(f"BBR can double this peer's speed, and is not allowed here. To allow it: {ALLOW_BBR}")
-        with _open_port(home):
-            relay = runner(network).run(attend())
+        with _open_port(home) as address:
+            relay = runner(network).run(attend(address))
         if relay:
             narrator.flush()
             end_workers()
@@ -126,8 +127,9 @@ def _tell(text: str) -> None:
 
 
 @contextmanager
-def _open_port(home: Home) -> Iterator[None]:
-    """If the volunteer has asked for that. Without a port the peer takes part from behind NAT."""
+def _open_port(home: Home) -> Iterator[Callable[[], str] | None]:
+    """If the volunteer has asked for that. It yields what tells an open port's present address."""
+    forwarding = None
     with ExitStack() as opened:
         if (settings := home.settings()).open_port:
             from swarmgrad.node.net.forwarding import Forwarding
@@ -145,7 +147,7 @@ def _open_port(home: Home) -> Iterator[None]:
                 _once_there_is_room(
                     lambda: home.save_settings(replace(settings, address=address, listen=listen))
                 )
-        yield
+        yield (lambda: forwarding.address) if forwarding else None
 
 
 def _sit_out(home: Home, breaks: Breaks) -> None:

@@ -26,6 +26,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.node.compute.history import WAL_RECORD, remember
 from swarmgrad.node.home import Home
 from swarmgrad.node.storage.files import disk_errors, sync, sync_directory
+from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.store import DATABASE, Store
 from swarmgrad.protocol.jobs import ANY_HEIGHT, WalRecord
 from swarmgrad.protocol.peer import RecoveredState
@@ -39,6 +40,7 @@ _POSITION = struct.Struct("<4q")
 ORPHAN_SECONDS = 3600
 """An outer mark whose folder has gone is kept for this long, since a restore may be under way."""
 _MEMORY = Path("/dev/shm")
+_SPARE_MEMORIES = Path("/run/lock"), Path("/tmp")
 
 
 class Vote(NamedTuple):
@@ -73,13 +75,20 @@ def machines_place() -> Path:
     return Path(tempfile.gettempdir(), f"swarmgrad-{os.getuid()}-{psutil.boot_time():.0f}")
 
 
+def spare_places() -> list[Path]:
+    """Another such folder, if there is one. systemd empties the first at a user's last logout."""
+    usable = (top for top in _SPARE_MEMORIES if os.access(top, os.W_OK) and file_system(top) in IN_MEMORY)
+    return [top / f"swarmgrad-{os.getuid()}" for top in usable][:1]
+
+
 class Marks:
     """The marks of one key in one run. `place` holds the outer one, and is the machine's by default."""
 
     def __init__(self, home: Home, run_id: bytes, place: Path | None = None) -> None:
         self._home, self._run_id = home, run_id
         self._name = derive("mark", run_id, home.identity().key)
-        self.outer = (place or machines_place()) / self._name[:16].hex()
+        places = [place] if place else [machines_place(), *spare_places()]
+        self.outers = [folder / self._name[:16].hex() for folder in places]
         self._vote, self._unproven_through = Vote(), ANY_HEIGHT
 
     def begin(self, folder: Path) -> None:
@@ -109,7 +118,8 @@ class Marks:
         record = WalRecord(0)
         with suppress(Invalid):
             record = parse(_RECORD, store.get(WAL_RECORD) or encode(record))
-        inner, outer, self._vote = self.last_vote(), _read_outer(self.outer), Vote.of(record)
+        inner, self._vote = self.last_vote(), Vote.of(record)
+        outer = max(filter(None, map(_read_outer, self.outers)), key=lambda mark: mark.vote, default=None)
         if inner is None or self._vote < max(inner, outer.vote if outer else inner):
             # On disk, since a reboot would take the outer mark's evidence away.
             store.put(WAL_RECORD, encode(replace(record, doubt=ANY_HEIGHT)))
@@ -119,7 +129,8 @@ class Marks:
         memory = remember(store, run, self._run_id, verifier)
         height = max(memory.view.height, memory.gaps.end + 1)
         proven = outer and outer.folder == self._folder and outer.unproven_through < height
-        self._sweep()
+        for path in self.outers:
+            _sweep(path.parent)
         return dataclasses.replace(memory, unproven=not proven)
 
     def resumed(self, unproven_through: int) -> None:
@@ -160,25 +171,31 @@ class Marks:
 
     def _write_outer(self) -> None:
         mark = _Outer(self._vote, self._folder, bytes(self._home.path.absolute()), self._unproven_through)
-        draft = self.outer.with_suffix(f".{os.getpid()}")
-        with suppress(OSError):
-            self.outer.parent.mkdir(0o700, exist_ok=True)
-        if _is_private(self.outer.parent):
-            try:
-                draft.write_bytes(msgspec.msgpack.encode(mark))
-                draft.replace(self.outer)
-            except OSError:
-                # No mark is safe, but an outdated one would vouch for an old copy.
-                with disk_errors():
-                    self.outer.unlink(missing_ok=True)
-                    draft.unlink(missing_ok=True)
+        for path in self.outers:
+            _write_outer(path, mark)
 
-    def _sweep(self) -> None:
-        with suppress(OSError):
-            for path in self.outer.parent.iterdir() if _is_private(self.outer.parent) else ():
-                old = path.stat().st_mtime < time.time() - ORPHAN_SECONDS
-                if old and not ((mark := _read_outer(path)) and os.path.exists(mark.path)):
-                    path.unlink()
+
+def _write_outer(path: Path, mark: _Outer) -> None:
+    draft = path.with_suffix(f".{os.getpid()}")
+    with suppress(OSError):
+        path.parent.mkdir(0o700, exist_ok=True)
+    if _is_private(path.parent):
+        try:
+            draft.write_bytes(msgspec.msgpack.encode(mark))
+            draft.replace(path)
+        except OSError:
+            # No mark is safe, but an outdated one would vouch for an old copy.
+            with disk_errors():
+                path.unlink(missing_ok=True)
+                draft.unlink(missing_ok=True)
+
+
+def _sweep(place: Path) -> None:
+    with suppress(OSError):
+        for path in place.iterdir() if _is_private(place) else ():
+            old = path.stat().st_mtime < time.time() - ORPHAN_SECONDS
+            if old and not ((mark := _read_outer(path)) and os.path.exists(mark.path)):
+                path.unlink()
 
 
 def _read_outer(path: Path) -> _Outer | None:

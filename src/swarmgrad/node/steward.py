@@ -31,14 +31,15 @@ class Steward:
         for_good: bool = False,
         breaks: Breaks | None = None,
         moved: bool = False,
+        address: Callable[[], str] | None = None,
     ) -> None:
-        """`explain` has the words for a stop that is a failure."""
+        """`explain` has the words for a stop that is a failure. `address` is for one that may change."""
         parts = Parts(observers=observers, on_stop=self._on_stop)
         self.shell = Shell(home, parts, moved=moved, leave_at=leave_at, stay=stay)
         self._home, self._ctx, self._explain = home, self.shell.peer.ctx, explain
         self._interrupted = self._for_good = for_good
         self._register: tuple[int, int] | None = None
-        self._breaks, self._break_reason = breaks, ""
+        self._breaks, self._break_reason, self._address = breaks, "", address
         self._reported_at = self._asked_at = time.monotonic()
         self._failure: UserError | None = None
 
@@ -85,6 +86,8 @@ class Steward:
                 if course is Course.STAYING:
                     self._pass_on_invitations()
                     self._report_data()
+                if self._address and (address := self._address()) != self._ctx.options.address:
+                    self.shell.feed(fx.Readdressed(address))
                 if course in (Course.STAYING, Course.SERVING):
                     self._consider_a_break()
                 await asyncio.sleep(POLL_SECONDS)

@@ -233,6 +233,13 @@ class Leave:
     """The height at which a past life last asked to be put on the roll."""
 
 
+@dataclass(frozen=True)
+class Readdressed:
+    """My router now forwards this address to me."""
+
+    address: str
+
+
 class Quit:
     """Stop at once."""
 
@@ -266,6 +273,7 @@ Event = (
     | Tick
     | Load
     | Leave
+    | Readdressed
     | Quit
     | Occupied
     | Issued

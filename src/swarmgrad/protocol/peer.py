@@ -226,6 +226,8 @@ class Peer:
                 self._sync.mender.check(min(through, self._sync.saved_height))
             case fx.Load(busy):
                 ctx.busy = busy
+            case fx.Readdressed(address):
+                self._reachability.move(address)
             case fx.Quit():
                 self.attendance.turn(Turn.QUIT)
             case fx.Occupied():

@@ -7,6 +7,7 @@ import socket
 import threading
 from contextlib import suppress
 from random import SystemRandom
+from typing import Any
 
 import miniupnpc
 
@@ -16,8 +17,11 @@ from swarmgrad.node.net.addresses import network_of
 USUAL_PORT, OTHER_PORTS, TRIES = 7433, range(20000, 30000), 4
 DISCOVERY_MS = 1000
 LEASE_S = 3600
-"""The router closes the port by itself this long after a crash. It is renewed three times as often."""
+"""The router closes the port by itself this long after a crash."""
+RENEWAL_S = 60
+"""A router that restarts forgets the port, and may come back with other addresses."""
 
+_NO_ROUTER = "no router with a public address answers to UPnP"
 _ONLY_PERMANENT = "OnlyPermanentLeasesSupported"
 
 
@@ -28,47 +32,84 @@ class Forwarding:
     """
 
     def __init__(self, last_port: int | None = None) -> None:
-        self._router = router = miniupnpc.UPnP(discoverdelay=DISCOVERY_MS)
         self._lease_s, self._closed, self._lock = LEASE_S, threading.Event(), threading.Lock()
-        try:
-            router.discover()
-            router.selectigd()
-            outside = router.externalipaddress()
-            public = network_of(outside) == "internet"
-        except Exception:
-            raise UserError("no router with a public address answers to UPnP") from None
-        if not public:
-            raise UserError(f"the router is itself behind NAT, at {outside}")
-        ports = [last_port or USUAL_PORT, *SystemRandom().sample(OTHER_PORTS, TRIES - 1)]
-        self.port = next((port for port in ports if _is_free(port) and self._request(port)), 0)
+        self._router = _find_router()
+        outside = _outside_of(self._router)
+        self.port = next(
+            (
+                port
+                for port in _ports(last_port or USUAL_PORT)
+                if _is_free(port) and self._request(port, port)
+            ),
+            0,
+        )
+        """On this machine. The router's is the same, unless another machine takes that after a restart."""
         if not self.port:
             raise UserError("the router refuses to forward a port")
-        self.address = f"{outside}:{self.port}"
-        threading.Thread(target=self._renew, daemon=True).start()
+        self._outer_port, self.address = self.port, f"{outside}:{self.port}"
+        threading.Thread(target=self._keep_open, daemon=True).start()
 
-    def _request(self, port: int) -> bool:
+    def _request(self, outer: int, inner: int) -> bool:
         router = self._router
         try:
             return bool(
-                router.addportmapping(port, "TCP", router.lanaddr, port, "swarmgrad", "", self._lease_s)
+                router.addportmapping(outer, "TCP", router.lanaddr, inner, "swarmgrad", "", self._lease_s)
             )
         except Exception as error:
             if self._lease_s and _ONLY_PERMANENT in str(error):
                 self._lease_s = 0
-                return self._request(port)
+                return self._request(outer, inner)
             return False
 
-    def _renew(self) -> None:
-        """This also brings the port back after the router has restarted."""
-        while not self._closed.wait(LEASE_S / 3):
-            with self._lock:
+    def _keep_open(self) -> None:
+        while not self._closed.wait(RENEWAL_S):
+            with self._lock, suppress(UserError):
                 if not self._closed.is_set():
-                    self._request(self.port)
+                    self._renew()
+
+    def _renew(self) -> None:
+        if not self._request(self._outer_port, self.port) and not self._is_forwarded():
+            self._router = _find_router()
+            granted = (port for port in _ports(self._outer_port) if self._request(port, self.port))
+            self._outer_port = next(granted, self._outer_port)
+        self.address = f"{_outside_of(self._router)}:{self._outer_port}"
+
+    def _is_forwarded(self) -> bool:
+        """Some routers refuse to renew a port that they still forward."""
+        with suppress(Exception):
+            host, port, *_ = self._router.getspecificportmapping(self._outer_port, "TCP")
+            return (host, port) == (self._router.lanaddr, self.port)
+        return False
 
     def close(self) -> None:
         self._closed.set()
         with self._lock, suppress(Exception):
-            self._router.deleteportmapping(self.port, "TCP")
+            self._router.deleteportmapping(self._outer_port, "TCP")
+
+
+def _find_router() -> Any:
+    router = miniupnpc.UPnP(discoverdelay=DISCOVERY_MS)
+    try:
+        router.discover()
+        router.selectigd()
+    except Exception:
+        raise UserError(_NO_ROUTER) from None
+    return router
+
+
+def _outside_of(router: Any) -> str:
+    try:
+        outside: str = router.externalipaddress()
+        public = network_of(outside) == "internet"
+    except Exception:
+        raise UserError(_NO_ROUTER) from None
+    if not public:
+        raise UserError(f"the router is itself behind NAT, at {outside}")
+    return outside
+
+
+def _ports(first: int) -> list[int]:
+    return [first, *SystemRandom().sample(OTHER_PORTS, TRIES - 1)]
 
 
 def _is_free(port: int) -> bool:

@@ -10,6 +10,7 @@ from msgspec import Meta, Struct, structs
 
 from swarmgrad.node.settings import Network
 from swarmgrad.node.setup import capacity, lines
+from swarmgrad.node.setup.turnout import Turnout
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.muon import ITERATIONS
@@ -50,6 +51,26 @@ class Expectation(Struct, frozen=True, forbid_unknown_fields=True):
     """The default is that of `join`."""
     gradient_seconds: Annotated[float, Meta(ge=1e-6, le=1e6)] | None = None
     """It replaces the estimate from `device`, which only `text` and `hf` have."""
+    hours_awake: Annotated[float, Meta(ge=0.1, le=24)] | None = None
+    daily_swing: Annotated[float, Meta(ge=1, le=1000)] = 1
+    """How many times as many are awake at the best hour as at the worst."""
+
+    def turnout(self, rules: Rules) -> Turnout | None:
+        if self.hours_awake and self.peers:
+            return Turnout(self.peers, rules.hostile_percent, self.hours_awake, self.daily_swing)
+        return None
+
+    def check(self, rules: Rules) -> None:
+        turnout = self.turnout(rules)
+        if turnout is None and (self.hours_awake or self.daily_swing > 1):
+            raise ValueError(
+                "to plan for volunteers who sleep, give both `peers` and `hours_awake` under [expect]"
+            )
+        if turnout and not turnout.suffices:
+            raise ValueError(
+                f"{turnout}, with room for chance. You can {', or '.join(turnout.remedies())}. "
+                "To accept pauses that may last for days, leave out `hours_awake`"
+            )
 
 
 @dataclass(frozen=True)

@@ -47,6 +47,7 @@ batch = 16  # windows for each peer and step
 [expect]  # the volunteers that you hope for
 # peers = 16
 # upload_mbit = 20
+# hours_awake = 24  # of each day. `init` checks that enough are always there
 # device = "gpu"  # if they will join with --device cuda
 
 [optimizer]  # what you leave out is chosen to suit the task
@@ -117,6 +118,7 @@ class RunFile:
         try:
             check_choices(document.optimizer, precision, rules)
             check_choices(document.outer, precision, rules)
+            expected.check(rules)
         except ValueError as error:
             raise UserError(f"{self.path}: {error}") from error
         if rules.sources != Rules().sources:

@@ -1,6 +1,7 @@
 """Finding out whether others can dial me. My address goes into the ledger only once somebody has."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import LinkUp
@@ -37,6 +38,11 @@ class Reachability:
             self._rounds, self._due = 0, ctx.now + LONGEST_SECONDS
             self._conclude(reached=True)
         return None
+
+    def move(self, address: str) -> None:
+        ctx = self._ctx
+        ctx.options, ctx.membership.reached = replace(ctx.options, address=address), None
+        self._callers, self._rounds, self._due = set(), 0, 0
 
     def link_down(self, peer: PeerId) -> None:
         self._callers.discard(peer)
