@@ -13,6 +13,7 @@ from swarmgrad.lab.simulator.fakes import FakeVerifier, MemoryStore
 from swarmgrad.node.compute.history import remember
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.jobs import Apply, Preview
+from swarmgrad.protocol.peer import RecoveredState
 from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.sync.recovery import fewest_witnesses
 from swarmgrad.protocol.types.blocks import Phase, Signed
@@ -62,14 +63,16 @@ class Mishaps:
             self._sim.crash(host, power=power)
         return partial(self._restart, hosts)
 
+    def _recall(self, host: Host) -> RecoveredState:
+        return remember(host.store, self._sim.run, self._sim.run_id, FakeVerifier())
+
     def _restart(self, hosts: list[Host], *, moved: bool = False) -> None:
         self._note("restart --moved" if moved else "restart", hosts)
         for host in hosts:
             if host.peer is None and host.number not in self.gone:
                 host.store.full = False
-                memory = remember(host.store, self._sim.run, self._sim.run_id, FakeVerifier())
                 invited = host.number not in self._uninvited
-                self._sim.start(host, replace(memory, owners_word=moved), invited=invited)
+                self._sim.start(host, replace(self._recall(host), owners_word=moved), invited=invited)
                 if host.number in self.leaving:
                     self._sim.give_notice(host)
 

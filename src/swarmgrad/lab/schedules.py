@@ -75,6 +75,8 @@ def _draw_setting(chance: random.Random) -> Setting:
 
 
 class Schedule:
+    kind_of_mishaps = Mishaps
+
     def __init__(self, seed: int) -> None:
         self._random = random.Random(f"schedule {seed}")
         self.setting = setting = self._draw()
@@ -86,7 +88,7 @@ class Schedule:
         self.healing_seconds = 0.0
         self._unwell: list[int] = []
         self.checker = Checker(self.simulation, setting.hostile)
-        self.mishaps = Mishaps(self.simulation, self.checker, setting.hostile, setting.usual)
+        self.mishaps = self.kind_of_mishaps(self.simulation, self.checker, setting.hostile, setting.usual)
 
     def _draw(self) -> Setting:
         return _draw_setting(self._random)
@@ -109,7 +111,7 @@ class Schedule:
         chance, remedies = self._random, list[Remedy]()
         for _ in range(chance.randint(1, 7)):
             self._wait()
-            if remedy := chance.choices(list(FAULTS), list(FAULTS.values()))[0](self.mishaps):
+            if remedy := self._strike(chance):
                 remedies.append(remedy)
             while remedies and chance.random() < 0.5:
                 self._wait()
@@ -118,6 +120,9 @@ class Schedule:
         for remedy in remedies:
             remedy()
         self._expect_healing()
+
+    def _strike(self, chance: random.Random) -> Remedy | None:
+        return chance.choices(list(FAULTS), list(FAULTS.values()))[0](self.mishaps)
 
     def _wait(self) -> None:
         """Until a random instant, the moment of a commit, or for long enough to time links out and evict."""
