@@ -106,7 +106,10 @@ class Swarm:
     def measure(self) -> str:
         """The organizer is restarted only if it is alone, so a leak would show in it."""
         first = self.members[0]
-        disk, memory = file_bytes(first.home.path, "**/*"), psutil.Process(first.process.pid).memory_info().rss
+        disk, memory = (
+            file_bytes(first.home.path, "**/*"),
+            psutil.Process(first.process.pid).memory_info().rss,
+        )
         restarts = [self.members[-1].restart() for _ in range(REPEATS)]
         series = restarts, *zip(*(self.visit() for _ in range(REPEATS)), strict=True)
         cells = (", ".join(f"{value:.1f}" for value in sorted(values)) for values in series)
@@ -125,7 +128,9 @@ def main() -> None:
     swarm, chance = Swarm(options.dir, options.port), random.Random(0)
     try:
         swarm.found(options.peers)
-        print("| Step | Disk, MB | Memory, MB | Restart, s | Newcomer, s | Newcomer's memory, MB |", flush=True)
+        print(
+            "| Step | Disk, MB | Memory, MB | Restart, s | Newcomer, s | Newcomer's memory, MB |", flush=True
+        )
         for step in sorted({*options.at, *range(options.churn_steps, max(options.at), options.churn_steps)}):
             swarm.members[0].reach(step)
             if step in options.at:

@@ -4,6 +4,7 @@
     python benchmarks/signed_state.py chain
 
 `state` applies the real rules to made-up steps, since the simulator would take hours at these sizes.
+Its sizes are a block's and a state's in kB, and the MB that `join` sets aside for the ledger and the log.
 """
 
 import argparse
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
+from swarmgrad.node.setup.ledger_size import most_bytes
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.parts import radius, speeds
 from swarmgrad.protocol.rules.parts.grid import fewest_voters, most_hostile, quorum, tolerated
@@ -90,7 +92,7 @@ def measure_state(peers: int, missing: float, *, data: bool) -> None:
     fields = msgspec.msgpack.decode(encoded, type=dict[str, msgspec.Raw])
     largest = sorted(fields, key=lambda name: -len(fields[name]))[:4]
     parts = ", ".join(f"{name} {len(fields[name]) / 1e3:,.0f}" for name in largest)
-    sizes = f"{len(block) / 1e3:.1f}", f"{len(encoded) / 1e3:,.0f}"
+    sizes = f"{len(block) / 1e3:.1f}", f"{len(encoded) / 1e3:,.0f}", f"{most_bytes(run, peers) / 1e6:.0f}"
     print("", peers, f"{missing:.0%}", "yes" if data else "no", *sizes, *times, parts, "", sep=" | ")
 
 

@@ -10,7 +10,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import leftovers
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.setup import capacity
+from swarmgrad.node.setup import capacity, ledger_size
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.codec import Codec
@@ -182,3 +182,27 @@ def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):
     assert (run.task.local_steps, run.steps) == (50, 20) and "round of 50 local steps" in said
     assert "8 peers with 2 Mbit/s up, and 100 ms for a gradient" in said
     assert "a step takes 28.05 s and up to 5 MB of upload, and the run 0:09:2" in said
+
+
+def test_a_volunteer_is_told_what_it_will_write_in_a_day(monkeypatch):
+    swarm, sizes = WatchedSwarm(4, options={"floats": 100_000}), []
+    store = swarm.hosts[1].store
+    write = store.write_pack
+    monkeypatch.setattr(
+        store, "write_pack", lambda *pack: (sizes.extend(b.size for b in pack[2]), write(*pack))
+    )
+    swarm.advance(64)
+    run = replace(swarm.run, steps=10**6, step_seconds=10)
+    foretold = capacity.written_bytes(run, Settings())
+    assert foretold - ledger_size.written_bytes(run, 4) == pytest.approx(sum(sizes) / 64, rel=0.2)
+    told = dict(costs(run, Settings()))["Writes"]
+    assert told == f"about {capacity.amount(8640 * foretold)} to the disk in a day"
+
+
+def test_the_least_disk_has_room_for_a_large_swarms_ledger():
+    small = WatchedSwarm(2).run
+    large = replace(small, expected_peers=1800)
+    with pytest.raises(UserError, match="for its ledger and log"):
+        capacity.with_disk_limit(Settings(), large, 2 * capacity.least_disk(small, Settings()))
+    least = capacity.with_disk_limit(Settings(), large, capacity.least_disk(large, Settings()))
+    assert least.ledger_bytes == ledger_size.most_bytes(large, 1800)

@@ -12,7 +12,7 @@ from swarmgrad.node.storage.store import Store
 
 SHORT_MEMORIES = """
 from swarmgrad.node.compute import horizon, upkeep
-upkeep.PRUNES_LEDGER, upkeep.HISTORY_STEPS, horizon.RECENT_BLOCKS = True, 64, 64
+upkeep.HISTORY_STEPS, horizon.RECENT_BLOCKS = 64, 64
 """
 
 

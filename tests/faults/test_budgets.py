@@ -5,6 +5,7 @@ import pytest
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.compute import bases, horizon
 from swarmgrad.protocol.effects import Disconnect, Received
 from swarmgrad.protocol.jobs import CHUNK_BYTES
 from swarmgrad.protocol.net.routing import RELAY_QUOTA
@@ -12,17 +13,8 @@ from swarmgrad.protocol.peer import HEARTBEAT_SECONDS
 from swarmgrad.protocol.types.messages import Give, Poll, Routed, StatusReply, Want
 
 
-class Exceeded(Exception):
-    """Only this counts as a known bug, so a failed assertion about the set-up fails the test."""
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=Exceeded, reason=reason)
-
-
 def at_most(limit, found):
-    if found > limit:
-        raise Exceeded(f"{found} is over {limit}")
+    assert found <= limit
 
 
 def slow_down(swarm, seconds):
@@ -85,13 +77,14 @@ def test_polls_that_lead_a_relays_heartbeat_cost_no_other_poller_its_answers(lea
     at_most(1, beats - answered(7))
 
 
-@known("no block is ever dropped")
-def test_the_ledger_levels_off_while_the_voters_stay_the_same():
+def test_the_ledger_levels_off_while_the_voters_stay_the_same(monkeypatch):
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 50)
     swarm, sizes = WatchedSwarm(1, rules={"checkpoint_steps": 8}), []
     (host,) = swarm.hosts
     for steps in 50, 350:
         swarm.advance(steps, [host], seconds=1000)
-        sizes.append(sum(map(len, host.store.records(1, 10_000))))
+        blocks = sum(len(host.store.records(height, 1)[0]) for height in host.store.sound_heights())
+        sizes.append(blocks + sum(size for _, size in host.store.packs(bases.KIND)))
     assert sizes[0]
     at_most(2 * sizes[0], sizes[1])
 

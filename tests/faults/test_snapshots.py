@@ -29,7 +29,6 @@ RULES = {"checkpoint_steps": 4}
 
 @pytest.fixture(autouse=True)
 def _short_memories(monkeypatch):
-    monkeypatch.setattr(upkeep, "PRUNES_LEDGER", True)
     monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
     monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
 

@@ -1,5 +1,6 @@
 """What `migrate` does with its options, and with folders that hold little or are full."""
 
+import shutil
 import sqlite3
 from contextlib import closing
 
@@ -49,11 +50,25 @@ def test_code_is_not_just_called_new_when_the_earlier_release_left_out_its_helpe
     assert "or its helper modules were not checked before" in told
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the peer prunes, at its first checkpoint")
-def test_a_migration_makes_room_in_a_full_folder(home):
+@pytest.mark.parametrize("release", [3, 4, 5])
+def test_a_migration_makes_room_in_a_full_folder(home, tmp_path):
+    roomy = Home(shutil.copytree(home.path, tmp_path / "roomy"))
     home.save_settings(replace(home.settings(), disk_bytes=1, archive=False))
     migrate(home)
+    migrate(roomy)
+    assert list(roomy.path.glob("earlier/*/packs/checkpoint.8.*"))
     assert not list(home.path.glob("earlier/*/packs/checkpoint.8.*"))
+    assert home.run().checkpoint == roomy.run().checkpoint and not main(["verify", str(home.path)])
+
+
+@pytest.mark.parametrize("release", [3, 4, 5])
+def test_a_migration_keeps_the_checkpoint_that_it_replayed_from(home):
+    home.save_settings(replace(home.settings(), disk_bytes=1, archive=False))
+    for path in home.packs.glob("checkpoint.16.*"):
+        path.unlink()
+    migrate(home)
+    assert list(home.path.glob("earlier/*/packs/checkpoint.8.*"))
+    assert list(home.path.glob("earlier/*/packs/aggregate.9.*"))
 
 
 def test_verify_sees_that_a_migrated_ledger_has_lost_its_end(home, capsys):

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 from contextlib import closing
+from itertools import pairwise
 
 import pytest
 
@@ -15,10 +16,12 @@ from swarmgrad.cli.outlet import outlet_of
 from swarmgrad.cli.preview import costs
 from swarmgrad.errors import UserError
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node import events
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
+from swarmgrad.node.overview.log import Log
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.shell import Parts
@@ -121,3 +124,16 @@ def test_the_news_of_a_break_waits_for_no_terminal(monkeypatch):
     flowing.set()
     outlet_of(terminal).flush(30)
     assert terminal.getvalue() == "Taking a break.\n"
+
+
+def test_a_volunteers_log_stays_short_and_keeps_the_whole_curve(tmp_path, monkeypatch):
+    monkeypatch.setattr(events, "SUMMARY_BYTES", 10_000)
+    with closing(EventLog(path := tmp_path / "events.jsonl", 80_000)) as log:
+        for step in range(5000):
+            log.write("loss", {"step": step, "loss": 1.0})
+            if step > 10 and not path.stat().st_size:
+                assert events.recent_events(path, 1000)[-1]["step"] == step
+    assert sum(file.stat().st_size for file in tmp_path.iterdir()) < 51_000
+    (reader := Log(path)).refresh()
+    steps = [step for step, _ in reader.curve.points()]
+    assert (steps[0], steps[-1]) == (0, 4999) and max(b - a for a, b in pairwise(steps)) <= 64

@@ -1,8 +1,12 @@
 """A folder whose ledger has been pruned: what stays in it, and that every reader still works on it."""
 
+import os
 import shutil
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -12,18 +16,23 @@ from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.local.chronicle import UNKNOWN, Chronicler, read_chronicle
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
-from swarmgrad.node.compute import bases, horizon, upkeep
-from swarmgrad.node.compute.history import SNAPSHOT, remember
+from swarmgrad.node.compute import bases, horizon
+from swarmgrad.node.compute.history import SNAPSHOT, History, remember
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import offline, verification
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import course_of
+from swarmgrad.node.inspect.shrinking import shrink
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.overview.watcher import Watcher
+from swarmgrad.node.storage import records
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.store import DATABASE, EARLIER, Store
+from swarmgrad.protocol.types.blocks import Finding
 from swarmgrad.protocol.types.run import Rules
+
+from ..promises.checker.power import Power
 
 STEPS, BEST, LIAR = 140, 43, 6
 
@@ -31,9 +40,9 @@ STEPS, BEST, LIAR = 140, 43, 6
 class OnDisk(Simulation):
     """Its first host has a real store."""
 
-    def __init__(self, home, profiles):
+    def __init__(self, home, profiles, **more):
         self.home = home
-        super().__init__(profiles, seed=1, steps=STEPS, rules=Rules(checkpoint_steps=8), true_id=True)
+        super().__init__(profiles, seed=1, steps=STEPS, rules=Rules(checkpoint_steps=8), true_id=True, **more)
         home.save_run(self.run.encode())
         self.chronicler = Chronicler.for_run(home)
 
@@ -48,7 +57,6 @@ def swarm(tmp_path_factory):
     profiles = [Profile() for _ in range(LIAR + 1)]
     profiles[LIAR].parts = parts_for("bad-tile", first_step=12, settings={}, allies=[LIAR])
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(upkeep, "PRUNES_LEDGER", True)
         patch.setattr(horizon, "RECENT_BLOCKS", 8)
         swarm = OnDisk(Home(tmp_path_factory.mktemp("pruned")), profiles)
         host = swarm.hosts[0]
@@ -67,10 +75,14 @@ def swarm(tmp_path_factory):
     return swarm
 
 
-@pytest.fixture
-def home(swarm, tmp_path, monkeypatch):
+@pytest.fixture(autouse=True)
+def _simulated_keys(monkeypatch):
     for module in offline, verification:
         monkeypatch.setattr(module, "Verifier", FakeVerifier)
+
+
+@pytest.fixture
+def home(swarm, tmp_path):
     return Home(shutil.copytree(swarm.home.path, tmp_path / "home"))
 
 
@@ -202,3 +214,33 @@ def test_a_peer_that_has_lost_every_state_keeps_its_blocks_and_may_not_vote(swar
     assert memory.view.state.height == 0 and memory.gaps.end == swarm.state.height
     with closing(Store(home.path)) as store:
         assert store.sound_heights() >= set(range(first, swarm.state.height + 1))
+
+
+def test_pruning_that_is_cut_short_at_any_point_loses_nothing(swarm, home, tmp_path, monkeypatch):
+    power = Power(tmp_path, kept=0.5)
+    line = [sys.executable, Path(__file__).with_name("dying_pruner.py"), home.path, tmp_path / "cut"]
+    subprocess.run(line, env=os.environ | power.environment, check=True)
+    shutil.copytree(tmp_path / "cut", tmp_path / "killed")
+    power.cut(sorted(tmp_path.glob("cut/*")))
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 1)
+    firsts = set()
+    for hurt in map(Home, [*tmp_path.glob("cut/*"), *tmp_path.glob("killed/*")]):
+        memory, report = restart(swarm, hurt), verify(hurt)
+        assert memory.view.state == swarm.state and not memory.gaps.blocks and not memory.blank
+        assert {BEST, STEPS} <= set(report.replayed) and report.bans[0].finding is Finding.GUILTY
+        firsts.add(heights(hurt)[1])
+    assert len(firsts) > 2 and min(firsts) == heights(home)[1]
+
+
+def test_a_former_archive_shrinks_to_its_new_limit_before_it_starts(tmp_path, monkeypatch):
+    swarm = OnDisk(home := Home(tmp_path), [Profile()], archive=True)
+    assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) == STEPS, 120)
+    swarm.hosts[0].store.close()
+    before = (home.path / DATABASE).stat().st_size
+    assert heights(home) == ([], 1)
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 8)
+    monkeypatch.setattr(records, "_FEW_PAGES", 0)
+    shrink(home, 0)
+    assert (home.path / DATABASE).stat().st_size < before / 2
+    with closing(Store(home.path, readonly=True)) as store:
+        assert History(store, swarm.run, lambda: None).model_at(STEPS)

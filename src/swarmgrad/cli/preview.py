@@ -4,7 +4,14 @@ from collections.abc import Iterator
 
 from swarmgrad.node.breaks import hours_per_day
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.setup.capacity import amount, history_needed, least_disk, lone_relay_bytes, peak_memory
+from swarmgrad.node.setup.capacity import (
+    amount,
+    history_needed,
+    least_disk,
+    lone_relay_bytes,
+    peak_memory,
+    written_bytes,
+)
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.lines import expected_peers
 from swarmgrad.numeric.specs import CENTERED_CLIPPING
@@ -29,6 +36,19 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
         "Disk",
         f"at least {amount(least)}, and " + ("no limit" if settings.archive else f"up to {amount(most)}"),
     )
+    written, seconds = (
+        written_bytes(run, settings),
+        min(3600 * hours_per_day(settings), steps * run.step_seconds),
+    )
+    period = "a day" if seconds < steps * run.step_seconds else "all"
+    if run.step_seconds:
+        yield "Writes", f"about {amount(written * seconds / run.step_seconds)} to the disk in {period}"
+    else:
+        per_day = amount(written * 3600 * hours_per_day(settings))
+        yield (
+            "Writes",
+            f"about {amount(written)} to the disk in a step, or {per_day} in a day at a step a second",
+        )
     if not settings.archive and settings.disk_bytes < history_needed(run, settings, whole=True):
         yield "Trials", "with this disk it can judge only the latest steps' work"
     memory = amount(peak_memory(run, settings))
@@ -40,12 +60,10 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
         held = (4 if task.has_rounds else 8) * run.calibration.floats
         yield "GPU", f"at least {amount(held)}, beside frozen weights and activations"
     if run.step_seconds:
-        seconds = min(3600 * hours_per_day(settings), steps * run.step_seconds)
         forecast = Forecast(Expectation(expected_peers(run)), "internet", run.rules, task, task.tensors)
         rate = forecast.upload_bytes(task.local_steps, run.steps, run.precision) / run.step_seconds
         daily = min(rate, 125_000 * (settings.upload_mbit or rate)) * seconds
         limit = settings.monthly_upload_bytes
-        period = "a day" if seconds < steps * run.step_seconds else "all"
         yield "Upload", f"about {amount(min(daily, limit or daily))} in {period}, and as much to download"
         yield (
             "Duration",

@@ -22,6 +22,7 @@ from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.compute.workers import RETRY_SECONDS
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.shrinking import shrink
 from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.node.net.addresses import run_network, runner, split_address
 from swarmgrad.node.net.gauge import ALLOW_BBR, may_use_bbr
@@ -68,6 +69,8 @@ def take_part(arguments: Namespace) -> NoReturn:
             trim_log(home.events_file, home.settings().log_room)
         kept = history_needed(home.run(), home.settings())
         breaks = Breaks(home, home.settings(), pruned_bytes=kept, returning=arguments.returning)
+        if breaks.outgrown:
+            shrink(home, home.settings().disk_bytes - kept)
         _sit_out(home, breaks)
 
     async def attend(address: Callable[[], str] | None) -> signals.Relay | None:

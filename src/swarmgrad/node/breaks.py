@@ -92,10 +92,14 @@ class Breaks:
         limit = settings.monthly_upload_bytes
         if limit and self._usage.uploaded_bytes >= limit * (1 - UPLOAD_RESERVE):
             return f"it has used this month's upload of {limit / 1e9:g} GB"
-        if not settings.archive and _unprunable(self._home) > self._ledger_room:
+        if self.outgrown:
             kept = f", with those in {EARLIER}/," if (self._home.path / EARLIER).exists() else ""
             return f"the ledger{kept} has outgrown its disk limit: stop it, and join with a larger --disk-gb"
         return "other programs are using the machine" if self._is_busy() else ""
+
+    @property
+    def outgrown(self) -> bool:
+        return not self._settings.archive and _ledgers(self._home) > self._ledger_room
 
     def save(self, uploaded_bytes: int) -> None:
         self._count(uploaded_bytes, datetime.now(), always_save=True)
@@ -123,10 +127,11 @@ class Breaks:
         return now < self._busy_until
 
 
-def _unprunable(home: Home) -> int:
-    """Earlier runs keep their ledgers and their evidence too."""
-    folders = home, *map(Home, home.path.glob(f"{EARLIER}/*"))
-    return sum(file_bytes(folder.path, "*") + file_bytes(folder.packs, "evidence*") for folder in folders)
+def _ledgers(home: Home) -> int:
+    """With their states, evidence and logs. Earlier runs keep theirs too."""
+    folders = home.path, *home.path.glob(f"{EARLIER}/*")
+    patterns = "*", "packs/evidence*", "packs/state*"
+    return sum(file_bytes(folder, pattern) for folder in folders for pattern in patterns)
 
 
 def others_cpu_seconds() -> float:

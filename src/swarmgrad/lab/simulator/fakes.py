@@ -119,6 +119,9 @@ class MemoryStore(Store):
         self._rows = {at: row for at, row in self._rows.items() if at + 1 >= below or at + 1 in kept}
         self._first = max(self._first, below)
 
+    def compact(self) -> None:
+        pass
+
     def first(self) -> int:
         return self._first
 

@@ -14,8 +14,7 @@ from swarmgrad.node.compute.sentences import Sentence, sentences
 from swarmgrad.node.storage.records import CACHE
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules import ledger
-from swarmgrad.protocol.rules.parts.grid import tolerated
-from swarmgrad.protocol.rules.state import roll
+from swarmgrad.protocol.rules.state import roll, trust
 from swarmgrad.protocol.rules.state.state import State
 from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.rules.trials import cases, evidence
@@ -67,6 +66,7 @@ class Horizon:
         packs = (number for number, _ in store.packs("evidence"))
         needed = {number for number in packs if exhibits.intersection(store.pack_digests("evidence", number))}
         store.delete_packs("evidence", first - cases.LIMITATION_BLOCKS, needed)
+        store.compact()
 
     def _base(self, tip: int, checkpoint: int) -> int:
         """The latest that the ledger may begin with, or 0."""
@@ -107,8 +107,7 @@ class Horizon:
                 known, needed = trail.known & own.known, max(trail.needed, own.needed)
                 reached = len(known.intersection(self._signers(following + 1))) >= int(HOP_SLACK * needed)
                 trail = _Trail(height, trail.hops, known, needed) if reached else own
-        days = self._run.rules.expiry_days
-        fresh = [hop for hop in trail.hops if not days or hop[1] > view.state.clock - days * roll.DAY_SECONDS]
+        fresh = [hop for hop in trail.hops if hop[1] > view.state.clock - trust.TRUST_DAYS * roll.DAY_SECONDS]
         trail = trail._replace(hops=tuple(fresh[-MOST_HOPS:]))
         store.put(_TRAIL_RECORD, msgspec.msgpack.encode(trail))
         return {height for height, _ in trail.hops}
@@ -119,8 +118,8 @@ class Horizon:
         return self._from(ledger.genesis(self._run, view.domain.run_id, view.verifier).state, ())
 
     def _from(self, state: State, hops: tuple[tuple[int, int], ...]) -> _Trail:
-        needed = tolerated(roll.hostile(self._run.rules, state)) + 1
-        return _Trail(state.height, hops, frozenset(roll.members(state)), needed)
+        known = trust.trust_in(self._run.rules, state)
+        return _Trail(state.height, hops, frozenset(bitmap.unpack(known.signers)), known.faulty + 1)
 
     def _signers(self, height: int) -> list[int]:
         with suppress(Invalid):

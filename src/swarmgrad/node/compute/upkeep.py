@@ -19,8 +19,6 @@ from swarmgrad.protocol.types.run import Run
 
 HISTORY_STEPS = 1024
 """Older history goes even if there is room, since each pack costs memory, and time at a start."""
-PRUNES_LEDGER = False
-"""Bounds the ledger. It is off until a newcomer can join from a state: see journal/pruning.md."""
 
 
 def first_needed(run: Run, checkpoint: int) -> dict[str, int]:
@@ -98,7 +96,7 @@ class Keeper:
                 return
             for kind, below in first_needed(run, step).items():
                 self.leftovers.prune(kind, below, kept[kind])
-            if PRUNES_LEDGER and self.saved:
+            if self.saved:
                 # On a full disk, the packs that go next make the room that this takes.
                 with suppress(OSError, Invalid):
                     self._horizon.advance(self.saved, step, self._lowest)

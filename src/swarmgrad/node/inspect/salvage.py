@@ -58,6 +58,10 @@ class Course(Generic[M]):
     def _losses(self, first: int, count: int = 1) -> dict[int, float]:
         return {model.step: self.loss(model) for model in islice(self.models_from(first), count)}
 
+    def is_good(self, step: int) -> bool:
+        """Whether it is held, and has a measured loss that has not blown up."""
+        return self._losses(step).get(step, inf) < UNMEASURED
+
     def best(self) -> M:
         """The lowest of the checkpoints, the steps beside the lowest of those, and the peer's own lowest."""
         losses: dict[int, float] = {}

@@ -43,6 +43,10 @@ class OldRun(ABC):
         """Whatever `successor` changes that a migration would not, in words."""
 
     @abstractmethod
+    def prune(self, first_loss: float) -> None:
+        """If the last step is good, delete the history before the last checkpoint that replays to it."""
+
+    @abstractmethod
     def close(self) -> None: ...
 
 

@@ -14,9 +14,10 @@ from swarmgrad.node.migration.format4.successor import Format4
 from swarmgrad.node.migration.old_runs import ModelIsBehind, OldRun
 from swarmgrad.node.storage.files import sync_directory
 from swarmgrad.node.storage.rescue import rescue_if_damaged
-from swarmgrad.node.storage.store import DATABASE, EARLIER
+from swarmgrad.node.storage.store import DATABASE, EARLIER, file_bytes
 from swarmgrad.node.succession.changes import starting_point
 from swarmgrad.node.succession.checks import check_successor, given_up, predecessor
+from swarmgrad.node.succession.room import has_room
 from swarmgrad.node.succession.swap import exclusive, is_pending, swap
 from swarmgrad.protocol.types.run import Run, decode_run, format_of
 from swarmgrad.terminal import say
@@ -86,6 +87,7 @@ def migrate(
             # A migration may have written shards, which nobody else need have.
             if shards := list(filter(Path.exists, (home.shards / name.hex() for name in run.task.shards))):
                 sync_directory(home.shards, shards)
+            _make_room(home, run)
             swap(home, run.encode(), first_checkpoint)
         elif not follow and at_step not in (None, start := home.run().start):
             raise UserError(
@@ -94,6 +96,14 @@ def migrate(
         else:
             return resumed
     return True
+
+
+def _make_room(home: Home, successor: Run) -> None:
+    """A run that is damaged, or that gives up steps, may still need its older ones."""
+    if not has_room(file_bytes(home.path, "**/*") - _data_bytes(home), successor, home.settings()):
+        with _open(home, home) as old, suppress(UserError, Invalid):
+            if not old.damage and successor.start >= old.steps:
+                old.prune(successor.calibration.initial_loss)
 
 
 def _end_of_rounds(old: OldRun, run: Run) -> Iterator[str]:
@@ -114,6 +124,8 @@ def follow_migration(home: Home, data: bytes, consent: Consent, at_step: int | N
     check_successor(run, known._replace(step=kept, run_id=run_id), at_step)
     changes += given_up(run.origin.lineage[run_id] if run.origin else 0, saved)
     consent([starting_point(run, checked=bool(known.checkpoint)), *changes])
+    if folder == home:
+        _make_room(home, run)
     swap(home, data, known.checkpoint)
 
 

@@ -14,7 +14,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.compute import leftovers
 from swarmgrad.node.events import ROTATE_BYTES
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.setup import lines
+from swarmgrad.node.setup import ledger_size, lines
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.store import file_bytes
 from swarmgrad.numeric.codec import Codec
@@ -49,6 +49,7 @@ FREE_DISK_SHARE = 0.5
 """The most that a peer takes unasked."""
 LEAST_LEDGER_ROOM, USUAL_LEDGER_ROOM = 16_000_000, 4 * ROTATE_BYTES
 """Within those, the ledger and the log get half of what a limit has to spare."""
+WRITEBACK_SECONDS = 30
 OWN_CGROUPS, CGROUPS = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
 SYSTEMD = Path("/run/systemd/system")
 """It exists where systemd runs, which cleans /tmp."""
@@ -150,24 +151,41 @@ def data_wanted(run: Run) -> int:
     return data_needed(run) + (hand_bytes(run, run.task.dataset) if run.task.dataset else 0)
 
 
+def ledger_needed(run: Run) -> int:
+    return max(LEAST_LEDGER_ROOM, ledger_size.most_bytes(run, lines.expected_peers(run)))
+
+
+def written_bytes(run: Run, settings: Settings) -> int:
+    """In a step: its aggregate, a bundle, data, the ledger, a part of a checkpoint, and mapped files."""
+    floats, peers = run.calibration.floats, lines.expected_peers(run)
+    bundle = lines.bundle_bytes(floats, run.precision, peers)
+    history = Codec(floats, 1, run.precision).size("slice") + _state_bytes(run) // run.rules.checkpoint_steps
+    data = run.task.batch_bytes
+    mapped = _state_bytes(run) + 2 * bundle if settings.mapped else 0
+    # The kernel lets a changed page wait, so that quick steps share one write.
+    mapped = ceil(mapped * min(1, (run.step_seconds or inf) / WRITEBACK_SECONDS))
+    return history + bundle + data + mapped + ledger_size.written_bytes(run, peers)
+
+
 def least_disk(run: Run, settings: Settings) -> int:
-    return history_needed(run, settings) + data_needed(run) + LEAST_LEDGER_ROOM
+    return history_needed(run, settings) + data_needed(run) + ledger_needed(run)
 
 
 def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room: float = inf) -> Settings:
     """Share a volunteer's disk between history, data and ledger. The default grows if there is `room`."""
     history, data = history_needed(run, settings), data_needed(run)
-    whole = history_needed(run, settings, whole=True)
+    whole, least = history_needed(run, settings, whole=True), ledger_needed(run)
+    most = max(least, USUAL_LEDGER_ROOM)
     if limit is None:
         usual, wanted = Settings().disk_bytes, data_wanted(run)
         limit = max(usual, min(2 * max(whole, wanted), whole + wanted + usual))
-        limit = max(history + data + 2 * USUAL_LEDGER_ROOM, int(min(limit, FREE_DISK_SHARE * room)))
+        limit = max(history + data + 2 * most, int(min(limit, FREE_DISK_SHARE * room)))
     if limit < least_disk(run, settings):
         raise UserError(
             f"this run must keep {amount(history)} of history, {amount(data)} of data and "
-            f"{amount(LEAST_LEDGER_ROOM)} for its ledger and log: raise --disk-gb"
+            f"{amount(least)} for its ledger and log: raise --disk-gb"
         )
-    ledger = min(max((limit - history - data) // 2, LEAST_LEDGER_ROOM), USUAL_LEDGER_ROOM)
+    ledger = min(max((limit - history - data) // 2, least), most)
     limit -= ledger
     share = max(data_wanted(run), min(limit // 2, limit - whole))
     data = min(run.task.disk_bytes + run.task.folder_bytes, limit - history, share)

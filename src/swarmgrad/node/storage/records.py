@@ -46,7 +46,7 @@ PRAGMA journal_size_limit = 2097152;
 _NO_LOCKS = "vfs=unix-none"
 _SUSPECT = ".suspect"
 _CACHE_KIB = 256
-_FEW_PAGES = 256
+_FEW_PAGES, _UNUSED_SHARE = 256, 0.5
 _LOG_HEADER_BYTES = 32
 _WRITE_VERSION_AT, _LAST_WRITE_VERSION = 18, 2
 _TRIAL_BYTES = 1 << 16
@@ -110,7 +110,7 @@ class Records:
         with self._write_lock, self._plain_errors():
             query = "SELECT * FROM pragma_freelist_count, pragma_page_count"
             unused, pages = self._writer.execute(query).fetchall()[0]
-            if unused > max(_FEW_PAGES, pages // 2):
+            if unused > max(_FEW_PAGES, pages * _UNUSED_SHARE):
                 self._writer.executescript("VACUUM; PRAGMA wal_checkpoint;")
 
     def height(self) -> int:

@@ -83,6 +83,10 @@ class Store:
         """Delete the earlier records but for those that are `kept`. All or nothing."""
         self._require_writable()
         self._records.prune(below, kept)
+
+    @disk_errors()
+    def compact(self) -> None:
+        self._require_writable()
         self._records.compact()
 
     @disk_errors()

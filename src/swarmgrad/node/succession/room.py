@@ -15,14 +15,17 @@ from swarmgrad.node.storage.store import DATABASE, delete_earlier_history
 from swarmgrad.protocol.types.run import Run
 
 
+def has_room(taken: int, successor: Run, settings: Settings) -> bool:
+    return settings.archive or taken + history_needed(successor, settings) <= settings.disk_bytes
+
+
 def make_room(home: Home, successor: Run, settings: Settings) -> None:
     """Prune the folder's run to the checkpoint behind the successor's start, which `init --undo` needs.
 
     The peer prunes the rest once the successor has taken a step. The caller holds the folder's locks.
     """
     with closing(Reader(home)) as reader:
-        needed = reader.store.size() + history_needed(successor, settings)
-        if settings.archive or needed <= settings.disk_bytes:
+        if has_room(reader.store.size(), successor, settings):
             return
         run, history = reader.run, reader.history
         steps = [step for step in history.checkpoint_steps() if run.start < step <= successor.start]
@@ -33,10 +36,15 @@ def make_room(home: Home, successor: Run, settings: Settings) -> None:
     if trained:
         delete_earlier_history(home.path)
     if whole:
-        with closing(EventLog(home.events_file)) as log:
-            log.write("pruned", {"step": whole[-1]})
-        packs = Packs(home.packs, readonly=False)
-        for kind, below in first_needed(run, whole[-1]).items():
-            mark_pruned(home.path / DATABASE, kind, below)
-            packs.delete(kind, below, kept[kind])
-        packs.delete_spares()
+        prune_to(home, first_needed(run, whole[-1]), kept)
+
+
+def prune_to(home: Home, firsts: dict[str, int], kept: dict[str, range]) -> None:
+    """Delete the history before a checkpoint, and leave the database as it is."""
+    with closing(EventLog(home.events_file)) as log:
+        log.write("pruned", {"step": firsts["checkpoint"]})
+    packs = Packs(home.packs, readonly=False)
+    for kind, below in firsts.items():
+        mark_pruned(home.path / DATABASE, kind, below)
+        packs.delete(kind, below, kept.get(kind, ()))
+    packs.delete_spares()

@@ -21,6 +21,13 @@ from swarmgrad.protocol.types.statements import Charge
 STALLED_SECONDS = 5
 
 
+def oldest_needed(state: State, step: int) -> int:
+    """The first step that a model at this one may have to go back to, for a trial or a restart."""
+    # A challenge needs no parameters, and may wait for its owner until the run ends.
+    disputed = [c.step - 1 for c in state.trials.cases.values() if c.charge is not Charge.WITHHOLDING]
+    return min([step - LIMITATION_BLOCKS, state.training.checkpoint[0], *disputed])
+
+
 class Replica:
     """Others keep only so much history, and owe a downloader nothing. So aggregates come before pieces.
 
@@ -286,11 +293,5 @@ class Replica:
             self._tidying = False
             self.advance()
 
-        # A challenge needs no parameters, and may wait for its owner until the run ends.
-        disputed = [
-            c.step - 1 for c in self._saved.trials.cases.values() if c.charge is not Charge.WITHHOLDING
-        ]
         self._tidying = True
-        self._ctx.forever.run(
-            Tidy(min([step - LIMITATION_BLOCKS, self._saved.training.checkpoint[0], *disputed])), done
-        )
+        self._ctx.forever.run(Tidy(oldest_needed(self._saved, step)), done)

@@ -59,6 +59,9 @@ class Folder:
     def checkpoint_steps(self) -> list[int]:
         return sorted({0, *(step for step, _ in (self._store.packs("checkpoint") if self._store else ()))})
 
+    def last_checkpoint(self) -> int:
+        return next(filter(self._checkpoint, sorted(self.ledger.manifests, reverse=True)), 0)
+
     def states_from(self, initial: Callable[[], Floats], step: int) -> Iterator[State]:
         state = self.latest(initial, step)
         while state and state.step >= step:

@@ -30,6 +30,7 @@ from swarmgrad.node.setup.founding import Charter, Inheritance, found
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.succession.changes import changed_roll, changed_settings
 from swarmgrad.node.succession.checks import Knowledge
+from swarmgrad.node.succession.room import prune_to
 from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.state.roll import latest_first
@@ -83,6 +84,11 @@ class Format3(OldRun):
             state = _without_moments(state)
         held = _first_checkpoint(state) if state and state.step == successor.start else ()
         return Knowledge(self.steps, _members(ledger), ledger.banned, held)
+
+    def prune(self, first_loss: float) -> None:
+        if self.course(first_loss).is_good(self.steps) and (behind := self._old.last_checkpoint()):
+            spread = self._old.run.rules["checkpoint_steps"]
+            prune_to(self._home, {"checkpoint": behind, "aggregate": behind - spread}, {})
 
     def changes(self, successor: Run) -> Iterator[str]:
         """Founding works out the task's and the optimizer's settings afresh, so those are not compared."""

@@ -4,6 +4,7 @@ It keeps all that the founder chose and measured, apart from what depends on the
 arithmetic. So peers that stopped at the same step found the same one without talking to each other.
 """
 
+import dataclasses
 from collections.abc import Iterator
 from contextlib import suppress
 from math import fsum, inf, sqrt
@@ -14,8 +15,9 @@ from msgspec.structs import astuple, replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import checkpoints
+from swarmgrad.node.compute.upkeep import first_needed
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.salvage import model_to_found_on, step_to_keep
+from swarmgrad.node.inspect.salvage import course_of, model_to_found_on, step_to_keep
 from swarmgrad.node.migration.format4 import hands
 from swarmgrad.node.migration.format4.folder import Folder
 from swarmgrad.node.migration.old_runs import OldRun, check_reached, measure_first_loss, rules_after
@@ -23,6 +25,7 @@ from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.succession.changes import changed_roll, changed_settings
 from swarmgrad.node.succession.checks import Knowledge
+from swarmgrad.node.succession.room import prune_to
 from swarmgrad.numeric.braking import with_brakes
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.rates import with_spans
@@ -84,6 +87,13 @@ class Format4(OldRun):
         # A later run of format 4 kept no count of this one's invitations.
         counted = self.format > 4 or (successor.origin is not None and successor.origin.run_id == old.run_id)
         return Knowledge(kept, self._members(), old.state.banned, held, counted * self._admitted())
+
+    def prune(self, first_loss: float) -> None:
+        old = self._old
+        course = dataclasses.replace(course_of(old, old.task), first_loss=first_loss)
+        if course.is_good(self.steps):
+            behind = next(filter(old.history.checkpoint, reversed(course.checkpoints)))
+            prune_to(old.home, first_needed(old.run, behind), course.lowest.packs(old.run))
 
     def changes(self, successor: Run) -> Iterator[str]:
         run, state = self._settings(successor.start), self._old.state

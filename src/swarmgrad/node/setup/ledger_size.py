@@ -1,0 +1,45 @@
+"""How large a run's blocks and states get, and so an ordinary peer's ledger, however old the run is.
+
+The constants are rounded up from `benchmarks/signed_state.py state`.
+"""
+
+from math import ceil
+
+from swarmgrad.node.compute.horizon import MOST_HOPS, RECENT_BYTES
+from swarmgrad.node.events import SUMMARY_BYTES, VOLUNTEERS_BYTES
+from swarmgrad.protocol.rules.state.clock import MIN_TICK_SECONDS
+from swarmgrad.protocol.rules.trials.cases import LIMITATION_BLOCKS
+from swarmgrad.protocol.types.run import Run
+
+FIXED_BYTES = 2 * VOLUNTEERS_BYTES + SUMMARY_BYTES + (2 << 20)
+"""The event log, and the database's own log."""
+SYNCED_BYTES = 64 << 10
+"""The whole pages that a block and its votes dirty, however small they are."""
+
+
+def state_bytes(run: Run, peers: int) -> int:
+    return peers * (5100 if run.task.dataset else 900)
+
+
+def _blocks_per_step(run: Run) -> int:
+    return 1 + int(run.step_seconds // MIN_TICK_SECONDS)
+
+
+def step_bytes(run: Run, peers: int) -> int:
+    """A step's own block, and those that keep the clock while it lasts."""
+    return 60 * min(peers, 100) + 30 * peers + _blocks_per_step(run) * (1000 + peers // 2)
+
+
+def most_bytes(run: Run, peers: int) -> int:
+    """Without the evidence of bans. The database's file may be half unused."""
+    interval = run.rules.checkpoint_steps
+    spans = ceil(LIMITATION_BLOCKS / interval) + 2
+    blocks = 2 * max(RECENT_BYTES, (spans + 2) * interval * step_bytes(run, peers))
+    # The cached state is in the database twice as it is replaced, and in its log.
+    return FIXED_BYTES + blocks + (spans + MOST_HOPS + 3) * state_bytes(run, peers)
+
+
+def written_bytes(run: Run, peers: int) -> int:
+    """In a step. The database writes everything twice, and caches the state about once a checkpoint."""
+    states = (1 + 2 * _blocks_per_step(run)) * state_bytes(run, peers) // run.rules.checkpoint_steps
+    return 2 * step_bytes(run, peers) + _blocks_per_step(run) * SYNCED_BYTES + states
