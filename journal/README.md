@@ -122,7 +122,8 @@ scripts are too. Each bug has a file in [bugs/](bugs/README.md), whose index lis
 | [Checkpoints](checkpoints.md) | When to write one, and how does a slow newcomer get it? | changed in part |
 | [Outrun](outrun.md) | How does a newcomer catch a swarm that steps faster than messages travel? | current |
 | [Download timeouts](download-timeouts.md) | Is that source silent, or is my link slow? | current |
-| [Ledger growth](ledger-growth.md) | Why is the ledger not pruned? | changed in part |
+| [Ledger growth](ledger-growth.md) | Why was the ledger not pruned? | reversed |
+| [Pruning](pruning.md) | What does a peer keep, so that a run can last for months? | current |
 | [Pack files](pack-files.md) | How are tensors saved? | changed in part |
 | **Commands** | | |
 | [The roll](roll.md) | Of whom are the hostile 15%, and why did 10,000 schedules miss that? | changed in part |

@@ -317,3 +317,11 @@ Simulated peers now exit by the code that real ones run. All of these await a se
 | A peer that winds down gets its aggregates | The same through a whole leave, also with a model that lags | `wind_down` is gone |
 | `test_odd_fields.py`, `test_guest_admission.py`: a refused guest runs on | The first makes its guest ignore refusals | It now exits |
 | The broken builds `no_abstention` and `leavers_do_not_wait`, and the patched constants in `tests/cli` | The same, at their new places. The drowsy peer still looks every 2 s | Moved |
+
+## With pruning
+
+This awaits a second reader.
+
+| Old test | New test | Why |
+|---|---|---|
+| `test_the_ledger_levels_off_while_the_voters_stay_the_same`, an expected failure, summed the blocks from height 1 | The same steps and limit, on all stored blocks and states. A peer keeps 50 recent blocks in it, not 1,024 | From height 1 a pruned ledger sums to nothing. Its 400 steps are fewer than the blocks that a peer keeps on purpose, so unchanged it would still fail |

@@ -1,6 +1,6 @@
-# Why the ledger is not pruned
+# Why the ledger was not pruned
 
-**Changed in part.** The ledger is still not pruned. But each block now names its voters and its state, and [The signed state](signed-state.md#3-prune) replaces the plan below.
+**Reversed.** Peers [prune](pruning.md), since each block now names its voters and its state.
 
 A block is about 0.7 kB at 8 peers, 1.2 kB at 100 and, by the same sum, 8 kB at 1,000. That is nothing beside an
 aggregate, but aggregates are pruned. The ledger counts against the disk budget, so the folder stays level until

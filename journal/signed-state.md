@@ -63,21 +63,9 @@ hands to the owner after each entry, and the third a field of `Membership`. Keep
 
 Store a hand as its shards, each with a mask of the batches that are left, if the state's size starts to matter. Hashing the parts separately gains nothing, since each changes in every block.
 
-## 2. Store the state of each checkpoint
+## 2 and 3. Stored states, and pruning
 
-The *base* is the block that publishes a checkpoint. Store the state after it in that checkpoint's pack, cut into blobs like the model, so that it is served, scrubbed and pruned by the same code.
-`SaveCommits` carries only the last view of a batch, so it must carry those of bases too. Two folders at one step then hold the same signed state, and the cache in the database can go.
-
-## 3. Prune
-
-An ordinary peer keeps the blocks from the base of its last checkpoint but one, which covers the stripes of the last. It goes further back only for:
-
-- the oldest statement that an open case accuses, or that may still be accused: 32 blocks, and 16 steps before them for a resent slice;
-- the blocks and the base of the best checkpoint, as an island;
-- each ban: the accusation, the block with the verdict, and its certificate. `banned_at` should also name that block's digest, so that the state vouches for it.
-
-Delete blocks only after the later base is synced, and record the first kept height in the same transaction, as `pruned_below` does for packs. A missing block under it is then pruned, and one above it is damage.
-`History`, `Gaps`, `Rivals`, `overview.chain` and `lab.records` all start at block 1 today. Credit for work must move into the state, or it is lost. `verify` starts at the oldest held base, and says so.
+The *base* is the block that first publishes a checkpoint. [Pruning](pruning.md) says what is stored with it, and what a peer keeps.
 
 ## 4. Join from a snapshot
 

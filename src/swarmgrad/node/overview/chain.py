@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from swarmgrad.crypto.keys import TrustingVerifier
 from swarmgrad.errors import Invalid
-from swarmgrad.node.compute.history import commits, latest_view, sound_blocks
+from swarmgrad.node.compute.history import History, commits, latest_view, sound_blocks
 from swarmgrad.node.overview.bans import BanFinder
 from swarmgrad.node.overview.log import RECENT_STEPS
 from swarmgrad.node.overview.report import Audits, OpenCase, PeerRow, Radius, Standing
@@ -63,13 +63,21 @@ class Chain:
             except Invalid:
                 # The peer does not need an old block that has gone bad, and fetches it again.
                 view = latest_view(store, self.view)
-        start = max(before, view.state.height - RECENT_STEPS) + 1
+        start = max(before + 1, self._first_recent(store, view))
         self._recent += [
             _summarize(b, b.work) for b in sound_blocks(store, start, view.state.height) if b.work
         ]
         self.view = view
         with suppress(Invalid):
             self.bans.refresh(store, view)
+
+    @staticmethod
+    def _first_recent(store: Store, view: View) -> int:
+        """Most blocks of a slow run have no step."""
+        with suppress(Invalid):
+            step = view.state.training.step + 1 - RECENT_STEPS
+            return max(History(store, view.run, lambda: None).height_of(step), store.first())
+        return max(store.first(), view.height - REPLAY_BLOCKS)
 
     def _replay(self, store: Store) -> View:
         view = self.view
