@@ -21,7 +21,15 @@ from swarmgrad.protocol.sync.rivals import VOTED_ELSEWHERE
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Certificate, Phase, decode_block, encode
 from swarmgrad.protocol.types.canonical import canonical
-from swarmgrad.protocol.types.messages import MAX_PIECE_BYTES, MAX_STATE_PIECES, Base, decode_message
+from swarmgrad.protocol.types.messages import (
+    MAX_PIECE_BYTES,
+    MAX_STATE_PIECES,
+    Base,
+    Pruned,
+    Status,
+    WantBase,
+    decode_message,
+)
 from swarmgrad.protocol.types.statements import Vote
 
 RULES = {"checkpoint_steps": 4}
@@ -152,6 +160,29 @@ def test_an_old_roll_proves_nothing_and_a_renewed_invitation_does():
     outrun(swarm, sleeper.anchor[0])
     swarm.start(sleeper)
     assert takes_part(swarm, sleeper)
+
+
+def test_a_member_that_slept_through_its_ban_is_told_and_gets_no_state():
+    swarm = WatchedSwarm(7, rules=RULES, hostile=[6], attack="sign-flip")
+    assert swarm.run_until(lambda: swarm.checker.view.state.membership.banned, 120)
+    swarm.crash(liar := swarm.hosts[6])
+    outrun(swarm, swarm.checker.view.height)
+    offers = swarm.sent(Base)
+    swarm.restart([liar], wipe=True)
+    swarm.wait(5)
+    assert "has been banned" in swarm.noted("paused", liar)[-1]["reason"] and not offers
+
+
+def test_a_voter_among_a_quorum_asks_for_no_state_even_where_one_signer_would_prove_it():
+    swarm = WatchedSwarm(4, rules=RULES)
+    swarm.stop_running_peers_at(6)
+    swarm.wait(3)
+    requests = swarm.sent(WantBase)
+    for _ in range(10):
+        for lie in Status("tell", 10**6), Pruned(10**5):
+            swarm.feed(swarm.hosts[1], fx.Received(0, lie))
+        swarm.wait(0.3)
+    assert not requests
 
 
 def answer_with(host, change):

@@ -42,6 +42,7 @@ from swarmgrad.protocol.types.messages import (
     Commits,
     Lack,
     Message,
+    Pruned,
     Refusal,
     Status,
     Trust,
@@ -53,7 +54,7 @@ from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
 from swarmgrad.protocol.types.statements import FINGERPRINT_BYTES, Statement
 
 R = TypeVar("R")
-_FOR_ANYBODY = Status | Want | WantBase | WantCommits | Lack | Apply | Refusal | CallBack
+_FOR_ANYBODY = Status | Pruned | Want | WantBase | WantCommits | Lack | Apply | Refusal | CallBack
 """What a stranger may be sent, besides the run file. Its key may be in a later ledger than mine."""
 NOBODY = PeerId(-1)
 MISHAP_SECONDS = 10.0

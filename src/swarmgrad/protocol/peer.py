@@ -331,8 +331,8 @@ class Peer:
             case wire.WantCommits(start) if ctx.serves(sender) and self._may_reply(sender):
                 if start <= self._sync.saved_height and self._may_read(sender, start):
                     self._sync.send_commits(sender, start)
-            case wire.Pruned(first):
-                self._snapshots.on_pruned(sender, first)
+            case wire.Pruned():
+                self._snapshots.on_pruned(sender, message)
                 self._guest_admission.on_welcome(sender)
             case wire.WantBase(trust) if ctx.serves(sender):
                 self._snapshots.serve(sender, trust)

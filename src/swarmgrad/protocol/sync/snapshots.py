@@ -18,7 +18,16 @@ from swarmgrad.protocol.rules.state.view import View
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.sync.sync import NEAR_BLOCKS
 from swarmgrad.protocol.types.blocks import MAX_BLOCK_BYTES, Commit, decode_block, require
-from swarmgrad.protocol.types.messages import MAX_COMMITS, Base, Commits, Status, Trust, WantBase, WantCommits
+from swarmgrad.protocol.types.messages import (
+    MAX_COMMITS,
+    Base,
+    Commits,
+    Pruned,
+    Status,
+    Trust,
+    WantBase,
+    WantCommits,
+)
 from swarmgrad.protocol.types.run import PeerId
 
 FAR_BLOCKS = 1024
@@ -126,8 +135,7 @@ class Snapshots:
         self._stuck = (0, 0.0)
         """The height at which I last met a pruned block, and when."""
         self._heard: dict[PeerId, Status] = {}
-        self._firsts: dict[PeerId, int] = {}
-        """Where the ledgers begin of those who have pruned a block that I asked for."""
+        self._pruned: dict[PeerId, Pruned] = {}
         self._callers: set[PeerId] = set()
         self._failed: set[PeerId] = set()
         self._tries: Counter[PeerId] = Counter()
@@ -138,7 +146,8 @@ class Snapshots:
         self._asked: set[PeerId] = set()
         self._offers: list[tuple[PeerId, Base]] = []
         self._transfer: _Transfer | None = None
-        self._patience, self._fault, self._forked = FIRST_PATIENCE_SECONDS, "", False
+        self._patience, self._fault = FIRST_PATIENCE_SECONDS, ""
+        self._retry_at = 0.0
         self._serving: set[PeerId] = set()
 
     def serve(self, peer: PeerId, known: Trust) -> None:
@@ -151,7 +160,7 @@ class Snapshots:
             self._ctx.forever.after(PAUSE_SECONDS, lambda: self._ctx.forever.run(FindBase(known), found))
 
     def link_changed(self, peer: PeerId, *, incoming: bool = False) -> None:
-        for known in self._heard, self._firsts, self._tries:
+        for known in self._heard, self._pruned, self._tries:
             known.pop(peer, None)
         self._failed &= self._ctx.links
         (self._callers.add if incoming else self._callers.discard)(peer)
@@ -159,15 +168,15 @@ class Snapshots:
     def hear(self, peer: PeerId, status: Status) -> None:
         self._heard[peer] = status
 
-    def on_pruned(self, peer: PeerId, first: int) -> None:
-        self._firsts[peer] = first
+    def on_pruned(self, peer: PeerId, said: Pruned) -> None:
+        self._pruned[peer] = said
 
     def _ahead(self, blocks: int) -> set[PeerId]:
         return {peer for peer, said in self._heard.items() if said.height > self._ctx.view.height + blocks}
 
     @property
     def _pruners(self) -> set[PeerId]:
-        return {peer for peer, first in self._firsts.items() if first > self._ctx.view.height}
+        return {peer for peer, said in self._pruned.items() if said.first > self._ctx.view.height}
 
     @property
     def _outdated(self) -> bool:
@@ -187,6 +196,10 @@ class Snapshots:
             return ""
         if 2 * len(self._ahead(NEAR_BLOCKS)) < len(self._heard):
             return ""
+        if all(said.banned for said in self._pruned.values()):
+            return (
+                "others say that this peer has been banned, which `swarmgrad verify` shows on their folders"
+            )
         old = f"my invitation and my last vote are over {trust.TRUST_DAYS} days old"
         cause = old if self._outdated else f"I cannot use the state that they offer, since {self._fault}"
         return f"others have pruned block {self._ctx.view.height:,}, and {cause}: {RENEW}"
@@ -206,9 +219,9 @@ class Snapshots:
         )
         if ctx.now >= self._stuck[1] + still:
             sources = self._pruners | self._ahead(NEAR_BLOCKS)
-        if not self._pruners:
-            self._fault = ""
-        if self._scope or self._forked or self._outdated or not (sources := sources & ctx.links):
+        if not (sources or self._pruners):
+            self._patience, self._fault = FIRST_PATIENCE_SECONDS, ""
+        if self._scope or ctx.now < self._retry_at or self._outdated or not (sources := sources & ctx.links):
             return
         told = (self._heard | {ctx.me: status()}).items()
         level = (peer for peer, said in told if said.height <= view.height + NEAR_BLOCKS and not said.blank)
@@ -227,8 +240,8 @@ class Snapshots:
 
     def on_base(self, peer: PeerId, base: Base) -> None:
         if peer in self._asked:
-            if base.commits:
-                decode_block(base.commits[0].block)
+            passed = self._ctx.view.state.height if base.first else self._known.height
+            if base.commits and decode_block(base.commits[0].block).height > passed:
                 self._offers.append((peer, base))
             self._asked.remove(peer)
             if not self._asked:
@@ -243,7 +256,7 @@ class Snapshots:
             return peer in self._failed, -counts[block], not base.first, len(base.pieces), -_step_of(base)
 
         self._asked, self._offers = set(), sorted(self._offers, key=rank)
-        self._go_on(None, "too few of the members that I know have signed any")
+        self._go_on(None, "too few of the members that I know have signed it")
 
     def _go_on(self, best: _Transfer | None, fault: str) -> None:
         if self._offers and self._scope:
@@ -256,6 +269,7 @@ class Snapshots:
             self._scope.close()
         self._scope, self._transfer, self._fault = None, None, "" if best else fault
         if best is None or best.view is None:
+            self._retry_at = max(self._retry_at, self._ctx.now + self._patience / 8)
             self._patience = min(2 * self._patience, LAST_PATIENCE_SECONDS)
         elif not self._objection(best, best.view.state):
             self._reached = trust.trust_in(best.view.run.rules, best.view.state)
@@ -268,7 +282,7 @@ class Snapshots:
         if transfer.view and self._proved.setdefault(step, digest(block)) != digest(block):
             self._ctx.note("forked", step=step, blocks=[self._proved[step].hex(), digest(block).hex()])
             self._ctx.refused(TWO_LEDGERS, Turn.TWO_LEDGERS)
-            best, self._offers, self._forked = None, [], True
+            best, self._offers, self._retry_at = None, [], inf
         elif fault := fault or (self._objection(transfer, transfer.view.state) if transfer.view else ""):
             self._failed.add(transfer.source)
             self._ctx.note("rejected", peer=transfer.source, step=step, reason=fault)
@@ -283,8 +297,8 @@ class Snapshots:
         blocks = (commit.block for commit in (*transfer.tail, *base.commits))
         if anchor and any(decode_block(b).height == anchor[0] and digest(b) != anchor[1] for b in blocks):
             return "it is of another ledger than my invitation"
-        if state.height <= (mine.height if base.first else self._known.height):
-            return "too few of the members that I know have signed a later one"
+        if state.height <= mine.height:
+            return "I have passed it"
         return "" if trust.could_follow(mine, state) else "it is of another ledger than mine"
 
     def takes(self, peer: PeerId, page: Commits) -> bool:

@@ -188,7 +188,8 @@ class Sync:
         ctx = self._ctx
 
         def explain(first: int) -> None:
-            return ctx.send([peer], Pruned(first)) if 0 < start < first else self.mender.check(start)
+            banned = peer in ctx.view.state.membership.banned
+            return ctx.send([peer], Pruned(first, banned)) if 0 < start < first else self.mender.check(start)
 
         def send(commits: list[Commit]) -> None:
             self._reading.discard(peer)

@@ -251,6 +251,8 @@ class Pruned(Record, tag="pruned", frozen=True):
     """I no longer have the block that you asked for. My ledger begins at this height."""
 
     first: Count
+    banned: bool = False
+    """You get no later state either, since one of those blocks banned you."""
 
 
 class Trust(Record, frozen=True):
