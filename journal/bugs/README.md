@@ -17,7 +17,6 @@ the paragraph that begins with **Open.** or **Limit.** says what remains.
 - [Floods delayed restarts and trials, and a neighbour can still take much of a processor](floods-delay-restarts.md)
 - [A lone relay whose disk is full stops peers that cannot punch](full-relay-stops-the-swarm.md)
 - [When all the others stop, they can hand over to a voter that has just died](handover-to-a-dead-voter.md)
-- [A new invitation does not expose a second ledger that a peer already holds](invitation-behind-the-ledger.md)
 - [An invitation can make a newcomer dial a private address](invitation-widens-the-network.md)
 - [A volunteer that first lacked a task's file could then train with any version of it](lacked-file-is-never-compared.md)
 - [The room for fitted models covers lies](lies-in-a-fitted-model.md)

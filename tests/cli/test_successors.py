@@ -49,6 +49,7 @@ def test_members_follow_without_the_lost_and_without_a_download(finished):
     link = continue_run(finished, "--without", *lost)
     after, kept = state_of(folder / "organizer")
     assert (after.training.step, after.membership.members, kept) == (12, before.membership.members, arrays)
+    assert after.training.credit == before.training.credit != b""
 
     organizer = finished.join("organizer")
     organizer.until(lambda: organizer.events("started"))

@@ -173,8 +173,9 @@ def test_a_member_that_slept_through_its_ban_is_told_and_gets_no_state():
     assert "has been banned" in swarm.noted("paused", liar)[-1]["reason"] and not offers
 
 
-def test_a_voter_among_a_quorum_asks_for_no_state_even_where_one_signer_would_prove_it():
-    swarm = WatchedSwarm(4, rules=RULES)
+@pytest.mark.parametrize(("peers", "hidden"), [(4, []), (10, [1, 6, 7, 8, 9])])
+def test_a_voter_among_a_quorum_asks_a_liar_for_no_state(peers, hidden):
+    swarm = WatchedSwarm(peers, hidden=hidden, rules=RULES)
     swarm.stop_running_peers_at(6)
     swarm.wait(3)
     requests = swarm.sent(WantBase)

@@ -117,9 +117,9 @@ class Peer:
         self._mempool = Mempool(ctx, self._entry_batch_changed)
         self._departures = Departures(ctx, self._router, self._mempool.entries, self._reconsider)
         self._contributor = Contributor(ctx)
-        self._sync = Sync(ctx, self._status)
+        self._sync = Sync(ctx, self._status, lambda: self._snapshots.has_the_line)
         self._rivals = Rivals(ctx, lambda: self.recovery.done)
-        self._snapshots = Snapshots(ctx, self.fetcher, self._jump, memory.age)
+        self._snapshots: Snapshots = Snapshots(ctx, self.fetcher, self._jump, memory.age)
         self._status_poll = StatusPoll(ctx, self._router, self._status)
         self.recovery: Recovery = Recovery(
             ctx,
@@ -753,7 +753,11 @@ class Peer:
         self._reachability.review()
         self._puncher.review()
         self._status_poll.doubt_answers(self._departures.noticed_at)
-        self._snapshots.review(self._status, taking_part=self._height is not None and self.recovery.done)
+        self._snapshots.review(
+            self._status,
+            self._neighbourhood.seated,
+            taking_part=self._height is not None and self.recovery.done,
+        )
         complaint = self._snapshots.complaint or self._chain.complaint or self.recovery.complaint
         if (awaited := self._awaited_anchor) and ctx.links and not self._snapshots.complaint:
             complaint = f"my invitation names block {awaited:,}, and no peer has sent me the ledger that far"

@@ -147,6 +147,7 @@ def _origin(
         probation=tuple(sorted(item for item in state.membership.probation.items() if item[0] != me)),
         ancestors=tuple(run.origin.lineage.items()) if run.origin else (),
         admitted=run.admitted + len(state.membership.invitations),
+        credit=state.training.credit,
     )
 
 

@@ -80,6 +80,7 @@ def genesis(run: Run, run_id: bytes, verifier: Verifier) -> View:
             step=run.start,
             hashed_step=run.start - 1,
             checkpoint=(run.start, run.checkpoint),
+            credit=credit.inherited(origin.credit, founders),
             dealt=origin.dealt,
             returned=batches.inherited(run, origin.unused),
         ),

@@ -11,6 +11,7 @@ from swarmgrad.protocol.context import Context, Scope
 from swarmgrad.protocol.jobs import FindBase
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.net.fetch import SLOW_SECONDS_PER_BYTE, Fetcher
+from swarmgrad.protocol.rules.parts.grid import quorum
 from swarmgrad.protocol.rules.state import trust
 from swarmgrad.protocol.rules.state.roll import DAY_SECONDS
 from swarmgrad.protocol.rules.state.state import State
@@ -179,6 +180,11 @@ class Snapshots:
         return {peer for peer, said in self._pruned.items() if said.first > self._ctx.view.height}
 
     @property
+    def has_the_line(self) -> bool:
+        """Pages of blocks would hold up a transfer. But a liar may hold them up only once."""
+        return self._scope is not None and not self._retry_at
+
+    @property
     def _outdated(self) -> bool:
         return self._ctx.now - self._informed_at > trust.TRUST_DAYS * DAY_SECONDS
 
@@ -204,8 +210,8 @@ class Snapshots:
         cause = old if self._outdated else f"I cannot use the state that they offer, since {self._fault}"
         return f"others have pruned block {self._ctx.view.height:,}, and {cause}: {RENEW}"
 
-    def review(self, status: Callable[[], Status], *, taking_part: bool) -> None:
-        """Call on each heartbeat."""
+    def review(self, status: Callable[[], Status], neighbours: set[PeerId], *, taking_part: bool) -> None:
+        """Call on each heartbeat. While a quorum is level with me, whoever says that I am behind is lying."""
         ctx, view = self._ctx, self._ctx.view
         if taking_part or self._informed_at == inf:
             self._informed_at = ctx.committed_at if taking_part else ctx.now - self._age
@@ -224,8 +230,9 @@ class Snapshots:
         if self._scope or ctx.now < self._retry_at or self._outdated or not (sources := sources & ctx.links):
             return
         told = (self._heard | {ctx.me: status()}).items()
-        level = (peer for peer, said in told if said.height <= view.height + NEAR_BLOCKS and not said.blank)
-        if len(view.grid.voters.intersection(level)) < view.quorum:
+        level = {peer for peer, said in told if said.height <= view.height + NEAR_BLOCKS and not said.blank}
+        groups = view.grid.voters, view.grid.voters.intersection(neighbours if taking_part else ())
+        if all(len(group & level) < quorum(len(group)) for group in groups):
             self._ask(ctx.random.sample(sorted(sources), len(sources)))
 
     def _ask(self, sources: list[PeerId]) -> None:

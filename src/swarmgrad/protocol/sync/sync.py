@@ -24,8 +24,9 @@ NEAR_BLOCKS = 4
 
 
 class Sync:
-    def __init__(self, ctx: Context, status: Callable[[], Status]) -> None:
-        self._ctx, self._status = ctx, status
+    def __init__(self, ctx: Context, status: Callable[[], Status], yields: Callable[[], bool]) -> None:
+        """I ask for no blocks while `yields` holds."""
+        self._ctx, self._status, self._yields = ctx, status, yields
         self.mender = Mender(ctx)
         self.saved_height = ctx.view.state.height
         self._last_saved: Commit | None = None
@@ -55,7 +56,7 @@ class Sync:
         peers: list[PeerId],
         urgency: Urgency = "control",
     ) -> None:
-        if self._backlogged and mode in ("ask", "follow"):
+        if mode in ("ask", "follow") and (self._backlogged or self._yields()):
             mode = "hello"
         elif mode in ("ask", "follow"):
             peers = [peer for peer in peers if self._may_ask(peer)]

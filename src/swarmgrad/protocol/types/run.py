@@ -230,6 +230,8 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     """The runs before the earlier one, newest first, each with the last of its steps that was kept."""
     admitted: Annotated[int, Meta(ge=0)] = 0
     """How many invitations were used in all those runs."""
+    credit: bytes = b""
+    """Each member's work in them."""
 
     @property
     def lineage(self) -> dict[bytes, int]:

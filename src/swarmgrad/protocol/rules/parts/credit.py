@@ -17,6 +17,12 @@ def batches(credit: bytes, members: int) -> NDArray[np.float64]:
     return np.frombuffer(credit.ljust(members * _STORED.itemsize, b"\0"), _STORED)
 
 
+def inherited(credit: bytes, members: int) -> bytes:
+    """Whoever founds a successor may have written anything."""
+    given = batches(credit[: members * _STORED.itemsize], members)
+    return np.where((given >= 0) & (given < 2.0**53), given, 0).astype(_STORED).tobytes() if credit else b""
+
+
 def after(credit: bytes, members: int, work: Work, efforts: Mapping[PeerId, tuple[int, int]]) -> bytes:
     """A gradient counts by its share of the slices and of a batch."""
     parts = np.zeros(members, np.int64)
