@@ -69,6 +69,8 @@ The *base* is the block that first publishes a checkpoint. [Pruning](pruning.md)
 
 ## 4. Join from a snapshot
 
+This is the plan. [Joining from a snapshot](snapshots.md) has what was built.
+
 A newcomer or a returning member fetches a base, its child and the state, and checks the state's bytes against the seal *before* it decodes them. What remains is to know that the base is on the run's ledger.
 
 `benchmarks/signed_state.py chain` counts the certificates that lead through 100,000 steps of 10 s. It is a model of members who sleep by their time zones, and does not run the rules.

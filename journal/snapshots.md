@@ -1,0 +1,43 @@
+# Joining from a snapshot
+
+## The problem
+
+A newcomer replayed every block, so no peer could prune one. The plan was in [The signed state](signed-state.md). This page has what was built, and where that differs.
+
+## The rule
+
+A base is proved once the blocks after it have more signers from a known roll than can be faulty. `rules/state/trust` holds that rule, and `sync/snapshots` does the asking.
+A peer sends its roll to three others. Each offers the latest base that this roll proves. One whose checkpoint has been pruned only gives a later roll, with which the peer asks again.
+
+| Question | Planned | Built, and why |
+|---|---|---|
+| Whose signatures count | those on the base's child | those on up to 63 descendants together. A certificate may lack a third of the voters, and an early invitation knows only the founder |
+| How long a roll counts | `expiry_days` | 30 days. The default expiry is 14, so a member that came back after two weeks would have been turned away |
+| What an invitation names | a base and its roll | the last block as before, the last base's roll, and a date. Only the block tells two ledgers of the same members apart. The new fields come last, so an older release still reads the line |
+| A state's age | since the peer got it | since its last vote or its invitation. Anybody can feed a peer true old blocks, and so make an old state look new |
+| What is decoded first | nothing, until the seal matches | only the members. A forger makes the seal too, so a match means nothing until the signatures hold, and those need the keys |
+| How a peer learns of pruning | not planned | from the answer to its request. A height in each status would have had to follow the host's pruning |
+| Certificates before the base | not planned | checked by the seals. No digest covers them, and the peer will serve them |
+
+## What the plan missed
+
+- **A small roll.** Under seven members one signer proves a base, although a block takes a quorum. A lone owner's restored copy could thus have pulled a member off the ledger that held its saved steps.
+  So the new state must keep the peer's own members, bans, first step and every member's last sign of life. A voter also asks for no state while a quorum is level with it.
+- **An old disk.** A peer found out that it was a restored copy by meeting its own forgotten vote in a block, and a snapshot skips those blocks. It now reads the same from `seen` in the state.
+- **Copies of a key.** The search for the block where two ledgers part began at block 1. A pruned block now counts as common. A copy that is too far behind for that is shown its own vote in the latest block.
+- **Pages in the way.** At first a newcomer went on replaying while it fetched the state. In two of three real joins it replayed about 1,000 blocks or more and took 8 s, and in the one that was traced the transfer timed out behind those pages.
+  It now asks for no blocks during a transfer, until one has failed.
+
+## What remains
+
+- A forgery takes about 18% of a roll's keys, where a chain of blocks takes two-thirds of its voters. That is the price of skipping. An archive replays while anybody has the blocks.
+- A peer that is not to be fooled by a liar that once was alone on the roll still needs [a late invitation](bugs/lost-disk-follows-a-past-only-voter.md).
+- Two bases of one step stop a peer. A forger that has enough keys just picks another step, so this catches accidents.
+- A copy of an only voter that has pruned all the heights which the others hold is not told that it is a copy. They refuse its state.
+- A false offer shows only after its download, which is at most 128 MiB. That liar's offers then go last. A size in the seal would not help, since a forger makes the seal.
+- If everybody whom a peer knows leaves before a base lists their heirs, no hop exists. The peer asks for a renewed invitation.
+
+## Tests
+
+`tests/protocol/test_trust.py` has the rule with real keys, and shows that a made-up key does pass once its proof of possession goes unchecked. `tests/faults/test_snapshots.py` has simulated liars, crashes and old disks,
+and `tests/cli/test_joining_late.py` real peers. The simulator's checker compares every snapshot that an honest peer takes with the true block.
