@@ -10,6 +10,9 @@
 A third attempt sent every message between unlinked members as a letter, and gave the tiles to others once the relay had missed three blocks. Four peers then trained for 253 steps, and stopped for good where the relay ceases to follow the ledger, 256 blocks past its disk.
 Eight peers made no step in 200 s, and why was not traced. That attempt would pass the test below, but it only puts the pause off, so it was not kept. A cure needs a relay that works without a ledger or a model, and carries all of a step's traffic.
 
+**Made rarer.** A running peer whose disk fills up now deletes half of its folder, as far as that is spare history, and again if need be. So the pause comes only if not even the least history fits, or if the relay is an archive or starts on a full disk.
+`tests/cli/test_giving_way.py` shows it on a real peer.
+
 **Meanwhile** the stalled members name the relay and its disk, and the relay asks for room. Room ends the pause, and nothing is lost.
 
 **Test.** `test_peers_that_cannot_punch_train_on_behind_a_lone_relay_whose_disk_is_full` in `tests/faults/test_stalls.py` is expected to fail. The test after it shows the messages and the end of the pause.

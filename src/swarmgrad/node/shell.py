@@ -313,6 +313,14 @@ class Shell:
             self._loop.call_soon(self.feed, fx.Load(psutil.cpu_percent() / 100))
 
     def _perform(self, job: Job[Any]) -> Any:
+        try:
+            return self._attempt(job)
+        except DiskError as error:
+            if error.is_full:
+                self.engine.make_room()
+            raise
+
+    def _attempt(self, job: Job[Any]) -> Any:
         if job.queue is Queue.DATA:
             return self._shelf.perform(job)
         result = self.evaluator.measure() if isinstance(job, Evaluate) else self.engine.perform(job)

@@ -138,6 +138,9 @@ class Engine:
             self._keeper.note_loss(model.step, own["loss"])
         return model.step, found
 
+    def make_room(self) -> None:
+        self._keeper.give_way()
+
     @singledispatchmethod
     def perform(self, job: object) -> Any:
         raise TypeError(f"no such job: {job!r}")

@@ -1,5 +1,6 @@
 """Keeping a peer's history in order: writing checkpoints, completing them from older ones, and pruning."""
 
+import threading
 from contextlib import suppress
 from math import ceil, isfinite
 
@@ -39,6 +40,8 @@ class Keeper:
         self._latest = run.start
         """The checkpoint that I am writing or fetching."""
         self._lowest = self._recorded = read_lowest(store)
+        self._pruning = threading.Lock()
+        self._keep_from: int | None = None
 
     def note_loss(self, step: int, loss: float) -> None:
         if isfinite(loss) and loss <= self._lowest.loss:
@@ -64,12 +67,21 @@ class Keeper:
 
     def tidy(self, keep_from: int) -> None:
         """Write what was taken, while the model stands still. Pruning goes first, since it makes room."""
-        self.leftovers.expire()
-        self._prune(keep_from)
+        with self._pruning:
+            self._keep_from = keep_from
+            self.leftovers.expire()
+            self._prune(keep_from)
         self._record_lowest()
         if self._unsaved:
             self._store.write_pack("checkpoint", *self._unsaved)
             self._unsaved = None
+
+    def give_way(self) -> None:
+        """The disk is full within my limit, so I take half as much until I restart. Call from any thread."""
+        with self._pruning, suppress(OSError):
+            if self._disk_bytes is not None and self._keep_from is not None:
+                self._disk_bytes = min(self._disk_bytes, self._store.size() // 2)
+                self._prune(self._keep_from)
 
     def _prune(self, keep_from: int) -> None:
         """Drop the oldest history first, a checkpoint's worth at a time, until the next writes fit too.
@@ -94,8 +106,9 @@ class Keeper:
         for step in (step for step in steps if aged <= step <= keep_from):
             if step > aged and store.size() + coming <= self._disk_bytes:
                 return
+            delete = store.delete_packs if step == aged else self.leftovers.prune
             for kind, below in first_needed(run, step).items():
-                self.leftovers.prune(kind, below, kept[kind])
+                delete(kind, below, kept[kind])
             if self.saved:
                 # On a full disk, the packs that go next make the room that this takes.
                 with suppress(OSError, Invalid):
