@@ -24,6 +24,7 @@ A peer sends its roll to three others. Each offers the latest base that this rol
 - **A small roll.** Under seven members one signer proves a base, although a block takes a quorum. A lone owner's restored copy could thus have pulled a member off the ledger that held its saved steps.
   So the new state must keep the peer's own members, bans, first step and every member's last sign of life. A voter also asks for no state while a quorum is level with it.
 - **An old disk.** A peer found out that it was a restored copy by meeting its own forgotten vote in a block, and a snapshot skips those blocks. It now reads the same from `seen` in the state.
+- **A lost database.** Its peer would have had only its first invitation, and so needed its owner after 30 days. A running peer now writes the same facts to a file of its own (`node/bookmark`).
 - **Copies of a key.** The search for the block where two ledgers part began at block 1. A pruned block now counts as common. A copy that is too far behind for that is shown its own vote in the latest block.
 - **Pages in the way.** At first a newcomer went on replaying while it fetched the state. In two of three real joins it replayed about 1,000 blocks or more and took 8 s, and in the one that was traced the transfer timed out behind those pages.
   It now asks for no blocks during a transfer, until one has failed.

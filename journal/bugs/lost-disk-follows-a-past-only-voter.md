@@ -9,8 +9,9 @@ So each such victim costs the run a voter until it takes a new key.
 It resumed even with an invitation that named a later block, since only the request for a seat waited for that block. Now a lost disk takes no part before it, with or without `--moved`, and says so.
 
 `invite --renew` used to keep the first invitation's block, so only the organizer could give a later one. Now any member can.
+A peer in a swarm of seven or more also keeps a late block's digest in its `bookmark`, so one that loses only its database waits for that block.
 
-**Open.** A member usually comes back with its first invitation, whose block and roll are both from the liar's time alone.
+**Open.** A member that has lost its whole folder usually comes back with its first invitation, whose block and roll are both from the liar's time alone.
 The honest members' answers are no cure: the second ledger need not list them, or can evict them. To stop at the sight of a rival ledger would let the same liar stop every newcomer.
 A cure needs a late block from somebody whom the owner trusts.
 

@@ -58,3 +58,20 @@ def test_a_newcomer_joins_from_a_snapshot_returns_by_another_and_follows_a_succe
     collective.join("organizer")
     line = next(word for word in founded.split() if word.startswith("swarmgrad1-"))
     collective.join("late", line).takes_part().advances()
+
+
+def test_a_lost_ledger_comes_back_by_its_bookmark_when_the_invitation_is_too_old(collective):
+    (collective.folder / "sitecustomize.py").write_text(SHORT_MEMORIES)
+    collective.found(checkpoint_steps=8)
+    organizer = collective.join("organizer")
+    member = collective.join("member", *collective.invite()).takes_part()
+    member.until((member.home / "bookmark").exists)
+    member.leave()
+    home, last = Home(member.home), held(member).stop
+    home.save_settings(replace(home.settings(), invited_at=1))
+    for path in member.home.glob("ledger.sqlite*"):
+        path.unlink()
+    organizer.until(lambda: held(organizer).start > last + 8)
+    member = collective.join("member").takes_part()
+    member.advances()
+    assert member.events("snapshot")

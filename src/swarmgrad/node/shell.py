@@ -19,6 +19,7 @@ import psutil
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import DiskError, Invalid, describe
+from swarmgrad.node.bookmark import Bookmark
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.evaluation import Evaluate, Evaluator
 from swarmgrad.node.compute.history import later_addresses
@@ -40,7 +41,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.selftest import check_arithmetic
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.context import Options
-from swarmgrad.protocol.jobs import CHUNK_BYTES, Job, Queue, SaveRecord
+from swarmgrad.protocol.jobs import CHUNK_BYTES, Job, Queue, SaveCommits, SaveRecord
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.peer import Peer, RecoveredState
 from swarmgrad.protocol.rules.trials.evidence import largest_bundle
@@ -92,9 +93,10 @@ class Shell:
                 self._log.write("repaired", {"files": damaged})
             self.marks = Marks(home, run_id, parts.marks)
             memory = replace(self.marks.recall(store, run, Verifier()), owners_word=moved)
-            # A lost ledger is as old as the invitation, however lately its key has voted.
-            invited_at = settings.invited_at or home.run_file.stat().st_mtime
-            informed_at = max(invited_at, 0 if memory.blank else self.marks.voted_at)
+            self._bookmark = Bookmark(home, run_id)
+            bearings = self._bookmark.latest(memory.view.state.height)
+            # A lost ledger is as old as its bearings, however lately its key has voted.
+            informed_at = max(bearings.made_at, 0 if memory.blank else self.marks.voted_at)
             memory = replace(memory, age=time.time() - informed_at)
             self._mended_at = memory.gaps.end
             self._later = later_addresses(store) if self._mended_at else {}
@@ -130,8 +132,8 @@ class Shell:
             application,
             settings.archive,
             data_bytes=room,
-            anchor=settings.anchor,
-            trust=settings.trust,
+            anchor=bearings.anchor,
+            trust=bearings.trust,
             name=settings.name,
             leave_at=leave_at,
             stay=stay,
@@ -284,6 +286,7 @@ class Shell:
     def _on_milestone(self, reached: fx.Reached) -> None:
         match reached.milestone:
             case fx.Milestone.RESUMED:
+                self._bookmark.resumed()
                 self.marks.resumed(self.peer.recovery.unproven_through)
                 patrol = partial(self._scrubber.patrol, self._repaired, self._found_rot)
                 threading.Thread(target=patrol, daemon=True).start()
@@ -326,6 +329,8 @@ class Shell:
         result = self.evaluator.measure() if isinstance(job, Evaluate) else self.engine.perform(job)
         if isinstance(job, SaveRecord):
             self.marks.voted(job.record)
+        elif isinstance(job, SaveCommits) and job.bases:
+            self._bookmark.note(job.view.run.rules, job.bases[-1])
         return result
 
     def _done(self, request: fx.Perform, result: Any) -> None:

@@ -192,8 +192,8 @@ class Snapshots:
     def _known(self) -> Trust:
         """Short of my invitation's block, my own may be a second ledger's."""
         view, options = self._ctx.view, self._ctx.options
-        early = options.anchor and view.state.height < options.anchor[0]
-        own = (early and options.trust) or trust.trust_in(view.run.rules, view.state)
+        named = options.anchor[0] if options.anchor else options.trust.height if options.trust else 0
+        own = (view.state.height < named and options.trust) or trust.trust_in(view.run.rules, view.state)
         return self._reached if self._reached and self._reached.height > own.height else own
 
     @property

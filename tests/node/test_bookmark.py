@@ -1,0 +1,29 @@
+from types import SimpleNamespace
+
+import pytest
+
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.bookmark import Bookmark
+from swarmgrad.node.settings import Settings
+
+
+@pytest.mark.parametrize("peers", [2, 7])
+def test_a_bookmark_counts_if_it_is_sound_of_this_run_and_later_than_the_invitation(tmp_path, peers):
+    view, invited = WatchedSwarm(peers).checker.view, (5, (9, bytes(32)), None)
+
+    def bookmark(run_id=b"run", invited_at=5):
+        settings = Settings(anchor=invited[1], invited_at=invited_at)
+        return Bookmark(SimpleNamespace(path=tmp_path, settings=lambda: settings), run_id)
+
+    view.state.height = 33
+    (running := bookmark()).note(view.run.rules, view.state)
+    assert bookmark().latest(0) == invited
+    running.resumed()
+    running.note(view.run.rules, view.state)
+    _, anchor, trust = bookmark().latest(0)
+    assert trust.members == peers and anchor == ((33, view.state.tip) if peers == 7 else None)
+    assert bookmark(b"successor").latest(0) == invited and not bookmark(invited_at=1 << 40).latest(0).trust
+    assert bookmark().latest(33) == invited
+    data = (path := tmp_path / "bookmark").read_bytes()
+    path.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
+    assert bookmark().latest(0) == invited
