@@ -311,3 +311,11 @@ def test_a_member_does_not_give_up_its_saved_steps_for_a_copys_longer_ledger():
     notes = two_ledgers(30, 150)
     assert (1, "rejected", "it is of another ledger than mine") in notes
     assert (1, "snapshot", None) not in notes
+
+
+def test_damage_to_the_blocks_from_before_a_snapshot_stops_nobody():
+    swarm, sleeper = left_behind(4)
+    swarm.start(sleeper)
+    assert swarm.run_until(lambda: swarm.noted("snapshot"), 30)
+    sleeper.store.append_many(1, [b""] * sleeper.store.height())
+    assert takes_part(swarm, sleeper)

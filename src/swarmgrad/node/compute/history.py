@@ -99,7 +99,12 @@ class History:
         return (block.work for block in blocks if block.work)
 
     def blocks(self, start: int, page: int = PAGE) -> Iterator[Block]:
-        return (decode_block(commit.block) for commit in commits(self._store, start, page))
+        """Nobody mends a block from before the unbroken ledger, so a damaged one counts as pruned."""
+        try:
+            yield from (decode_block(commit.block) for commit in commits(self._store, start, page))
+        except Invalid:
+            if start >= self._store.first():
+                raise
 
     def initial(self) -> Model | list[bytes]:
         unstored = not self._run.start and not self._store.has(self._run.checkpoint)
