@@ -14,6 +14,7 @@ from swarmgrad.cli.main import main
 from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.local.chronicle import UNKNOWN, Chronicler, read_chronicle
+from swarmgrad.lab.records import Records
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node.compute import bases, horizon
@@ -163,6 +164,12 @@ def test_a_report_has_every_step_that_was_read_in_time(swarm, home):
     assert len(followed.steps) == len(late.steps) == STEPS and followed.banned == late.banned
     assert UNKNOWN not in followed.steps and late.steps[0] == UNKNOWN
     assert followed.steps[-24:] == late.steps[-24:]
+
+
+def test_records_begin_at_the_oldest_state(home):
+    with closing(Reader(home)) as reader:
+        steps = [block.step for _, block in Records(reader.genesis(), [reader.store]).blocks() if block.work]
+    assert steps[-24:] == list(range(STEPS - 23, STEPS + 1))
 
 
 def lose_states(home):

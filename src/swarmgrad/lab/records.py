@@ -14,6 +14,7 @@ import msgspec
 from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.errors import UserError
 from swarmgrad.lab.simulator.fakes import FakeVerifier
+from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.history import commits
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
@@ -135,12 +136,16 @@ class Records:
         return ((view, block.work) for view, block in self.blocks() if block.work)
 
     def blocks(self) -> Iterator[tuple[View, Block]]:
-        view = self._genesis
-        for commit in commits(max(self._stores, key=lambda store: store.height())):
-            block, after = ledger.accept(view, commit)
-            yield view, block
-            view.successors.clear()  # Or the first view would keep every later one in memory.
-            view = after
+        """From the first, or from the oldest stored state if every peer has pruned."""
+        view, stores = self._genesis, sorted(self._stores, key=lambda store: (store.first(), -store.height()))
+        if stores[0].first() > 1 and (state := bases.oldest(stores[0])):
+            view = View(view.run, view.domain, view.verifier, state)
+        for store in stores:
+            for commit in commits(store, view.height):
+                block, after = ledger.accept(view, commit)
+                yield view, block
+                view.successors.clear()  # Or the first view would keep every later one in memory.
+                view = after
 
     def _step(self, view: View, work: Work) -> StepRecord:
         step, tiles = view.state.training.step + 1, self._tiles(view)
