@@ -98,6 +98,7 @@ def curve(bias: float, audited: bool, peers: int, steps: int, seed: int) -> dict
     ):
         simulation = Simulation(swarm(peers, begins, bias), seed=seed, steps=steps, options=FLAT_BOWL)
         witness, direction = simulation.hosts[-1], drift_direction(simulation.run)
+        witness.store.keeps_blocks = True
         for step in range(10, steps + 1, 10):
             if not simulation.run_until(lambda step=step: simulation.step_of(witness) >= step, 600):
                 raise RuntimeError(f"the swarm stalled before step {step}")
@@ -159,6 +160,7 @@ def count_lies(trial: Trial) -> dict[str, Any]:
         )
     simulation = Simulation(profiles, trial.seed, steps=NEVER, options={"floats": 2048})
     witness, liars = simulation.hosts[-1], {peer for peer, begin in enumerate(begins) if begin != NEVER}
+    witness.store.keeps_blocks = True
 
     def counted(engine: Engine, parameters: Vector, spec: GradientSpec) -> Vector:
         state = witness.peer.ctx.view.state

@@ -56,6 +56,7 @@ def simulate(plan: Plan, cores: float = 0) -> tuple[Report, Simulation]:
         Checker(simulation, frozenset(plan.attackers()))
         trace = Trace(plan.attackers())
         for host in simulation.hosts:
+            host.store.keeps_blocks = True
             trace.take(host.number, {"event": "started", "time": 0.0})
         simulation.observers.append(partial(_log, simulation, trace))
         for fault in plan.scenario.timeline:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.verification import verify
-from swarmgrad.node.setup.capacity import LEAST_LEDGER_ROOM
+from swarmgrad.node.setup.capacity import least_disk
 from swarmgrad.node.setup.invitations import read_invite
 
 TASK = """
@@ -153,7 +153,8 @@ def test_a_peer_with_only_its_key_left_comes_back_as_itself(collective):
 
 def test_a_peer_that_prunes_verifies_while_it_runs(collective):
     collective.found(checkpoint_steps=4)
-    peer = collective.join("organizer", "--disk-gb", 0.0001 + LEAST_LEDGER_ROOM / 1e9)
+    least = least_disk((home := Home(collective.folder / "organizer")).run(), home.settings())
+    peer = collective.join("organizer", "--disk-gb", (least + 1000) / 1e9)
     # The first steps stay for as long as one of them has the lowest loss.
     peer.until(lambda: min(((e["loss"], e["step"]) for e in peer.events("loss")), default=(0, 0))[1] > 4)
     peer.advances(60)

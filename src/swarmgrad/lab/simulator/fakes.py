@@ -76,6 +76,8 @@ class MemoryStore(Store):
         self.mapper = self.bundles = Mapper(Path(), 0)
         self.full = False
         """Every write fails."""
+        self.keeps_blocks = False
+        """For a benchmark that reads the whole ledger afterwards."""
         self._rows: dict[int, bytes] = {}
         """By the number of blocks before each."""
         self._first = 1
@@ -116,8 +118,9 @@ class MemoryStore(Store):
 
     def prune(self, below: int, kept: Collection[int] = ()) -> None:
         self._require_writable()
-        self._rows = {at: row for at, row in self._rows.items() if at + 1 >= below or at + 1 in kept}
-        self._first = max(self._first, below)
+        if not self.keeps_blocks:
+            self._rows = {at: row for at, row in self._rows.items() if at + 1 >= below or at + 1 in kept}
+            self._first = max(self._first, below)
 
     def compact(self) -> None:
         pass
